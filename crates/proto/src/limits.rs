@@ -1,0 +1,78 @@
+//! The sizes that `quillmark.proto` allows, and the check that a request keeps to them.
+
+use crate::{Request, op::Kind};
+use prost::Message;
+
+/// The longest account name or key.
+pub const NAME_BYTES: usize = 256;
+/// The longest value.
+pub const VALUE_BYTES: usize = 64 << 10;
+/// The most operations in a request.
+pub const OPERATIONS: usize = 256;
+/// The largest request.
+pub const REQUEST_BYTES: usize = 256 << 10;
+/// The largest batch, in either direction.
+pub const BATCH_BYTES: usize = 1 << 20;
+/// The length of a request id or a move id.
+pub const ID_BYTES: usize = 16;
+/// How far ahead a deadline may be.
+pub const DEADLINE_AHEAD_MICROS: u64 = 60_000_000;
+/// The time allowed to a request that names no deadline.
+pub const DEFAULT_DEADLINE_MICROS: u64 = 5_000_000;
+
+/// Why a request can never run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Invalid {
+    #[error("an account name must be 1 to {NAME_BYTES} bytes")]
+    Account,
+    #[error("a request must hold 1 to {OPERATIONS} operations")]
+    OperationCount,
+    #[error("a request must be at most {REQUEST_BYTES} bytes")]
+    TooLarge,
+    #[error("operation {0} is of no known kind")]
+    UnknownOperation(usize),
+    #[error("operation {0}: a key must be 1 to {NAME_BYTES} bytes")]
+    Key(usize),
+    #[error("operation {0}: a value must be at most {VALUE_BYTES} bytes")]
+    Value(usize),
+    #[error("a request id must be empty or {ID_BYTES} bytes")]
+    RequestId,
+    #[error("a request id needs an explicit deadline")]
+    IdWithoutDeadline,
+    #[error("a deadline must be at most 60 s ahead")]
+    DeadlineTooFar,
+}
+
+/// Checks everything that can be checked without the account's data.
+pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
+    let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
+    let is_name = |name: &[u8]| (1..=NAME_BYTES).contains(&name.len());
+    let deadline = request.deadline_unix_micros;
+
+    require(is_name(&request.account), Invalid::Account)?;
+    require((1..=OPERATIONS).contains(&request.ops.len()), Invalid::OperationCount)?;
+    require(matches!(request.request_id.len(), 0 | ID_BYTES), Invalid::RequestId)?;
+    require(request.request_id.is_empty() || deadline != 0, Invalid::IdWithoutDeadline)?;
+    require(deadline <= now_unix_micros + DEADLINE_AHEAD_MICROS, Invalid::DeadlineTooFar)?;
+    for (index, op) in request.ops.iter().enumerate() {
+        let (key, value) = match op.kind.as_ref().ok_or(Invalid::UnknownOperation(index))? {
+            Kind::Get(get) => (&get.key, None),
+            Kind::Put(put) => (&put.key, Some(&put.value)),
+            Kind::Delete(delete) => (&delete.key, None),
+            Kind::Add(add) => (&add.key, None),
+            Kind::Expect(expect) => (&expect.key, expect.value.as_ref()),
+            Kind::Scan(scan) => {
+                // One byte more than a key, so that a scan can resume just after the longest key.
+                require(
+                    scan.start.len().max(scan.end.len()) <= NAME_BYTES + 1,
+                    Invalid::Key(index),
+                )?;
+                continue;
+            }
+        };
+        require(is_name(key), Invalid::Key(index))?;
+        require(value.is_none_or(|value| value.len() <= VALUE_BYTES), Invalid::Value(index))?;
+    }
+    require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
+}

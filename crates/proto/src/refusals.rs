@@ -1,0 +1,59 @@
+//! Refusals, as replies and as gRPC statuses.
+
+use crate::{Refusal, Reply, refusal::Reason, reply::Outcome};
+use tonic::{Code, Status, metadata::MetadataValue};
+
+/// The trailer that marks a gRPC error as a refusal, and names its reason.
+pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
+
+impl Refusal {
+    /// A refusal that needs no hint.
+    pub fn new(reason: Reason, message: impl Into<String>) -> Refusal {
+        Refusal { reason: reason.into(), message: message.into(), ..Refusal::default() }
+    }
+
+    /// Sends the client to `leader`, or to any other node if that is 0.
+    pub fn not_leader(leader: u32) -> Refusal {
+        Refusal { leader, ..Refusal::new(Reason::NotLeader, "") }
+    }
+
+    /// Asks the client to come back later. It has no message, so that overload allocates nothing.
+    pub fn busy(retry_after_micros: u32) -> Refusal {
+        Refusal { retry_after_micros, ..Refusal::new(Reason::Busy, "") }
+    }
+}
+
+impl Reply {
+    /// The refusal that this reply carries, if it is one.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        match &self.outcome {
+            Some(Outcome::Refusal(refusal)) => Some(refusal),
+            _ => None,
+        }
+    }
+}
+
+impl From<Refusal> for Reply {
+    fn from(refusal: Refusal) -> Reply {
+        Reply { outcome: Some(Outcome::Refusal(refusal)), ..Reply::default() }
+    }
+}
+
+impl From<Refusal> for Status {
+    fn from(refusal: Refusal) -> Status {
+        let reason = refusal.reason();
+        let code = match reason {
+            Reason::Busy => Code::ResourceExhausted,
+            Reason::Expired => Code::DeadlineExceeded,
+            Reason::NotLeader => Code::Unavailable,
+            Reason::Invalid => Code::InvalidArgument,
+            Reason::Denied => Code::PermissionDenied,
+            Reason::OutcomeUnknown | Reason::Unspecified => Code::Unknown,
+        };
+        let name = reason.as_str_name();
+        let message = if refusal.message.is_empty() { name } else { &refusal.message };
+        let mut status = Status::new(code, message);
+        status.metadata_mut().insert(REFUSAL_TRAILER, MetadataValue::from_static(name));
+        status
+    }
+}
