@@ -1,0 +1,100 @@
+//! What a node measures about itself: the wait in each stage of a request's way, and named
+//! counters and gauges. Recording takes no lock and allocates nothing.
+
+mod histogram;
+mod metric;
+mod prometheus;
+mod stage;
+
+pub use histogram::quantile_micros;
+pub use metric::{Counter, Gauge};
+pub use stage::Stage;
+
+use histogram::Histogram;
+use metric::{Metric, Source};
+use parking_lot::Mutex;
+use quillmark_proto::StageWait;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// One node's measurements. Share it by `Arc`.
+#[derive(Default)]
+pub struct Telemetry {
+    /// By stage, then quiet and backlogged.
+    waits: [[Histogram; 2]; Stage::ALL.len()],
+    metrics: Mutex<BTreeMap<String, Metric>>,
+}
+
+impl Telemetry {
+    /// Nothing measured yet.
+    pub fn new() -> Telemetry {
+        Telemetry::default()
+    }
+
+    /// Notes one wait in `stage`, by a quiet or a backlogged group.
+    pub fn record(&self, stage: Stage, backlogged: bool, wait: Duration) {
+        self.histogram(stage, backlogged).record(wait);
+    }
+
+    /// Every wait so far in one stage.
+    pub fn stage(&self, stage: Stage, backlogged: bool) -> StageWait {
+        let (bounds_micros, counts) = self.histogram(stage, backlogged).buckets().unzip();
+        StageWait { stage: stage.name().to_owned(), backlogged, bounds_micros, counts }
+    }
+
+    /// Every wait so far, in every stage.
+    pub fn stages(&self) -> Vec<StageWait> {
+        Stage::with_classes().map(|(stage, backlogged)| self.stage(stage, backlogged)).collect()
+    }
+
+    /// The counter called `name`, which must end in `_total`. It is made on first use.
+    pub fn counter(&self, name: &str, help: &str) -> Counter {
+        assert!(name.ends_with("_total"), "the counter {name} must end in _total");
+        match self.register(name, help, || Source::Counter(Counter::default())) {
+            Source::Counter(counter) => counter,
+            _ => panic!("{name} is not a counter"),
+        }
+    }
+
+    /// The gauge called `name`. It is made on first use.
+    pub fn gauge(&self, name: &str, help: &str) -> Gauge {
+        match self.register(name, help, || Source::Gauge(Gauge::default())) {
+            Source::Gauge(gauge) => gauge,
+            _ => panic!("{name} is not a gauge"),
+        }
+    }
+
+    /// Reports whatever `read` returns: as a counter if `name` ends in `_total`, else as a gauge.
+    pub fn gauge_with(
+        &self,
+        name: &str,
+        help: &str,
+        read: impl Fn() -> u64 + Send + Sync + 'static,
+    ) {
+        let metric = Metric { help: help.to_owned(), source: Source::Function(Arc::new(read)) };
+        self.metrics.lock().insert(name.to_owned(), metric);
+    }
+
+    /// The present value of every counter and gauge.
+    pub fn counters(&self) -> BTreeMap<String, u64> {
+        self.metrics().into_iter().map(|(name, metric)| (name, metric.source.read())).collect()
+    }
+
+    /// Everything, in Prometheus's text format.
+    pub fn prometheus(&self) -> String {
+        prometheus::Exposition(self).to_string()
+    }
+
+    fn histogram(&self, stage: Stage, backlogged: bool) -> &Histogram {
+        &self.waits[stage as usize][usize::from(backlogged)]
+    }
+
+    fn register(&self, name: &str, help: &str, make: impl FnOnce() -> Source) -> Source {
+        let new = || Metric { help: help.to_owned(), source: make() };
+        self.metrics.lock().entry(name.to_owned()).or_insert_with(new).source.clone()
+    }
+
+    /// A copy, so that no reader's function runs under the lock.
+    fn metrics(&self) -> BTreeMap<String, Metric> {
+        self.metrics.lock().clone()
+    }
+}

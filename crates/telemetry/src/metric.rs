@@ -1,0 +1,66 @@
+//! Counters and gauges.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+};
+
+/// A number that only rises. Clones share it.
+#[derive(Debug, Clone, Default)]
+pub struct Counter(Arc<AtomicU64>);
+
+impl Counter {
+    /// Raises it by `amount`.
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Relaxed);
+    }
+
+    /// Its present value.
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// A number that rises and falls. Clones share it.
+#[derive(Debug, Clone, Default)]
+pub struct Gauge(Arc<AtomicI64>);
+
+impl Gauge {
+    /// Replaces its value.
+    pub fn set(&self, value: u64) {
+        self.0.store(i64::try_from(value).unwrap_or(i64::MAX), Relaxed);
+    }
+
+    /// Raises it, or lowers it if `change` is negative.
+    pub fn add(&self, change: i64) {
+        self.0.fetch_add(change, Relaxed);
+    }
+
+    /// Its present value; 0 while one thread's fall has overtaken another's rise.
+    pub fn get(&self) -> u64 {
+        u64::try_from(self.0.load(Relaxed)).unwrap_or(0)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Metric {
+    pub(crate) help: String,
+    pub(crate) source: Source,
+}
+
+#[derive(Clone)]
+pub(crate) enum Source {
+    Counter(Counter),
+    Gauge(Gauge),
+    Function(Arc<dyn Fn() -> u64 + Send + Sync>),
+}
+
+impl Source {
+    pub(crate) fn read(&self) -> u64 {
+        match self {
+            Source::Counter(counter) => counter.get(),
+            Source::Gauge(gauge) => gauge.get(),
+            Source::Function(read) => read(),
+        }
+    }
+}
