@@ -1,0 +1,139 @@
+//! Proxies between nodes, so that links can be cut and healed without privileges.
+
+use std::{collections::BTreeSet, io, net::Ipv4Addr};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::{sync::watch, task::JoinSet};
+
+/// From one node to another.
+pub(crate) type Link = (u32, u32);
+
+/// The links between a cluster's nodes. Clones control the same links.
+///
+/// A cut is silent, like lost packets: nothing is closed, and what was sent on an open connection
+/// arrives late, once the link heals. Clients are never cut off, so they can still reach a node
+/// that wrongly believes it leads.
+#[derive(Debug, Clone, Default)]
+pub struct Network {
+    cuts: watch::Sender<BTreeSet<Link>>,
+}
+
+impl Network {
+    /// Holds back everything that `from` sends to `to`. The other direction is untouched.
+    pub fn cut(&self, from: u32, to: u32) {
+        self.cuts.send_if_modified(|cuts| cuts.insert((from, to)));
+    }
+
+    /// Undoes [`Network::cut`].
+    pub fn heal(&self, from: u32, to: u32) {
+        self.cuts.send_if_modified(|cuts| cuts.remove(&(from, to)));
+    }
+
+    /// Undoes every cut.
+    pub fn heal_all(&self) {
+        self.cuts.send_modify(BTreeSet::clear);
+    }
+
+    /// Listens on `port`, and returns the task that relays its connections to `target`.
+    pub(crate) async fn proxy(
+        &self,
+        port: u16,
+        route: Route,
+    ) -> io::Result<impl Future<Output = ()> + use<>> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let network = self.clone();
+        Ok(async move {
+            let mut relays = JoinSet::new();
+            loop {
+                if let Ok((caller, _)) = listener.accept().await {
+                    relays.spawn(network.clone().relay(caller, route.clone()));
+                }
+                while relays.try_join_next().is_some() {}
+            }
+        })
+    }
+
+    async fn relay(self, mut caller: TcpStream, route: Route) -> io::Result<()> {
+        if self.cuts.borrow().contains(&route.outward) {
+            // A real cut would not have let this connection form, so none of it may ever arrive.
+            let mut nowhere = tokio::io::sink();
+            tokio::select! {
+                _ = tokio::io::copy(&mut caller, &mut nowhere) => {}
+                () = self.whole(route.outward) => {}
+            }
+            return Ok(());
+        }
+        let mut callee = TcpStream::connect(&route.target).await?;
+        caller.set_nodelay(true)?;
+        callee.set_nodelay(true)?;
+        let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+        tokio::try_join!(
+            self.carry(from_caller, to_callee, route.outward),
+            self.carry(from_callee, to_caller, route.back),
+        )?;
+        Ok(())
+    }
+
+    async fn carry(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        link: Link,
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let read = from.read(&mut buffer).await;
+            // Even the news that a connection has closed does not cross a cut.
+            self.whole(link).await;
+            match read? {
+                0 => return to.shutdown().await,
+                length => to.write_all(&buffer[..length]).await?,
+            }
+        }
+    }
+
+    async fn whole(&self, link: Link) {
+        let mut cuts = self.cuts.subscribe();
+        cuts.wait_for(|cuts| !cuts.contains(&link)).await.expect("`self` holds the sender");
+    }
+}
+
+/// Where a proxy leads, and which cuts stop it.
+#[derive(Debug, Clone)]
+pub(crate) struct Route {
+    pub(crate) target: String,
+    /// Carries what the caller sends.
+    pub(crate) outward: Link,
+    /// Carries what the callee sends.
+    pub(crate) back: Link,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ports::Ports;
+
+    #[tokio::test]
+    async fn a_cut_holds_one_direction_until_it_heals() {
+        let (network, mut ports) = (Network::default(), Ports::default());
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let target = server.local_addr().unwrap().to_string();
+        let port = ports.free().unwrap();
+        let route = Route { target, outward: (1, 2), back: (2, 1) };
+        tokio::spawn(network.proxy(port, route).await.unwrap());
+        let mut caller = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+        let (mut callee, _) = server.accept().await.unwrap();
+
+        network.cut(1, 2);
+        caller.write_u8(7).await.unwrap();
+        for byte in 0..20 {
+            callee.write_u8(byte).await.unwrap();
+            assert_eq!(caller.read_u8().await.unwrap(), byte);
+        }
+        assert_eq!(callee.try_read(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+
+        network.heal(1, 2);
+        assert_eq!(callee.read_u8().await.unwrap(), 7);
+    }
+}

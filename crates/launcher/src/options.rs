@@ -1,0 +1,46 @@
+//! The shape of a local cluster.
+
+use std::path::PathBuf;
+use tonic::transport::ClientTlsConfig;
+
+/// What to start, and where.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The `quillmark` binary.
+    pub binary: PathBuf,
+    /// Receives `cluster.toml`, and for each node a `node-ID` directory and a `node-ID.log`.
+    pub directory: PathBuf,
+    /// How many nodes found the cluster. Their ids count from 1.
+    pub nodes: u32,
+    /// How many groups the cluster has.
+    pub groups: u64,
+    /// Node 1's client port; the others follow it. `None` picks free ports.
+    pub base_port: Option<u16>,
+    /// Appended to every node's command line.
+    pub node_arguments: Vec<String>,
+    /// Whether nodes reach each other through a [`Network`](crate::Network) that can be cut.
+    pub proxied: bool,
+    /// How to ask nodes for their status, if `node_arguments` turns TLS on.
+    pub tls: Option<ClientTlsConfig>,
+}
+
+impl Options {
+    /// A plain cluster on free ports.
+    pub fn new(
+        binary: impl Into<PathBuf>,
+        directory: impl Into<PathBuf>,
+        nodes: u32,
+        groups: u64,
+    ) -> Options {
+        Options {
+            binary: binary.into(),
+            directory: directory.into(),
+            nodes,
+            groups,
+            base_port: None,
+            node_arguments: Vec::new(),
+            proxied: false,
+            tls: None,
+        }
+    }
+}
