@@ -1,0 +1,98 @@
+//! Replies, as results.
+
+use bytes::Bytes;
+use quillmark_proto::{Aborted, Entry, OpResult, Reply, aborted, refusal::Reason, reply::Outcome};
+
+/// Every operation ran, and what they wrote is durable on a majority of the group.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Committed {
+    /// The request's place in its group's history.
+    pub version: u64,
+    /// One for each operation.
+    pub results: Vec<OpResult>,
+}
+
+/// What one scan found.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Page {
+    /// In ascending order of key.
+    pub entries: Vec<Entry>,
+    /// Where to start the next scan, if keys remain in the range.
+    pub next: Option<Bytes>,
+}
+
+/// Why a request was not committed. Except for [`Error::OutcomeUnknown`], it never will be.
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+pub enum Error {
+    /// A condition failed.
+    #[error("aborted at operation {op}: {}", explain(*reason))]
+    Aborted {
+        /// Which kind of condition.
+        reason: aborted::Reason,
+        /// The index of the operation that failed.
+        op: usize,
+        /// What its key held at that point.
+        current: Option<Bytes>,
+        /// The version that the request saw.
+        version: u64,
+    },
+    /// The group, its node or this client has more work than it accepts.
+    #[error("busy: try again later")]
+    Busy,
+    /// The deadline passed before the request could run.
+    #[error("the deadline passed before the request could run")]
+    Expired,
+    /// The request breaks a limit, so trying again cannot help.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    /// This client's certificate does not allow the request.
+    #[error("denied: {0}")]
+    Denied(String),
+    /// The group had no leader within reach before the deadline.
+    #[error("unavailable: no leader of the account's group answered in time")]
+    Unavailable,
+    /// A write was sent, and no answer came in time. It may have been applied, or may yet be.
+    #[error("outcome unknown: the write may or may not have been applied")]
+    OutcomeUnknown,
+}
+
+fn explain(reason: aborted::Reason) -> &'static str {
+    match reason {
+        aborted::Reason::Mismatch => "the key does not hold what was expected",
+        aborted::Reason::BelowFloor => "the sum would be below the floor",
+        aborted::Reason::NotANumber => "the key does not hold a number",
+        aborted::Reason::Overflow => "the sum would not fit in 64 bits",
+        aborted::Reason::Unspecified => "a condition failed",
+    }
+}
+
+impl TryFrom<Reply> for Committed {
+    type Error = Error;
+
+    fn try_from(Reply { outcome, version, .. }: Reply) -> Result<Committed, Error> {
+        match outcome.ok_or(Error::OutcomeUnknown)? {
+            Outcome::Done(done) => Ok(Committed { version, results: done.results }),
+            Outcome::Aborted(aborted) => {
+                let reason = aborted.reason();
+                let Aborted { op, current, .. } = aborted;
+                Err(Error::Aborted { reason, op: op as usize, current, version })
+            }
+            Outcome::Refusal(refusal) => Err(match refusal.reason() {
+                Reason::Busy => Error::Busy,
+                Reason::Expired => Error::Expired,
+                Reason::NotLeader => Error::Unavailable,
+                Reason::Invalid => Error::Invalid(refusal.message),
+                Reason::Denied => Error::Denied(refusal.message),
+                Reason::OutcomeUnknown | Reason::Unspecified => Error::OutcomeUnknown,
+            }),
+        }
+    }
+}
+
+impl From<OpResult> for Page {
+    fn from(OpResult { entries, more, .. }: OpResult) -> Page {
+        let last = entries.last().filter(|_| more);
+        let next = last.map(|entry| [&entry.key[..], &[0]].concat().into());
+        Page { entries, next }
+    }
+}

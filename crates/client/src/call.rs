@@ -1,0 +1,143 @@
+//! One request, from its submission to its answer.
+
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
+use std::time::Duration;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+
+/// How often a call asks again while its group has no leader within reach, before jitter.
+const POLL: Duration = Duration::from_millis(25);
+/// The poll slows to this as an outage drags on.
+const SLOWEST_POLL: Duration = Duration::from_millis(250);
+const FIRST_BACKOFF: Duration = Duration::from_millis(1);
+
+/// On the wire a tag names the call and the copy, so that a late refusal is not mistaken for the
+/// answer to the latest copy.
+#[derive(Clone, Copy)]
+pub(crate) struct Tag {
+    pub(crate) call: u64,
+    pub(crate) copy: u16,
+}
+
+impl From<Tag> for u64 {
+    fn from(tag: Tag) -> u64 {
+        tag.call << u16::BITS | u64::from(tag.copy)
+    }
+}
+
+impl From<u64> for Tag {
+    fn from(tag: u64) -> Tag {
+        Tag { call: tag >> u16::BITS, copy: tag as u16 }
+    }
+}
+
+/// The latest copy of a request, while its answer is awaited.
+#[derive(Clone, Copy)]
+pub(crate) struct Flight {
+    pub(crate) node: u32,
+    pub(crate) sent_at: Instant,
+}
+
+pub(crate) struct Call {
+    request: Request,
+    callback: Box<dyn FnOnce(Reply) + Send>,
+    permit: OwnedSemaphorePermit,
+    began: Instant,
+    pub(crate) group: u64,
+    pub(crate) deadline: Instant,
+    pub(crate) flight: Option<Flight>,
+    /// Redirects followed since the last pause.
+    pub(crate) hops: u8,
+    /// Whether the latest refusal was BUSY.
+    pub(crate) found_busy: bool,
+    copies: u16,
+    /// Copies that were sent and not definitely refused. Any of them may take effect.
+    copies_in_doubt: u32,
+    backoff: Duration,
+}
+
+impl Call {
+    pub(crate) fn new(
+        request: Request,
+        group: u64,
+        time_left: Duration,
+        permit: OwnedSemaphorePermit,
+        callback: Box<dyn FnOnce(Reply) + Send>,
+    ) -> Call {
+        let began = Instant::now();
+        Call {
+            request,
+            callback,
+            permit,
+            began,
+            group,
+            deadline: began + time_left,
+            flight: None,
+            hops: 0,
+            found_busy: false,
+            copies: 0,
+            copies_in_doubt: 0,
+            backoff: FIRST_BACKOFF,
+        }
+    }
+
+    /// The next copy to send, which differs from the others only in its tag.
+    pub(crate) fn launch(&mut self, id: u64, flight: Flight) -> Request {
+        self.copies = self.copies.wrapping_add(1);
+        self.copies_in_doubt += 1;
+        self.flight = Some(flight);
+        Request { tag: Tag { call: id, copy: self.copies }.into(), ..self.request.clone() }
+    }
+
+    /// Notes that one copy had no effect and never will.
+    pub(crate) fn rule_out_copy(&mut self) {
+        self.copies_in_doubt = self.copies_in_doubt.saturating_sub(1);
+    }
+
+    pub(crate) fn awaits(&self, copy: u16) -> bool {
+        self.flight.is_some() && copy == self.copies
+    }
+
+    pub(crate) fn was_resent(&self) -> bool {
+        self.copies > 1
+    }
+
+    pub(crate) fn may_have_written(&self) -> bool {
+        self.copies_in_doubt > 0 && self.request.writes()
+    }
+
+    /// The pause while waiting for a failover, which takes hundreds of milliseconds.
+    pub(crate) fn poll_interval(&self, now: Instant) -> Duration {
+        ((now - self.began) / 32).clamp(POLL, SLOWEST_POLL)
+    }
+
+    /// The pause after a setback that may pass at once. It doubles each time, up to the poll.
+    pub(crate) fn next_backoff(&mut self, now: Instant) -> Duration {
+        let backoff = self.backoff;
+        self.backoff = (backoff * 2).min(self.poll_interval(now));
+        backoff
+    }
+
+    pub(crate) fn answer(self, reply: Reply) {
+        // Released first, so that the callback may submit the next request.
+        drop(self.permit);
+        (self.callback)(Reply { tag: self.request.tag, ..reply });
+    }
+
+    /// Every refusal leaves through here, so that none denies a write that may have happened.
+    pub(crate) fn refuse(self, refusal: Refusal) {
+        let refusal = match self.may_have_written() {
+            true => Refusal::new(Reason::OutcomeUnknown, "a copy was sent and never answered"),
+            false => refusal,
+        };
+        self.answer(refusal.into());
+    }
+
+    /// Ends a call whose time has run out.
+    pub(crate) fn give_up(self) {
+        let refusal = match self.found_busy {
+            true => Refusal::busy(0),
+            false => Refusal::new(Reason::NotLeader, "no leader answered in time"),
+        };
+        self.refuse(refusal);
+    }
+}

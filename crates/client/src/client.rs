@@ -1,0 +1,175 @@
+//! The handle that callers hold.
+
+use crate::{
+    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, call::Call, lane,
+    refresh::SharedMap,
+};
+use bytes::Bytes;
+use quillmark_proto::{
+    Op, OpResult, Refusal, Reply, Request, limits, refusal::Reason, unix_micros,
+};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+/// A handle on a cluster. Clones are cheap, and share connections.
+#[derive(Clone)]
+pub struct Client {
+    lanes: Arc<[mpsc::UnboundedSender<Call>]>,
+    in_flight: Arc<Semaphore>,
+    map: SharedMap,
+    options: Arc<Options>,
+}
+
+impl Client {
+    /// Fetches the map from any of `seeds`, each a node's `host:port`.
+    /// The client's tasks run on the Tokio runtime that this is called from.
+    pub async fn connect(
+        seeds: impl IntoIterator<Item = impl ToString>,
+        options: Options,
+    ) -> Result<Client, ConnectError> {
+        assert!(options.connections_per_node > 0 && options.max_in_flight > 0);
+        let seeds = seeds.into_iter().map(|seed| seed.to_string()).collect();
+        let map = SharedMap::connect(seeds, &options).await?;
+        let options = Arc::new(options);
+        let lane = |_| lane::spawn(map.clone(), options.clone());
+        Ok(Client {
+            lanes: (0..options.connections_per_node).map(lane).collect(),
+            in_flight: Arc::new(Semaphore::new(options.max_in_flight)),
+            map,
+            options,
+        })
+    }
+
+    /// The latest map that this client has seen.
+    pub fn map(&self) -> Arc<Map> {
+        self.map.load().clone()
+    }
+
+    /// Opens a new connection to one node, for its `Cluster` and `Admin` services.
+    pub async fn node(&self, id: u32) -> Result<NodeConnection, ConnectError> {
+        let map = self.map();
+        let unknown = || ConnectError::new(&format!("node {id}"), "it is not in the map");
+        let address = map.address_of(id).ok_or_else(unknown)?;
+        NodeConnection::open(address, self.options.tls.as_ref()).await
+    }
+
+    /// Runs `ops` on `account`: in order, atomically, and at most once.
+    ///
+    /// Dropping the future does not withdraw the request.
+    pub async fn execute(
+        &self,
+        account: impl Into<Bytes>,
+        ops: impl IntoIterator<Item = Op>,
+    ) -> Result<Committed, Error> {
+        let (account, ops) = (account.into(), ops.into_iter().collect());
+        self.request(Request { account, ops, ..Request::default() }).await.try_into()
+    }
+
+    /// The value at `key`, if any.
+    pub async fn get(
+        &self,
+        account: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+    ) -> Result<Option<Bytes>, Error> {
+        Ok(self.execute_one(account, Op::get(key)).await?.value)
+    }
+
+    /// Sets `key` to `value`, and returns the group's new version.
+    pub async fn put(
+        &self,
+        account: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+    ) -> Result<u64, Error> {
+        Ok(self.execute(account, [Op::put(key, value)]).await?.version)
+    }
+
+    /// Adds `delta` to the number at `key` unless that takes it below `floor`, and returns the sum.
+    pub async fn add(
+        &self,
+        account: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        delta: i64,
+        floor: Option<i64>,
+    ) -> Result<i64, Error> {
+        let sum = self.execute_one(account, Op::add(key, delta, floor)).await?.value;
+        sum.and_then(|sum| str::from_utf8(&sum).ok()?.parse().ok()).ok_or(Error::OutcomeUnknown)
+    }
+
+    /// Up to `limit` keys in `[start, end)`. An empty `end` means no bound.
+    pub async fn scan(
+        &self,
+        account: impl Into<Bytes>,
+        start: impl Into<Bytes>,
+        end: impl Into<Bytes>,
+        limit: u32,
+    ) -> Result<Page, Error> {
+        Ok(self.execute_one(account, Op::scan(start, end, limit)).await?.into())
+    }
+
+    /// Like [`submit`](Client::submit), but waits: for room among those in flight, then the reply.
+    pub async fn request(&self, mut request: Request) -> Reply {
+        let time_left = self.settle_deadline(&mut request, unix_micros());
+        let room = tokio::time::timeout(time_left, self.in_flight.clone().acquire_owned()).await;
+        let (sender, reply) = oneshot::channel();
+        self.start(request, room.ok().and_then(Result::ok), |reply| drop(sender.send(reply)));
+        let stopped = |_| Refusal::new(Reason::OutcomeUnknown, "the runtime stopped").into();
+        reply.await.unwrap_or_else(stopped)
+    }
+
+    /// Sends `request` without blocking, from any thread, and calls `done` once with the answer.
+    ///
+    /// A missing deadline is filled in, and so is a write's missing `request_id`. The answer
+    /// echoes the request's `tag`, and comes no later than about 75 ms past the deadline. A refusal
+    /// covers every copy that was sent, so anything but `OUTCOME_UNKNOWN` means that nothing was
+    /// written. `NOT_LEADER` means that no leader answered in time.
+    ///
+    /// `done` must be quick: it runs on the client's task, or at once on this thread if the request
+    /// is invalid or [`Options::max_in_flight`] is reached, which is `BUSY`.
+    pub fn submit(&self, request: Request, done: impl FnOnce(Reply) + Send + 'static) {
+        self.start(request, self.in_flight.clone().try_acquire_owned().ok(), done);
+    }
+
+    fn start(
+        &self,
+        mut request: Request,
+        permit: Option<OwnedSemaphorePermit>,
+        done: impl FnOnce(Reply) + Send + 'static,
+    ) {
+        let tag = request.tag;
+        let Some(permit) = permit else {
+            return done(Reply { tag, ..Refusal::busy(0).into() });
+        };
+        let now = unix_micros();
+        let time_left = self.settle_deadline(&mut request, now);
+        if request.request_id.is_empty() && request.writes() {
+            request.request_id = rand::random::<[u8; limits::ID_BYTES]>().to_vec().into();
+        }
+        // Checked here as well, since an oversized request would break a stream that others share.
+        if let Err(invalid) = limits::check(&request, now) {
+            return done(Reply {
+                tag,
+                ..Refusal::new(Reason::Invalid, invalid.to_string()).into()
+            });
+        }
+        let group = self.map.load().group_of(&request.account);
+        let lane = &self.lanes[(group % self.lanes.len() as u64) as usize];
+        if let Err(unsent) = lane.send(Call::new(request, group, time_left, permit, Box::new(done)))
+        {
+            unsent.0.give_up();
+        }
+    }
+
+    /// Gives `request` a deadline if it has none, and returns the time left until it.
+    fn settle_deadline(&self, request: &mut Request, now_unix_micros: u64) -> Duration {
+        if request.deadline_unix_micros == 0 {
+            let timeout = self.options.timeout.as_micros() as u64;
+            request.deadline_unix_micros = now_unix_micros.saturating_add(timeout);
+        }
+        Duration::from_micros(request.deadline_unix_micros.saturating_sub(now_unix_micros))
+    }
+
+    async fn execute_one(&self, account: impl Into<Bytes>, op: Op) -> Result<OpResult, Error> {
+        self.execute(account, [op]).await?.results.pop().ok_or(Error::OutcomeUnknown)
+    }
+}

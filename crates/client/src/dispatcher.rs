@@ -1,0 +1,238 @@
+//! Where each call goes next, and when.
+
+use crate::{
+    call::{Call, Flight, Tag},
+    hints::Hints,
+    link::{Closure, Event},
+    links::Links,
+    refresh::SharedMap,
+};
+use quillmark_proto::{Refusal, Reply, refusal::Reason, reply::Outcome};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+use tokio::time::Instant;
+
+/// One pass over the open calls stands in for a timer on each.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+/// How long past its deadline a copy's answer is awaited, since any answer beats "unknown".
+const GRACE: Duration = Duration::from_millis(50);
+/// A copy unanswered for this long is sent again, even if its node answers others.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// Redirects followed without a pause. More than this means that the nodes disagree.
+const HOPS: u8 = 2;
+
+/// Which node a call should try.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Route {
+    /// The hinted leader, or else the first of the group's nodes that answers.
+    Leader,
+    /// The group's next node after this one, which was no help.
+    After(u32),
+}
+
+/// Every open call is either in flight or paused.
+pub(crate) struct Dispatcher {
+    calls: FxHashMap<u64, Call>,
+    last_id: u64,
+    paused: BinaryHeap<Reverse<(Instant, u64, Route)>>,
+    next_sweep: Option<Instant>,
+    hints: Hints,
+    links: Links,
+    map: SharedMap,
+    retry_busy: bool,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(links: Links, map: SharedMap, retry_busy: bool) -> Dispatcher {
+        Dispatcher {
+            calls: FxHashMap::default(),
+            last_id: 0,
+            paused: BinaryHeap::new(),
+            next_sweep: None,
+            hints: Hints::new(),
+            links,
+            map,
+            retry_busy,
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// When `handle_time` is next due.
+    pub(crate) fn next_wake(&self) -> Option<Instant> {
+        let resume = self.paused.peek().map(|Reverse((at, ..))| *at);
+        resume.into_iter().chain(self.next_sweep).min()
+    }
+
+    pub(crate) fn handle_call(&mut self, call: Call, now: Instant) {
+        self.last_id += 1;
+        self.next_sweep.get_or_insert(now + SWEEP_INTERVAL);
+        if now >= call.deadline {
+            return call.refuse(Refusal::new(Reason::Expired, "expired before it was sent"));
+        }
+        self.send(self.last_id, call, Route::Leader, now);
+    }
+
+    pub(crate) fn handle_event(&mut self, node: u32, event: Event, now: Instant) {
+        match event {
+            Event::Alive => self.links.heard_from(node),
+            Event::Replies(replies) => {
+                self.links.heard_from(node);
+                replies.into_iter().for_each(|reply| self.handle_reply(node, reply, now));
+            }
+            Event::Closed(closure) => self.handle_closure(node, &closure, now),
+        }
+    }
+
+    pub(crate) fn handle_time(&mut self, now: Instant) {
+        while let Some(&Reverse((at, id, route))) = self.paused.peek()
+            && at <= now
+        {
+            self.paused.pop();
+            // An earlier copy's answer may have ended the call meanwhile.
+            if let Some(call) = self.calls.remove(&id) {
+                self.send(id, call, route, now);
+            }
+        }
+        if self.next_sweep.is_some_and(|at| at <= now) {
+            self.sweep(now);
+            self.next_sweep = (!self.is_idle()).then(|| now + SWEEP_INTERVAL);
+        }
+    }
+
+    fn handle_reply(&mut self, node: u32, reply: Reply, now: Instant) {
+        let Tag { call: id, copy } = reply.tag.into();
+        let Some(mut call) = self.calls.remove(&id) else { return };
+        let Some(Outcome::Refusal(refusal)) = reply.outcome else {
+            if call.was_resent() {
+                self.hints.set(call.group, node);
+            }
+            return call.answer(reply);
+        };
+        if !matches!(refusal.reason(), Reason::OutcomeUnknown | Reason::Unspecified) {
+            call.rule_out_copy();
+        }
+        if call.awaits(copy) {
+            self.handle_refusal(node, id, call, refusal, now);
+        } else {
+            self.calls.insert(id, call);
+        }
+    }
+
+    fn handle_refusal(&mut self, node: u32, id: u64, mut call: Call, why: Refusal, now: Instant) {
+        call.found_busy = why.reason() == Reason::Busy;
+        match why.reason() {
+            Reason::NotLeader => self.redirect(node, why.leader, id, call, now),
+            // A write in doubt goes on whatever the options say: BUSY would be a lie.
+            Reason::Busy if self.retry_busy || call.may_have_written() => {
+                let asked = Duration::from_micros(why.retry_after_micros.into());
+                let pause = call.next_backoff(now).max(asked);
+                self.pause(id, call, Route::Leader, pause, now);
+            }
+            Reason::OutcomeUnknown | Reason::Unspecified => {
+                let pause = call.next_backoff(now);
+                self.pause(id, call, Route::After(node), pause, now);
+            }
+            Reason::Busy | Reason::Expired | Reason::Invalid | Reason::Denied => call.refuse(why),
+        }
+    }
+
+    fn redirect(&mut self, from: u32, leader: u32, id: u64, mut call: Call, now: Instant) {
+        self.map.suspect_stale();
+        let route = if leader == 0 || leader == from {
+            Route::After(from)
+        } else {
+            self.hints.set(call.group, leader);
+            if !self.links.usable(leader, &self.map.load(), now) {
+                // Its peers will soon give up on that leader too.
+                let pause = call.poll_interval(now);
+                return self.pause(id, call, Route::Leader, pause, now);
+            }
+            Route::Leader
+        };
+        call.hops += 1;
+        if call.hops <= HOPS {
+            self.send(id, call, route, now);
+        } else {
+            let pause = call.next_backoff(now);
+            self.pause(id, call, route, pause, now);
+        }
+    }
+
+    fn handle_closure(&mut self, node: u32, closure: &Closure, now: Instant) {
+        self.links.closed(node, now);
+        for (id, mut call) in self.take_flights(|_, flight| flight.node == node) {
+            if !matches!(closure, Closure::Broken) {
+                call.rule_out_copy();
+            }
+            match closure {
+                Closure::Denied(message) => call.refuse(Refusal::new(Reason::Denied, message)),
+                Closure::Unreachable | Closure::Broken => self.send(id, call, Route::Leader, now),
+            }
+        }
+    }
+
+    /// Takes calls away from silent nodes, resends forgotten ones, and ends those out of time.
+    fn sweep(&mut self, now: Instant) {
+        let flights = self.calls.values().filter_map(|call| call.flight);
+        let mut silent: FxHashSet<u32> = flights.map(|flight| flight.node).collect();
+        silent.retain(|&node| self.links.falls_silent(node));
+
+        let overdue = |call: &Call, flight: Flight| match now < call.deadline {
+            true => silent.contains(&flight.node) || now >= flight.sent_at + RESEND_AFTER,
+            false => now >= call.deadline + GRACE,
+        };
+        for (id, call) in self.take_flights(overdue) {
+            let route = call.flight.map_or(Route::Leader, |flight| Route::After(flight.node));
+            self.send(id, call, route, now);
+        }
+    }
+
+    /// Removes the calls in flight that `wanted` picks, and returns them oldest first.
+    fn take_flights(&mut self, wanted: impl Fn(&Call, Flight) -> bool) -> Vec<(u64, Call)> {
+        let picked = |_: &u64, call: &mut Call| call.flight.is_some_and(|it| wanted(call, it));
+        let mut calls: Vec<_> = self.calls.extract_if(picked).collect();
+        calls.sort_unstable_by_key(|(id, _)| *id);
+        calls
+    }
+
+    fn send(&mut self, id: u64, mut call: Call, route: Route, now: Instant) {
+        if now >= call.deadline {
+            return call.give_up();
+        }
+        if let Some(node) = self.choose(call.group, route, now) {
+            if self.links.send(node, call.launch(id, Flight { node, sent_at: now })) {
+                self.calls.insert(id, call);
+                return;
+            }
+            call.rule_out_copy();
+        }
+        self.map.suspect_stale();
+        let pause = call.poll_interval(now);
+        self.pause(id, call, Route::Leader, pause, now);
+    }
+
+    fn choose(&mut self, group: u64, route: Route, now: Instant) -> Option<u32> {
+        let map = self.map.load();
+        let nodes = map.nodes_of(group);
+        let (hint, skipped) = match route {
+            Route::Leader => (self.hints.get(group), 0),
+            Route::After(node) => {
+                (None, nodes.iter().position(|&other| other == node).map_or(0, |at| at + 1))
+            }
+        };
+        let rotation = nodes[skipped..].iter().chain(&nodes[..skipped]).copied();
+        hint.into_iter().chain(rotation).find(|&node| self.links.usable(node, &map, now))
+    }
+
+    /// Waits between `least` and twice that, so that calls refused together come back apart.
+    fn pause(&mut self, id: u64, mut call: Call, route: Route, least: Duration, now: Instant) {
+        let until = now + least.mul_f64(rand::random_range(1.0..2.0));
+        self.paused.push(Reverse((until.min(call.deadline), id, route)));
+        call.flight = None;
+        call.hops = 0;
+        self.calls.insert(id, call);
+    }
+}

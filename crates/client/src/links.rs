@@ -1,0 +1,87 @@
+//! A lane's links, and which nodes are worth sending to.
+
+use crate::{
+    Map, Options,
+    link::{Event, Link},
+};
+use quillmark_proto::Request;
+use rustc_hash::FxHashMap;
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::mpsc, time::Instant};
+
+/// A node is silent after this many sweeps that found requests waiting on it, with no reply in
+/// between. Counting sweeps, not time, keeps a client that was itself paused from blaming anyone.
+const SILENT_SWEEPS: u32 = 10;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+enum State {
+    Trusted {
+        link: Link,
+        unanswered_sweeps: u32,
+    },
+    /// Silent, or reconnecting. It gets no requests until it is heard from.
+    Doubted(Link),
+    Closed {
+        retry_at: Instant,
+    },
+}
+
+pub(crate) struct Links {
+    nodes: FxHashMap<u32, State>,
+    options: Arc<Options>,
+    events: mpsc::Sender<(u32, Event)>,
+}
+
+impl Links {
+    pub(crate) fn new(options: Arc<Options>, events: mpsc::Sender<(u32, Event)>) -> Links {
+        Links { nodes: FxHashMap::default(), options, events }
+    }
+
+    /// Whether `node` should get requests now. Asking is what connects to it, and reconnects.
+    pub(crate) fn usable(&mut self, node: u32, map: &Map, now: Instant) -> bool {
+        let first_use = match self.nodes.get(&node) {
+            Some(State::Trusted { .. }) => return true,
+            Some(State::Closed { retry_at }) if *retry_at <= now => false,
+            Some(_) => return false,
+            None => true,
+        };
+        let Some(address) = map.address_of(node) else { return false };
+        let link = Link::open(node, address.to_owned(), self.options.clone(), self.events.clone());
+        let state = match first_use {
+            true => State::Trusted { link, unanswered_sweeps: 0 },
+            false => State::Doubted(link),
+        };
+        self.nodes.insert(node, state);
+        first_use
+    }
+
+    /// Whether the request was queued.
+    pub(crate) fn send(&self, node: u32, request: Request) -> bool {
+        matches!(self.nodes.get(&node), Some(State::Trusted { link, .. }) if link.send(request))
+    }
+
+    pub(crate) fn heard_from(&mut self, node: u32) {
+        if let Some(State::Trusted { link, .. } | State::Doubted(link)) = self.nodes.remove(&node) {
+            self.nodes.insert(node, State::Trusted { link, unanswered_sweeps: 0 });
+        }
+    }
+
+    pub(crate) fn closed(&mut self, node: u32, now: Instant) {
+        self.nodes.insert(node, State::Closed { retry_at: now + RECONNECT_PAUSE });
+    }
+
+    /// Notes that a sweep found requests waiting on `node`, and says whether that makes it silent.
+    pub(crate) fn falls_silent(&mut self, node: u32) -> bool {
+        let Some(State::Trusted { unanswered_sweeps, .. }) = self.nodes.get_mut(&node) else {
+            return false;
+        };
+        *unanswered_sweeps += 1;
+        let silent = *unanswered_sweeps >= SILENT_SWEEPS;
+        if silent && let Some(State::Trusted { link, .. }) = self.nodes.remove(&node) {
+            // The stream stays open: if the node was only slow, its replies still count.
+            link.probe();
+            self.nodes.insert(node, State::Doubted(link));
+        }
+        silent
+    }
+}

@@ -1,0 +1,89 @@
+//! A connection to one particular node.
+
+use quillmark_proto::{
+    admin_client::AdminClient, cluster_client::ClusterClient, ledger_client::LedgerClient,
+};
+use std::{error::Error, iter, time::Duration};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+
+/// Large enough that flow control never holds back a stream of replies.
+const WINDOW_BYTES: u32 = 16 << 20;
+/// A map of a million spans fits.
+const MAP_BYTES: usize = 64 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A node could not be reached, or gave no usable map.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("cannot reach {address}: {reason}")]
+pub struct ConnectError {
+    /// The address, or addresses, tried.
+    pub address: String,
+    /// The root cause.
+    pub reason: String,
+}
+
+impl ConnectError {
+    pub(crate) fn new(address: &str, reason: impl Into<String>) -> ConnectError {
+        ConnectError { address: address.to_owned(), reason: reason.into() }
+    }
+
+    /// Keeps the innermost error, since the outer ones say only "transport error".
+    pub(crate) fn caused_by(address: &str, error: &(dyn Error + 'static)) -> ConnectError {
+        let root = iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        match root.downcast_ref::<tonic::Status>() {
+            Some(status) => ConnectError::new(address, status.message()),
+            None => ConnectError::new(address, root.to_string()),
+        }
+    }
+}
+
+/// One node's gRPC services, with no routing and no retries. Clones share the connection.
+#[derive(Debug, Clone)]
+pub struct NodeConnection {
+    channel: Channel,
+}
+
+impl NodeConnection {
+    /// Connects to `address`, which is `host:port`.
+    pub async fn open(
+        address: &str,
+        tls: Option<&ClientTlsConfig>,
+    ) -> Result<NodeConnection, ConnectError> {
+        let connect = async { endpoint(address, tls)?.connect().await };
+        match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
+            Ok(Ok(channel)) => Ok(NodeConnection { channel }),
+            Ok(Err(error)) => Err(ConnectError::caused_by(address, &error)),
+            Err(_) => Err(ConnectError::new(address, "timed out")),
+        }
+    }
+
+    /// `Execute` and `Pipeline`.
+    pub fn ledger(&self) -> LedgerClient<Channel> {
+        LedgerClient::new(self.channel.clone())
+    }
+
+    /// `GetMap`, `Move` and `GetStatus`.
+    pub fn cluster(&self) -> ClusterClient<Channel> {
+        ClusterClient::new(self.channel.clone()).max_decoding_message_size(MAP_BYTES)
+    }
+
+    /// `Inspect`, `Change`, `Release` and `InjectFault`.
+    pub fn admin(&self) -> AdminClient<Channel> {
+        AdminClient::new(self.channel.clone())
+    }
+}
+
+fn endpoint(
+    address: &str,
+    tls: Option<&ClientTlsConfig>,
+) -> Result<Endpoint, tonic::transport::Error> {
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+        .tcp_nodelay(true)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES);
+    match tls {
+        Some(tls) => endpoint.tls_config(tls.clone()),
+        None => Ok(endpoint),
+    }
+}

@@ -1,0 +1,34 @@
+//! What a caller may tune.
+
+use std::time::Duration;
+use tonic::transport::ClientTlsConfig;
+
+/// Settings for a [`Client`](crate::Client).
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The time allowed to connect, and to a request that names no deadline. Under 60 s.
+    pub timeout: Duration,
+    /// Each is served by its own task. One group's requests always share a connection.
+    pub connections_per_node: usize,
+    /// The most requests that may await an answer at once.
+    pub max_in_flight: usize,
+    /// How long a batch waits to grow. It costs latency, and pays where packets are scarce.
+    pub linger: Duration,
+    /// Whether to back off and try again when a node is busy, rather than say so at once.
+    pub retry_busy: bool,
+    /// Credentials for mutual TLS. Without them, connections are plain.
+    pub tls: Option<ClientTlsConfig>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            timeout: Duration::from_secs(5),
+            connections_per_node: 1,
+            max_in_flight: 65_536,
+            linger: Duration::ZERO,
+            retry_busy: true,
+            tls: None,
+        }
+    }
+}
