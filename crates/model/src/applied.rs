@@ -1,0 +1,56 @@
+//! The state that committed entries are applied to.
+
+use crate::{CopyId, GroupId, Membership, Position, ReplicaId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// How far one copy of a group's data has got. It is written atomically with that data, and it
+/// heads every snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// The replica that owns the copy.
+    pub replica: ReplicaId,
+    /// Which copy it is.
+    pub copy: CopyId,
+    /// The last entry applied.
+    pub position: Position,
+    /// The membership as of that entry.
+    pub membership: Membership,
+    /// The ledger's own summary of the group. Empty for a group that was never written.
+    pub summary: Bytes,
+}
+
+/// A key within a copy, and its new value or `None` to delete it.
+pub type Change = (Vec<u8>, Option<Bytes>);
+
+/// A node's state store. Calls may block on the disk, and none can fail: a store that cannot give
+/// the right answer stops the node.
+///
+/// Writes need not be durable on return, because the log can replay them. They are atomic, and
+/// they become durable in the order they were made.
+pub trait Data {
+    /// The group's current copy, if it has one here.
+    fn applied(&self, group: GroupId) -> Option<Applied>;
+
+    /// The value of `key` in a copy.
+    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes>;
+
+    /// Shows `visit` the keys in `[start, end)` of a copy, ascending, until it returns false.
+    fn scan(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    );
+
+    /// Advances the current copy.
+    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]);
+
+    /// Makes `applied.copy` current, and queues any other current copy for cleanup.
+    fn install(&self, group: GroupId, applied: &Applied);
+
+    /// Queues the current copy, if there is one, for cleanup. Returns at once.
+    fn destroy(&self, group: GroupId);
+}

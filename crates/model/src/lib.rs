@@ -1,0 +1,22 @@
+//! The vocabulary that the parts of a node share: names, messages, durable records, and the two
+//! traits through which a replica sees everything outside itself.
+
+mod applied;
+mod ids;
+mod log;
+mod membership;
+mod message;
+mod time;
+mod witness;
+mod world;
+
+pub use applied::{Applied, Change, Data};
+pub use ids::{
+    BootId, ClusterId, CopyId, DIRECTORY, DiskId, GroupId, MapVersion, NodeId, ReplicaId,
+};
+pub use log::{Entry, EntryKind, HardState, LogRecord, Position, Stored, Tail};
+pub use membership::{Assignment, Membership, Replicas};
+pub use message::{Body, Envelope, Urgency};
+pub use time::Moment;
+pub use witness::{Stamp, Witness};
+pub use world::{Founding, Presence, Willingness, World};

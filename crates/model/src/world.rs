@@ -1,0 +1,59 @@
+//! What a replica may know about the cluster.
+
+use crate::{Assignment, BootId, GroupId, NodeId, ReplicaId, Replicas};
+
+/// One node's view of the map and of its peers, fixed for the length of a turn.
+///
+/// Replicas have no ticks, so whenever an answer here changes, the groups that it concerns are
+/// sent a review.
+pub trait World {
+    /// This node.
+    fn node(&self) -> NodeId;
+
+    /// What the map, as durably stored here, says about `group`.
+    fn assignment(&self, group: GroupId) -> Option<&Assignment>;
+
+    /// The replica of `group`, wanted or leaving, that belongs on this node's present disk.
+    fn own_replica(&self, group: GroupId) -> Option<ReplicaId>;
+
+    /// How `group` was founded, if this very disk was one of its founders.
+    fn founding(&self, group: GroupId) -> Option<Founding>;
+
+    /// Whether this node's replica of `group` is known not to have forgotten anything.
+    fn vouched(&self, group: GroupId) -> bool;
+
+    /// The state of the node that hosts `replica`, which may be this one. `None` unless it is heard
+    /// both ways, its log makes progress, and it still has the disk that `replica` was made on.
+    fn presence(&self, replica: ReplicaId) -> Option<Presence>;
+
+    /// Whether `observer`, a live peer, last reported `subject` as present in `boot`.
+    fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool;
+}
+
+/// A group's first members. The first of them leads term 1 without an election, but only within
+/// the boot in which it took part in the founding.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Founding {
+    pub voters: Replicas,
+    pub leader_boot: BootId,
+}
+
+/// A live node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Presence {
+    pub boot: BootId,
+    pub willingness: Willingness,
+}
+
+/// How fit a live node is to lead.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Willingness {
+    /// It should lead the groups that prefer it.
+    Willing,
+    /// It came back moments ago. It keeps what it leads, but is handed nothing yet.
+    Settling,
+    /// Its disk is slow, it is drained, or it is shutting down. It should hand everything over.
+    Unwilling,
+}
