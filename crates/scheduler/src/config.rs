@@ -1,0 +1,36 @@
+//! The limits of a turn, a batch and a mailbox.
+
+/// How a pool shares out its time. Cost is roughly bytes.
+#[derive(Debug, Clone, Copy)]
+pub struct Config {
+    /// The most messages in one turn.
+    pub turn_messages: u32,
+    /// A turn ends once it has cost this much.
+    pub turn_cost: u64,
+    /// [`Router::try_send`](crate::Router::try_send) refuses while a mailbox holds more than this.
+    pub mailbox_cost: u64,
+    /// How many quiet groups a worker takes on before it is worth waking another.
+    pub min_batch: usize,
+    /// The most quiet groups in a batch. A backlogged group is always a batch of its own.
+    pub max_batch: usize,
+}
+
+impl Default for Config {
+    /// For handlers that only compute, where a turn is often cheaper than waking a thread.
+    fn default() -> Config {
+        Config {
+            turn_messages: 128,
+            turn_cost: 64 << 10,
+            mailbox_cost: 4 << 20,
+            min_batch: 16,
+            max_batch: 32,
+        }
+    }
+}
+
+impl Config {
+    /// For handlers that may wait on a disk, and so hold up the rest of their batch.
+    pub fn blocking() -> Config {
+        Config { min_batch: 2, max_batch: 8, ..Config::default() }
+    }
+}

@@ -1,0 +1,70 @@
+//! A group's mail, as one turn sees it.
+
+use crate::{
+    Config,
+    mailbox::{Mailbox, Spent},
+    sync::Mutex,
+};
+use std::time::Duration;
+
+/// What a turn, and each message in it, adds to a group's recent use however few bytes it holds.
+const OVERHEAD: u64 = 128;
+
+/// Yields a group's messages in order, until there are none or the turn's budget is spent.
+/// Whatever is left unread earns the group another turn.
+pub struct Inbox<'a, M> {
+    mailbox: &'a Mutex<Mailbox<M>>,
+    config: &'a Config,
+    messages: u32,
+    cost: u64,
+    backlogged: bool,
+    waited: Duration,
+}
+
+impl<'a, M> Inbox<'a, M> {
+    pub(crate) fn new(
+        mailbox: &'a Mutex<Mailbox<M>>,
+        config: &'a Config,
+        backlogged: bool,
+        waited: Duration,
+    ) -> Inbox<'a, M> {
+        Inbox { mailbox, config, messages: 0, cost: 0, backlogged, waited }
+    }
+
+    /// Adds cost that was found during the turn, such as the bytes that a read returned.
+    pub fn charge(&mut self, cost: u32) {
+        self.cost += u64::from(cost);
+    }
+
+    /// Whether this turn came from the queue of groups that have used much lately.
+    pub fn backlogged(&self) -> bool {
+        self.backlogged
+    }
+
+    /// How long the group was ready before this turn began.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    pub(crate) fn spent(&self) -> Spent {
+        Spent {
+            cost: self.cost + OVERHEAD * (u64::from(self.messages) + 1),
+            whole_budget: self.messages >= self.config.turn_messages
+                || self.cost >= self.config.turn_cost,
+        }
+    }
+}
+
+impl<M> Iterator for Inbox<'_, M> {
+    type Item = M;
+
+    fn next(&mut self) -> Option<M> {
+        if self.messages > 0 && self.spent().whole_budget {
+            return None;
+        }
+        let (message, cost) = self.mailbox.lock().pop()?;
+        self.messages += 1;
+        self.charge(cost);
+        Some(message)
+    }
+}

@@ -1,0 +1,30 @@
+//! A fair batch system: very many small state machines, called groups, on a few threads.
+//!
+//! Each group has a key, a state and a mailbox. A [`Router`] delivers mail; a [`Pool`] of workers
+//! takes ready groups in batches and gives each a bounded turn with a [`Handler`].
+//!
+//! - One worker owns a group at a time, and mail is read in the order it was sent.
+//! - Groups that have used little lately go first. Backlogged ones share the rest evenly, and are
+//!   guaranteed a part.
+//! - A group with mail left goes back to the shared queue. It never stays with its worker.
+//! - A group with no mail and no timer costs no time, and an idle pool never wakes.
+
+mod config;
+mod dispatcher;
+mod inbox;
+mod mailbox;
+#[cfg(test)]
+mod model_check;
+mod pool;
+mod ready;
+mod router;
+mod sync;
+mod timers;
+mod usage;
+mod worker;
+
+pub use config::Config;
+pub use inbox::Inbox;
+pub use pool::{BusyTime, Pool};
+pub use router::Router;
+pub use worker::Handler;

@@ -1,0 +1,153 @@
+//! One group's mail, and whose move it is.
+//!
+//! ```text
+//!          mail, wake, timer            a worker
+//!   Idle ---------------------> Ready ----------> Running
+//!    ^                            ^   mail or wake   |
+//!    |                            +------------------+
+//!    +-----------------------------------------------+
+//! ```
+//!
+//! Every method that returns a [`Class`] has made the group ready, and its caller must queue it.
+//! That happens once per turn, which is why no two workers ever hold the same group.
+
+use crate::{ready::Class, usage::Usage};
+use std::{collections::VecDeque, time::Instant};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Idle,
+    Ready,
+    Running { woken: bool },
+}
+
+/// What a turn used.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Spent {
+    pub(crate) cost: u64,
+    pub(crate) whole_budget: bool,
+}
+
+pub(crate) struct Mailbox<M> {
+    phase: Phase,
+    mail: VecDeque<(M, u32)>,
+    cost: u64,
+    usage: Usage,
+    last_turn_cost: u32,
+    timer: Option<Instant>,
+}
+
+impl<M> Mailbox<M> {
+    pub(crate) fn new() -> Mailbox<M> {
+        Mailbox {
+            phase: Phase::Idle,
+            mail: VecDeque::new(),
+            cost: 0,
+            usage: Usage::default(),
+            last_turn_cost: 0,
+            timer: None,
+        }
+    }
+
+    /// The cost of the unread mail.
+    pub(crate) fn cost(&self) -> u64 {
+        self.cost
+    }
+
+    #[must_use]
+    pub(crate) fn push(&mut self, message: M, cost: u32, now: Instant) -> Option<Class> {
+        self.mail.push_back((message, cost));
+        self.cost += u64::from(cost);
+        self.leave_idle(now)
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<(M, u32)> {
+        self.mail.pop_front().inspect(|&(_, cost)| self.cost -= u64::from(cost))
+    }
+
+    /// Asks for a turn that begins after this call.
+    #[must_use]
+    pub(crate) fn wake(&mut self, now: Instant) -> Option<Class> {
+        if let Phase::Running { woken } = &mut self.phase {
+            *woken = true;
+        }
+        self.leave_idle(now)
+    }
+
+    /// Returns the timer that `timer` replaces.
+    pub(crate) fn replace_timer(&mut self, timer: Option<Instant>) -> Option<Instant> {
+        std::mem::replace(&mut self.timer, timer)
+    }
+
+    /// A group that is not idle needs no extra turn: if the one under way still wants this timer,
+    /// it will set it again.
+    #[must_use]
+    pub(crate) fn fire(&mut self, due: Instant, now: Instant) -> Option<Class> {
+        self.timer.take_if(|timer| *timer == due)?;
+        self.leave_idle(now)
+    }
+
+    pub(crate) fn begin_turn(&mut self) {
+        assert_eq!(self.phase, Phase::Ready, "a group was queued twice");
+        self.phase = Phase::Running { woken: false };
+    }
+
+    /// Ends a turn. Senders do not queue a running group, so this must look for their mail.
+    #[must_use]
+    pub(crate) fn release(&mut self, spent: Spent, now: Instant) -> Option<Class> {
+        let Phase::Running { woken } = self.phase else { panic!("released a group twice") };
+        self.phase = Phase::Idle;
+        self.usage.spend(spent.cost, now);
+        self.last_turn_cost = u32::try_from(spent.cost).unwrap_or(u32::MAX);
+        if self.mail.is_empty() {
+            self.mail = VecDeque::new();
+            return if woken { self.leave_idle(now) } else { None };
+        }
+        let class = self.leave_idle(now);
+        if spent.whole_budget { Some(self.backlogged()) } else { class }
+    }
+
+    fn leave_idle(&mut self, now: Instant) -> Option<Class> {
+        (self.phase == Phase::Idle).then(|| {
+            self.phase = Phase::Ready;
+            if self.usage.is_heavy(now) { self.backlogged() } else { Class::Quiet }
+        })
+    }
+
+    fn backlogged(&self) -> Class {
+        Class::Backlogged { last_turn_cost: self.last_turn_cost }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    const LITTLE: Spent = Spent { cost: 1, whole_budget: false };
+
+    #[test]
+    fn an_idle_mailbox_is_small_and_holds_no_buffer() {
+        let (mut mailbox, now) = (Mailbox::new(), Instant::now());
+        assert_eq!(mailbox.push([0u8; 200], 1, now), Some(Class::Quiet));
+        mailbox.begin_turn();
+        mailbox.pop();
+        assert_eq!(mailbox.release(LITTLE, now), None);
+        assert_eq!(mailbox.mail.capacity(), 0);
+        assert!(size_of_val(&mailbox) <= 80);
+    }
+
+    #[test]
+    fn a_timer_that_was_replaced_or_rings_during_a_turn_causes_no_turn() {
+        let (mut mailbox, now) = (Mailbox::<()>::new(), Instant::now());
+        let later = now + Duration::from_secs(1);
+        mailbox.replace_timer(Some(later));
+        assert_eq!(mailbox.fire(now, now), None);
+
+        assert!(mailbox.wake(now).is_some());
+        mailbox.begin_turn();
+        assert_eq!(mailbox.fire(later, later), None);
+        assert_eq!(mailbox.replace_timer(None), None, "the same time must be set anew");
+        assert_eq!(mailbox.release(LITTLE, later), None);
+    }
+}

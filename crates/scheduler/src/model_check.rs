@@ -1,0 +1,83 @@
+//! The real router, mailbox, dispatcher and workers under every interleaving that loom finds with
+//! a few preemptions. Lost mail or a lost wake-up leaves every thread asleep, which loom reports
+//! as a deadlock; a group queued twice trips the mailbox's assertions.
+
+use crate::{Config, Handler, Inbox, Router, worker::Worker};
+use loom::{
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+};
+use std::{sync::Arc, time::Instant};
+
+type Numbers = Router<Vec<u8>, u8>;
+
+/// Keeps what it is sent, and stops the pool once `finished` says so.
+struct Collector<F> {
+    router: Numbers,
+    finished: F,
+}
+
+impl<F: Fn(&[u8]) -> bool + Send + 'static> Handler for Collector<F> {
+    type State = Vec<u8>;
+    type Message = u8;
+
+    fn create(&mut self, _: u64) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn turn(&mut self, _: u64, seen: &mut Vec<u8>, inbox: &mut Inbox<'_, u8>) -> Option<Instant> {
+        seen.extend(inbox);
+        if (self.finished)(seen) {
+            self.router.0.dispatcher.stop();
+        }
+        None
+    }
+}
+
+fn check(model: impl Fn() + Send + Sync + 'static) {
+    let mut builder = loom::model::Builder::new();
+    builder.preemption_bound = Some(3);
+    builder.check(model);
+}
+
+/// Runs `send` beside two workers, until they stop.
+fn run(
+    turn_messages: u32,
+    finished: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
+    send: impl FnOnce(&Numbers),
+) -> Numbers {
+    let router = Router::new(Config { turn_messages, ..Config::default() });
+    let workers = [finished.clone(), finished].map(|finished| {
+        let handler = Collector { router: router.clone(), finished };
+        let worker = Worker { router: router.clone(), handler };
+        thread::spawn(move || worker.run(|_| ()))
+    });
+    send(&router);
+    workers.into_iter().for_each(|worker| worker.join().unwrap());
+    router
+}
+
+#[test]
+fn mail_sent_during_a_release_is_read_once_and_in_order() {
+    for turn_messages in [1, 8] {
+        check(move || {
+            let send = |router: &Numbers| (1..=2).for_each(|number| router.send(0, number, 1));
+            let router = run(turn_messages, |seen| seen.len() == 2, send);
+            assert_eq!(router.inspect(0, Vec::clone), Some(vec![1, 2]));
+        });
+    }
+}
+
+#[test]
+fn a_wake_is_followed_by_a_turn_that_sees_what_came_before_it() {
+    check(|| {
+        let flag = Arc::new(AtomicBool::new(false));
+        let raised = flag.clone();
+        let wake_twice = |router: &Numbers| {
+            router.wake(0);
+            flag.store(true, SeqCst);
+            router.wake(0);
+        };
+        run(1, move |_| raised.load(SeqCst), wake_twice);
+    });
+}

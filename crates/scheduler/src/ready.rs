@@ -1,0 +1,165 @@
+//! Who runs next, and how many workers that is worth. Free of threads and clocks.
+
+use crate::Config;
+use std::collections::{BTreeMap, VecDeque};
+
+/// While both kinds wait, a backlogged group gets a turn after this many batches of quiet ones.
+const QUIET_BATCHES_IN_A_ROW: u32 = 3;
+
+/// Which of the two queues a ready group joins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Quiet,
+    Backlogged { last_turn_cost: u32 },
+}
+
+pub(crate) struct ReadyQueue<T> {
+    config: Config,
+    quiet: VecDeque<T>,
+    /// By virtual time, then by arrival. A group is put as far past `virtual_time` as its last turn
+    /// cost, so groups share cost evenly even if one message costs many budgets.
+    backlogged: BTreeMap<(u64, u64), T>,
+    virtual_time: u64,
+    arrivals: u64,
+    quiet_streak: u32,
+}
+
+impl<T> ReadyQueue<T> {
+    pub(crate) fn new(config: Config) -> ReadyQueue<T> {
+        assert!((1..=config.max_batch).contains(&config.min_batch), "{config:?}");
+        ReadyQueue {
+            config,
+            quiet: VecDeque::new(),
+            backlogged: BTreeMap::new(),
+            virtual_time: 0,
+            arrivals: 0,
+            quiet_streak: 0,
+        }
+    }
+
+    pub(crate) fn push(&mut self, group: T, class: Class) {
+        match class {
+            Class::Quiet => self.quiet.push_back(group),
+            Class::Backlogged { last_turn_cost } => {
+                self.arrivals += 1;
+                let start = self.virtual_time + u64::from(last_turn_cost);
+                self.backlogged.insert((start, self.arrivals), group);
+            }
+        }
+    }
+
+    /// Adds to `batch` either a share of the quiet groups or one backlogged group. The two never
+    /// mix, because nothing in a batch is finished until all of it is.
+    pub(crate) fn take(&mut self, other_free_workers: usize, batch: &mut Vec<T>) {
+        if (self.quiet.is_empty() || self.quiet_streak >= QUIET_BATCHES_IN_A_ROW)
+            && let Some(((start, _), group)) = self.backlogged.pop_first()
+        {
+            self.virtual_time = start;
+            self.quiet_streak = 0;
+            return batch.push(group);
+        }
+        let share = self.quiet.len().div_ceil(other_free_workers + 1);
+        let size = share.clamp(self.config.min_batch, self.config.max_batch).min(self.quiet.len());
+        batch.extend(self.quiet.drain(..size));
+        self.quiet_streak += u32::from(!self.backlogged.is_empty());
+    }
+
+    /// How many workers it would be worth waking for what is queued.
+    pub(crate) fn workers_wanted(&self) -> usize {
+        self.quiet.len().div_ceil(self.config.min_batch) + self.backlogged.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOT: Class = Class::Backlogged { last_turn_cost: 100 };
+    const QUIET_GROUP: usize = usize::MAX;
+
+    /// Workers that finish their batches in rotation, beside hot groups that never run dry.
+    struct Simulation {
+        queue: ReadyQueue<usize>,
+        batches: Vec<Vec<usize>>,
+        next: usize,
+    }
+
+    impl Simulation {
+        fn new(workers: usize, hot_groups: usize) -> Simulation {
+            let mut queue = ReadyQueue::new(Config::default());
+            (0..hot_groups).for_each(|group| queue.push(group, HOT));
+            Simulation { queue, batches: vec![Vec::new(); workers], next: 0 }
+        }
+
+        /// Returns the batch that the next worker takes.
+        fn step(&mut self) -> &[usize] {
+            self.next = (self.next + 1) % self.batches.len();
+            let batch = &mut self.batches[self.next];
+            for group in batch.drain(..).filter(|&group| group != QUIET_GROUP) {
+                self.queue.push(group, HOT);
+            }
+            self.queue.take(0, batch);
+            batch
+        }
+    }
+
+    #[test]
+    fn hot_groups_spread_over_the_workers() {
+        let mut simulation = Simulation::new(8, 5);
+        assert_eq!(simulation.queue.workers_wanted(), 5);
+        for step in 0..1_000 {
+            assert!(simulation.step().len() <= 1, "one worker holds several hot groups");
+            let busy = simulation.batches.iter().filter(|batch| !batch.is_empty()).count();
+            assert!(step < 8 || busy == 5, "a hot group waits while a worker idles");
+        }
+    }
+
+    #[test]
+    fn a_quiet_group_waits_for_at_most_one_more_hot_turn_however_many_are_queued() {
+        for hot_groups in [5, 8, 100] {
+            let mut simulation = Simulation::new(8, hot_groups);
+            for round in 0..1_000 {
+                simulation.queue.push(QUIET_GROUP, Class::Quiet);
+                assert!((0..2).any(|_| simulation.step() == [QUIET_GROUP]));
+                for _ in 0..round / 10 % 3 {
+                    simulation.step();
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_flood_of_quiet_groups_leaves_hot_ones_their_share() {
+        let mut simulation = Simulation::new(1, 2);
+        (0..100_000).for_each(|_| simulation.queue.push(QUIET_GROUP, Class::Quiet));
+        let turns: Vec<usize> = (0..800).map(|_| simulation.step()[0]).collect();
+        for group in 0..2 {
+            assert_eq!(turns.iter().filter(|&&taken| taken == group).count(), 100);
+        }
+    }
+
+    #[test]
+    fn backlogged_groups_share_cost_rather_than_turns() {
+        let (costs, mut spent) = ([100, 1_000], [0u32; 2]);
+        let (mut queue, mut batch) = (ReadyQueue::new(Config::default()), Vec::new());
+        (0..2).for_each(|group| queue.push(group, HOT));
+        for _ in 0..1_000 {
+            queue.take(0, &mut batch);
+            let group = batch.pop().unwrap();
+            spent[group] += costs[group];
+            queue.push(group, Class::Backlogged { last_turn_cost: costs[group] });
+            assert!(spent[0].abs_diff(spent[1]) <= 1_000);
+        }
+    }
+
+    #[test]
+    fn a_batch_is_sized_to_what_is_ready_and_who_is_free() {
+        for (ready, other_free_workers, size) in [(3, 7, 3), (40, 7, 16), (80, 3, 20), (80, 0, 32)]
+        {
+            let (mut queue, mut batch) = (ReadyQueue::new(Config::default()), Vec::new());
+            (0..ready).for_each(|group| queue.push(group, Class::Quiet));
+            queue.take(other_free_workers, &mut batch);
+            assert_eq!(batch, Vec::from_iter(0..size));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The scheduler on real threads.
+
+use quillmark_scheduler::{Config, Handler, Inbox, Pool, Router};
+use std::{
+    sync::{Arc, Barrier, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// A handler made of a closure, over groups that remember one number.
+#[derive(Clone)]
+struct Turns<F>(F);
+
+impl<F> Handler for Turns<F>
+where
+    F: FnMut(u64, &mut u64, &mut Inbox<'_, u64>) -> Option<Instant> + Send + 'static,
+{
+    type State = u64;
+    type Message = u64;
+
+    fn create(&mut self, _: u64) -> u64 {
+        0
+    }
+
+    fn turn(&mut self, key: u64, state: &mut u64, inbox: &mut Inbox<'_, u64>) -> Option<Instant> {
+        self.0(key, state, inbox)
+    }
+}
+
+fn start<F>(router: &Router<u64, u64>, workers: usize, turn: F) -> Pool
+where
+    F: FnMut(u64, &mut u64, &mut Inbox<'_, u64>) -> Option<Instant> + Clone + Send + 'static,
+{
+    Pool::start(router, "test", workers, |_| Turns(turn.clone()))
+}
+
+fn take<T>(receiver: &mpsc::Receiver<T>, count: usize) -> Vec<T> {
+    (0..count).map(|_| receiver.recv_timeout(Duration::from_secs(30)).unwrap()).collect()
+}
+
+#[test]
+fn every_message_arrives_once_and_in_order() {
+    const EACH: u64 = 2_000;
+    let router = Router::new(Config::default());
+    let (finished, done) = mpsc::channel();
+    let pool = start(&router, 8, move |key, next, inbox| {
+        for message in inbox {
+            assert_eq!(message, *next);
+            *next += 1;
+            if *next == EACH {
+                finished.send(key).unwrap();
+            }
+        }
+        None
+    });
+    thread::scope(|scope| {
+        for keys in [0..1, 1..10, 10..100, 100..400] {
+            scope.spawn(|| {
+                let keys = Vec::from_iter(keys);
+                (0..EACH).for_each(|n| keys.iter().for_each(|&key| router.send(key, n, 100)));
+            });
+        }
+    });
+    take(&done, 400);
+    assert_eq!(router.inspect(7, |next| *next), Some(EACH));
+    assert_eq!(router.inspect(400, |next| *next), None);
+    assert!(pool.busy().total() > Duration::ZERO);
+}
+
+#[test]
+fn turns_are_bounded_and_a_group_with_mail_left_yields_to_quiet_ones() {
+    let config = Config { turn_messages: 4, turn_cost: 100, ..Config::default() };
+    let router = Router::new(config);
+    (0..6).for_each(|n| router.send(1, n, 1));
+    (0..3).for_each(|n| router.send(2, n, 60));
+    let (report, turns) = mpsc::channel();
+    let sender = router.clone();
+    let _pool = start(&router, 1, move |key, _, inbox| {
+        if key == 2 && !inbox.backlogged() {
+            sender.wake(3);
+        }
+        report.send((key, inbox.backlogged(), inbox.count())).unwrap();
+        None
+    });
+    let expected = [(1, false, 4), (2, false, 2), (3, false, 0), (2, true, 1), (1, true, 2)];
+    assert_eq!(take(&turns, 5), expected);
+}
+
+#[test]
+fn five_backlogged_groups_run_on_five_workers_at_once() {
+    let router = Router::new(Config { turn_messages: 1, ..Config::default() });
+    (0..10).for_each(|n| router.send(n % 5, n, 1));
+    let together = Arc::new(Barrier::new(5));
+    let (met, meetings) = mpsc::channel();
+    let _pool = start(&router, 8, move |key, _, inbox| {
+        if inbox.next().is_some() && inbox.backlogged() {
+            together.wait();
+            met.send(key).unwrap();
+        }
+        None
+    });
+    take(&meetings, 5);
+}
+
+#[test]
+fn a_full_mailbox_refuses_only_what_may_be_refused() {
+    let router = Router::<(), u8>::new(Config { mailbox_cost: 10, ..Config::default() });
+    assert_eq!(router.try_send(1, 1, 11), Ok(()));
+    assert_eq!(router.try_send(1, 2, 1), Err(2));
+    assert_eq!(router.try_send(2, 3, 1), Ok(()));
+}
+
+#[test]
+fn a_timer_fires_once_and_never_early_and_a_cancelled_one_never() {
+    let router = Router::new(Config { turn_messages: 1, ..Config::default() });
+    let (report, fired) = mpsc::channel();
+    let began = Instant::now();
+    // Each message is a time to wake at, in milliseconds, or 0 to cancel.
+    for (key, millis) in [(1, 20), (1, 0), (2, 60_000), (2, 30), (3, 10), (3, 50)] {
+        router.send(key, millis, 1);
+    }
+    let _pool = start(&router, 1, move |key, millis, inbox| {
+        let due = |millis| began + Duration::from_millis(millis);
+        match inbox.next() {
+            Some(message) => *millis = message,
+            None => report.send((key, Instant::now() >= due(std::mem::take(millis)))).unwrap(),
+        }
+        (*millis > 0).then(|| due(*millis))
+    });
+    let mut first = take(&fired, 2);
+    first.sort();
+    assert_eq!(first, [(2, true), (3, true)]);
+    router.send(4, 60, 1);
+    assert_eq!(take(&fired, 1), [(4, true)]);
+}
