@@ -1,0 +1,113 @@
+//! Makes certificates.
+
+use crate::{AUTHORITY, Error, Role, SERVER_NAME, certificate_path, key_path, read};
+use quillmark_model::NodeId;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+use time::{Duration, OffsetDateTime};
+
+const AUTHORITY_LIFETIME: Duration = Duration::days(3650);
+const LIFETIME: Duration = Duration::days(825);
+/// Certificates are dated back, so that a machine with a slow clock accepts a new one.
+const CLOCK_SKEW: Duration = Duration::days(1);
+
+/// Fills `directory` with an authority and certificates for an admin, a client and `nodes`.
+/// Whatever is already there is kept, so calling it again adds nodes to the same cluster.
+pub fn generate(directory: &Path, nodes: impl IntoIterator<Item = NodeId>) -> Result<(), Error> {
+    let authority = Authority::open(directory)?;
+    [Role::Admin, Role::Client]
+        .into_iter()
+        .chain(nodes.into_iter().map(Role::Node))
+        .filter(|role| !certificate_path(directory, role).exists())
+        .try_for_each(|role| authority.issue(role))
+}
+
+/// The signer of a cluster's certificates.
+pub struct Authority {
+    directory: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// The authority in `directory`, which is made if there is none.
+    pub fn open(directory: &Path) -> Result<Authority, Error> {
+        let now = OffsetDateTime::now_utc();
+        let mut parameters = parameters(AUTHORITY, Vec::new(), now + AUTHORITY_LIFETIME)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+
+        let key = if certificate_path(directory, AUTHORITY).exists() {
+            KeyPair::from_pem(&read(&key_path(directory, AUTHORITY))?)?
+        } else {
+            fs::create_dir_all(directory).map_err(Error::file(directory))?;
+            let key = KeyPair::generate()?;
+            save(directory, AUTHORITY, &parameters.self_signed(&key)?, &key)?;
+            key
+        };
+        Ok(Authority { directory: directory.to_owned(), issuer: Issuer::new(parameters, key) })
+    }
+
+    /// Writes a new key and certificate for `role`, in place of any earlier ones.
+    pub fn issue(&self, role: Role) -> Result<(), Error> {
+        self.issue_until(role, OffsetDateTime::now_utc() + LIFETIME)
+    }
+
+    /// Like [`issue`](Self::issue), but the certificate has already expired. For testing refusals.
+    pub fn issue_expired(&self, role: Role) -> Result<(), Error> {
+        self.issue_until(role, OffsetDateTime::now_utc() - Duration::HOUR)
+    }
+
+    fn issue_until(&self, role: Role, expiry: OffsetDateTime) -> Result<(), Error> {
+        let mut names = vec![role.dns_name()];
+        let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if let Role::Node(_) = role {
+            names.push(SERVER_NAME.to_owned());
+            usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let name = role.to_string();
+        let mut parameters = parameters(&name, names, expiry)?;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = usages;
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        save(&self.directory, &name, &parameters.signed_by(&key, &self.issuer)?, &key)
+    }
+}
+
+fn parameters(
+    subject: &str,
+    names: Vec<String>,
+    expiry: OffsetDateTime,
+) -> Result<CertificateParams, Error> {
+    let mut parameters = CertificateParams::new(names)?;
+    parameters.distinguished_name.push(DnType::CommonName, format!("Quillmark {subject}"));
+    parameters.not_before = OffsetDateTime::now_utc() - CLOCK_SKEW;
+    parameters.not_after = expiry;
+    Ok(parameters)
+}
+
+/// The key goes first, because a certificate's presence is taken to mean that the pair is whole.
+fn save(
+    directory: &Path,
+    name: &str,
+    certificate: &rcgen::Certificate,
+    key: &KeyPair,
+) -> Result<(), Error> {
+    write(&key_path(directory, name), &key.serialize_pem(), 0o600)?;
+    write(&certificate_path(directory, name), &certificate.pem(), 0o644)
+}
+
+fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    // A file that is merely overwritten would keep its old permissions.
+    let _ = fs::remove_file(path);
+    let file = fs::File::options().write(true).create_new(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(Error::file(path))
+}
