@@ -1,0 +1,26 @@
+//! `quillmark add`
+
+use crate::target::Target;
+use anyhow::Result;
+
+#[derive(clap::Args)]
+#[command(allow_negative_numbers = true)]
+pub(crate) struct Arguments {
+    account: String,
+    /// A missing key counts as 0
+    key: String,
+    /// Negative to subtract
+    amount: i64,
+    /// Change nothing, and fail, if the sum would be lower than this
+    #[arg(long)]
+    floor: Option<i64>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) async fn run(
+    Arguments { account, key, amount, floor, target }: Arguments,
+) -> Result<()> {
+    println!("{}", target.connect().await?.add(account, key, amount, floor).await?);
+    Ok(())
+}

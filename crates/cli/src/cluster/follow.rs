@@ -1,0 +1,118 @@
+//! Following the cluster until it has carried out a change.
+
+use crate::{progress::Progress, target::Target};
+use anyhow::{Context, Result, ensure};
+use futures::future::select_ok;
+use quillmark_client::Client;
+use quillmark_proto::{GetStatusRequest, InspectRequest, Inspection, NodeStatus, NodeView};
+use rand::seq::IndexedRandom;
+use std::time::{Duration, Instant};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The rebalancer works in rounds, so a moment with nothing moving may only be a gap between two.
+const CALM: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+pub(super) enum Goal {
+    Joined(u32),
+    Drained(u32),
+    Resumed(u32),
+    Retired(u32),
+    Settled,
+}
+
+/// How far off a goal is.
+struct Distance {
+    remaining: u64,
+    description: String,
+}
+
+/// Returns once `goal` is reached, by the word of a node whose map is at least `version`.
+pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<()> {
+    let mut client = target.connect().await?;
+    let mut progress = Progress::new();
+    let mut last_unreached = Instant::now();
+    let calm = if matches!(goal, Goal::Joined(_) | Goal::Settled) { CALM } else { Duration::ZERO };
+    let description = loop {
+        let Distance { remaining, description } = match goal.measure(target, &client, version).await
+        {
+            Ok(distance) => distance,
+            Err(error) => {
+                // The map that this client holds may predate the node in question.
+                client = target.connect().await.unwrap_or(client);
+                Distance { remaining: 1, description: format!("waiting: {error}") }
+            }
+        };
+        if remaining > 0 {
+            last_unreached = Instant::now();
+        } else if last_unreached.elapsed() >= calm {
+            break description;
+        }
+        progress.report(remaining, description);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    let seconds = progress.seconds();
+    drop(progress);
+    println!("Done in {seconds:.1} s: {description}.");
+    Ok(())
+}
+
+impl Goal {
+    async fn measure(self, target: &Target, client: &Client, version: u64) -> Result<Distance> {
+        let cluster = inspect(target, client, version).await?;
+        let moving = cluster.groups_moving;
+        let (remaining, description) = match self {
+            Goal::Settled => (moving, format!("{moving} groups are moving")),
+            Goal::Joined(node) => {
+                let NodeView { replicas, .. } = view_of(&cluster, node)?;
+                let held = status(target, client, node).await?.replicas;
+                let paused = if cluster.rebalancer_paused { "; rebalancer paused" } else { "" };
+                let text = format!("node {node} holds {held} replicas, {moving} moving{paused}");
+                (moving.max(replicas.saturating_sub(held)), text)
+            }
+            Goal::Drained(node) => {
+                // A node that is down has no leaderships left to hand over.
+                let leaders = match view_of(&cluster, node)?.health.as_str() {
+                    "down" => 0,
+                    _ => status(target, client, node).await?.leaders,
+                };
+                (leaders, format!("node {node} leads {leaders} groups"))
+            }
+            Goal::Resumed(node) => {
+                let wanted = view_of(&cluster, node)?.leaders;
+                let leaders = status(target, client, node).await?.leaders;
+                (wanted.saturating_sub(leaders), format!("node {node} leads {leaders} groups"))
+            }
+            Goal::Retired(node) => {
+                let NodeView { standing, replicas, replicas_leaving, .. } =
+                    view_of(&cluster, node)?;
+                let held = replicas + replicas_leaving;
+                let remaining = if standing == "retired" { 0 } else { held.max(1) };
+                (remaining, format!("node {node} is {standing}, and holds {held} replicas"))
+            }
+        };
+        Ok(Distance { remaining, description })
+    }
+}
+
+/// The view of the quickest of a few nodes that are up to date.
+async fn inspect(target: &Target, client: &Client, version: u64) -> Result<Inspection> {
+    let ask = async |node: u32| {
+        let status = status(target, client, node).await?;
+        ensure!(status.ready && status.map_version >= version, "node {node} is behind");
+        target.ask(client, node, async |it| it.admin().inspect(InspectRequest {}).await).await
+    };
+    let map = client.map();
+    let asked = map.nodes().choose_multiple(&mut rand::rng(), 3);
+    Ok(select_ok(asked.map(|node| Box::pin(ask(node.id)))).await?.0)
+}
+
+async fn status(target: &Target, client: &Client, node: u32) -> Result<NodeStatus> {
+    let request = GetStatusRequest::default();
+    target.ask(client, node, async |it| it.cluster().get_status(request).await).await
+}
+
+fn view_of(cluster: &Inspection, node: u32) -> Result<&NodeView> {
+    let view = cluster.nodes.iter().find(|view| view.id == node);
+    view.with_context(|| format!("node {node} has not joined"))
+}

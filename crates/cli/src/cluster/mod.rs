@@ -1,0 +1,78 @@
+//! `quillmark cluster`
+
+mod add;
+mod follow;
+
+use crate::target::Target;
+use anyhow::Result;
+use follow::{Goal, follow};
+use quillmark_proto::{ChangeRequest, ReleaseRequest, change_request::Change};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    /// Return once the change is recorded; the cluster carries it out regardless
+    #[arg(long, global = true)]
+    no_wait: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List a new node in the file given by --cluster, and follow it as it takes its share
+    Add(add::Arguments),
+    /// Hand a node's leaderships to others, so that it can be stopped for maintenance
+    Drain { node: u32 },
+    /// Undo a drain
+    Resume { node: u32 },
+    /// Move every replica off a node, then refuse it for good
+    Retire { node: u32 },
+    /// Start no more moves to even out the nodes
+    PauseRebalancer,
+    /// Undo pause-rebalancer
+    ResumeRebalancer,
+    /// Declare a restarted node's disk sound, so that its groups stop waiting for absent members
+    ///
+    /// If the disk was in fact rolled back, acknowledged writes can be lost.
+    Release { node: u32 },
+    /// Wait until no replica is moving
+    Wait,
+}
+
+pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Result<()> {
+    let (change, goal) = match action {
+        Action::Add(arguments) => (None, Some(Goal::Joined(add::list_node(arguments, &target)?))),
+        Action::Drain { node } => (Some(Change::Drain(node)), Some(Goal::Drained(node))),
+        Action::Resume { node } => (Some(Change::Resume(node)), Some(Goal::Resumed(node))),
+        Action::Retire { node } => (Some(Change::Retire(node)), Some(Goal::Retired(node))),
+        Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
+        Action::ResumeRebalancer => (Some(Change::PauseRebalancer(false)), None),
+        Action::Release { node } => return release(&target, node).await,
+        Action::Wait => (None, Some(Goal::Settled)),
+    };
+    let version = match change {
+        Some(change) => record(&target, change).await?,
+        None => 0,
+    };
+    match goal {
+        Some(goal) if !no_wait => follow(&target, goal, version).await,
+        _ => Ok(()),
+    }
+}
+
+/// Returns the version of the map that holds the change. Recording one twice does no harm.
+async fn record(target: &Target, change: Change) -> Result<u64> {
+    let (client, request) = (target.connect().await?, ChangeRequest { change: Some(change) });
+    let reply = target.ask_any(&client, async |node| node.admin().change(request).await).await?;
+    println!("Recorded in map version {}.", reply.map_version);
+    Ok(reply.map_version)
+}
+
+async fn release(target: &Target, node: u32) -> Result<()> {
+    let client = target.connect().await?;
+    target.ask(&client, node, async |it| it.admin().release(ReleaseRequest {}).await).await?;
+    println!("Node {node} no longer waits for witnesses.");
+    Ok(())
+}

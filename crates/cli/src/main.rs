@@ -1,0 +1,72 @@
+//! The `quillmark` command. Each subcommand has a file of its own.
+
+mod add;
+mod certs;
+mod cluster;
+mod get;
+mod move_groups;
+mod progress;
+mod put;
+mod scan;
+mod status;
+mod target;
+mod up;
+
+use anyhow::Result;
+use clap::Parser;
+use std::process::ExitCode;
+
+/// It serves RocksDB too. Freed pages go back to the system on background threads, so no request
+/// waits for that, and those threads sleep for good once there is nothing left to give back.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A replicated ledger whose quiet accounts never wait for its busy ones.
+#[derive(Parser)]
+#[command(name = "quillmark", version)]
+enum Command {
+    /// Run a cluster on this machine until interrupted
+    Up(up::Arguments),
+    /// Print the value at a key
+    Get(get::Arguments),
+    /// Set a key to a value
+    Put(put::Arguments),
+    /// Add to the number at a key, and print the sum
+    Add(add::Arguments),
+    /// List an account's keys and values in order
+    Scan(scan::Arguments),
+    /// Show how every node is doing, or one group's replicas
+    Status(status::Arguments),
+    /// Move replicas from one node to another
+    Move(move_groups::Arguments),
+    /// Add, drain and retire nodes, and steer the rebalancer
+    Cluster(cluster::Arguments),
+    /// Make certificates for mutual TLS
+    Certs(certs::Arguments),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Up(arguments) => block_on(up::run(arguments)),
+        Command::Get(arguments) => block_on(get::run(arguments)),
+        Command::Put(arguments) => block_on(put::run(arguments)),
+        Command::Add(arguments) => block_on(add::run(arguments)),
+        Command::Scan(arguments) => block_on(scan::run(arguments)),
+        Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Move(arguments) => block_on(move_groups::run(arguments)),
+        Command::Cluster(arguments) => block_on(cluster::run(arguments)),
+        Command::Certs(arguments) => certs::run(arguments),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Runs a command that needs no more than one thread.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

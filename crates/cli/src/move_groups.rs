@@ -1,0 +1,119 @@
+//! `quillmark move`
+
+use crate::{
+    progress::Progress,
+    target::{Refused, Target, explain},
+};
+use anyhow::{Context, Result, ensure};
+use quillmark_client::Client;
+use quillmark_proto::MoveRequest;
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
+use tokio::time::{sleep, timeout};
+use uuid::Uuid;
+
+/// After this long without news another node is asked, in case this one is paused or cut off.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(after_help = "The cluster finishes a move even if this command is interrupted.")]
+pub(crate) struct Arguments {
+    /// Groups and inclusive ranges, such as 7,100-199
+    #[arg(required = true, value_delimiter = ',', value_parser = parse_range)]
+    groups: Vec<RangeInclusive<u64>>,
+    /// The node that gives up its replicas
+    #[arg(long, value_name = "NODE")]
+    from: u32,
+    /// The node that takes them [default: the cluster chooses, group by group]
+    #[arg(long, value_name = "NODE")]
+    to: Option<u32>,
+    /// Follow an earlier move, by the id that it printed
+    #[arg(long, value_name = "ID")]
+    move_id: Option<Uuid>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) async fn run(Arguments { groups, from, to, move_id, target }: Arguments) -> Result<()> {
+    let client = target.connect().await?;
+    let map = client.map();
+    let last = groups.iter().map(|range| *range.end()).max().unwrap_or_default();
+    ensure!(last < map.groups(), "there is no group {last}: the last is {}", map.groups() - 1);
+
+    let id = move_id.unwrap_or_else(Uuid::new_v4);
+    let remaining: BTreeSet<u64> = groups.into_iter().flatten().collect();
+    let (total, progress) = (remaining.len(), Progress::new());
+    eprintln!("Move {id}");
+    let mut moving = Move { id, from, to: to.unwrap_or(0), total, remaining, progress };
+    for node in map.nodes().iter().cycle() {
+        match moving.follow(&client, node.id).await {
+            Ok(()) => break,
+            Err(error) if error.is::<Refused>() => return Err(error),
+            Err(error) => moving.report(&format!("; asking again ({error})")),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    let seconds = moving.progress.seconds();
+    drop(moving);
+    println!("Moved {total} replicas off node {from} in {seconds:.1} s.");
+    Ok(())
+}
+
+struct Move {
+    id: Uuid,
+    from: u32,
+    to: u32,
+    total: usize,
+    remaining: BTreeSet<u64>,
+    progress: Progress,
+}
+
+impl Move {
+    /// Asks `node` for what remains, under the same id, so that nothing is started twice.
+    async fn follow(&mut self, client: &Client, node: u32) -> Result<()> {
+        self.report("");
+        let request = MoveRequest {
+            groups: self.remaining.iter().copied().collect(),
+            from: self.from,
+            to: self.to,
+            move_id: self.id.as_bytes().to_vec().into(),
+        };
+        let quiet = || format!("no news from node {node}");
+        let mut cluster = client.node(node).await?.cluster();
+        let opened = timeout(PATIENCE, cluster.r#move(request)).await.ok().with_context(quiet)?;
+        let mut reports = opened.map_err(explain)?.into_inner();
+        while !self.remaining.is_empty() {
+            let report = timeout(PATIENCE, reports.message()).await.ok().with_context(quiet)?;
+            for group in report.map_err(explain)?.with_context(quiet)?.groups {
+                self.remaining.remove(&group);
+            }
+            self.report("");
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, remark: &str) {
+        let (total, remaining) = (self.total, self.remaining.len());
+        let message = format!("{} of {total} replicas moved{remark}", total - remaining);
+        self.progress.report(remaining as u64, message);
+    }
+}
+
+fn parse_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.parse(), last.parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err("expected a group, or a rising range such as 100-199"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_include_both_ends() {
+        assert_eq!((parse_range("7"), parse_range("3-5")), (Ok(7..=7), Ok(3..=5)));
+        assert!(["", "5-3", "-1", "1-", "a"].iter().all(|text| parse_range(text).is_err()));
+    }
+}

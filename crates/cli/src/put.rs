@@ -1,0 +1,22 @@
+//! `quillmark put`
+
+use crate::target::Target;
+use anyhow::Result;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    account: String,
+    key: String,
+    #[arg(allow_negative_numbers = true)]
+    value: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) async fn run(Arguments { account, key, value, target }: Arguments) -> Result<()> {
+    let client = target.connect().await?;
+    let group = client.map().group_of(account.as_bytes());
+    let version = client.put(account, key, value).await?;
+    println!("committed in group {group} at version {version}");
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! `quillmark status`
+
+mod group;
+mod overview;
+mod text;
+
+use crate::target::Target;
+use anyhow::Result;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Print JSON instead of tables
+    #[arg(long)]
+    json: bool,
+    /// Show this group's replicas
+    #[arg(long, value_name = "N")]
+    group: Option<u64>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) async fn run(Arguments { json, group, target }: Arguments) -> Result<()> {
+    let client = target.connect().await?;
+    let report = match group {
+        Some(group) => render(&group::survey(&target, &client, group).await?, json)?,
+        None => render(&overview::survey(&target, &client).await, json)?,
+    };
+    println!("{}", report.trim_end());
+    Ok(())
+}
+
+fn render(report: &(impl serde::Serialize + ToString), json: bool) -> Result<String> {
+    Ok(if json { serde_json::to_string_pretty(report)? } else { report.to_string() })
+}

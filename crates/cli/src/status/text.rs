@@ -1,0 +1,101 @@
+//! The reports, as tables.
+
+use super::{
+    group::Group,
+    overview::{Figures, Node, Overview},
+};
+use comfy_table::{Table, presets};
+use std::fmt::{self, Display, Formatter};
+
+const NODE_COLUMNS: [&str; 12] = [
+    "NODE",
+    "ADDRESS",
+    "STANDING",
+    "HEALTH",
+    "REPLICAS",
+    "LEADERS",
+    "ELECTIONS",
+    "CLEANUPS",
+    "QUIET P99",
+    "WORKERS",
+    "CPU",
+    "MEMORY",
+];
+
+impl Display for Overview {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let rebalancer = if self.rebalancer_paused { "paused" } else { "on" };
+        writeln!(
+            out,
+            "{} groups, {} moving; rebalancer {rebalancer}; map version {}, kept by nodes {}\n",
+            self.groups,
+            self.groups_moving,
+            self.map_version,
+            list(&self.directory)
+        )?;
+        writeln!(out, "{}\n", table(&NODE_COLUMNS, self.nodes.iter().map(node_row)))?;
+        if !self.hottest.is_empty() {
+            let rows = self.hottest.iter().map(|spot| {
+                cells([&spot.group, &spot.account, &spot.node, &spot.requests_per_second])
+            });
+            writeln!(
+                out,
+                "{}\n",
+                table(&["HOTTEST GROUP", "ACCOUNT", "NODE", "PER SECOND"], rows)
+            )?;
+        }
+        for node in &self.nodes {
+            node.waiting.iter().try_for_each(|why| writeln!(out, "node {}: {why}", node.id))?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Group {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        writeln!(out, "Group {} belongs on nodes {}\n", self.group, list(&self.wanted_on))?;
+        let rows = self.replicas.iter().map(|replica| {
+            cells([&replica.node, &replica.role, &or_dash(replica.term), &or_dash(replica.applied)])
+        });
+        writeln!(out, "{}", table(&["NODE", "ROLE", "TERM", "APPLIED"], rows))
+    }
+}
+
+fn node_row(node: &Node) -> Vec<String> {
+    let mut row = cells([&node.id, &node.address, &node.standing, &node.health]);
+    row.extend(node.figures.iter().flat_map(figure_cells));
+    row
+}
+
+fn figure_cells(figures: &Figures) -> Vec<String> {
+    let percent = |share: f64| format!("{:.0}%", share * 100.0);
+    cells([
+        &figures.replicas,
+        &figures.leaders,
+        &figures.elections,
+        &figures.cleanups_pending,
+        &or_dash(figures.quiet_p99_micros.map(|micros| format!("{:.1} ms", micros as f64 / 1e3))),
+        &or_dash(figures.worker_use.map(percent)),
+        &percent(figures.cpu_cores),
+        &format!("{} MiB", figures.resident_bytes >> 20),
+    ])
+}
+
+fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+fn cells<const COUNT: usize>(values: [&dyn Display; COUNT]) -> Vec<String> {
+    values.map(ToString::to_string).into()
+}
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+fn list(nodes: &[u32]) -> String {
+    nodes.iter().map(u32::to_string).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,114 @@
+//! The flags that say which cluster a command talks to.
+
+use anyhow::{Context, Result, anyhow};
+use quillmark_client::{Client, NodeConnection, Options};
+use quillmark_config::ClusterFile;
+use quillmark_tls::{Identity, Role};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tonic::{Code, Response, Status, transport::ClientTlsConfig};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reaching the cluster")]
+pub(crate) struct Target {
+    /// Any node's client address; several may be given, with commas
+    #[arg(
+        long,
+        global = true,
+        env = "QUILLMARK_ADDRESS",
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        default_value = "127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103"
+    )]
+    address: Vec<String>,
+    /// Take the addresses from this cluster.toml instead
+    #[arg(long, global = true, env = "QUILLMARK_CLUSTER", value_name = "FILE")]
+    pub(crate) cluster: Option<PathBuf>,
+    /// Use mutual TLS, with certificates from `quillmark certs`
+    #[arg(long, global = true, env = "QUILLMARK_TLS", value_name = "CERTDIR")]
+    pub(crate) tls: Option<PathBuf>,
+    /// How long to wait for each answer
+    #[arg(long, global = true, default_value = "5s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Target {
+    pub(crate) async fn connect(&self) -> Result<Client> {
+        let seeds = match &self.cluster {
+            Some(path) => ClusterFile::load(path)?.nodes.into_iter().map(|it| it.client).collect(),
+            None => self.address.clone(),
+        };
+        let tls = self.tls.as_deref().map(credentials).transpose()?;
+        let options = Options { timeout: self.timeout, tls, ..Options::default() };
+        Client::connect(seeds, options).await.map_err(|error| {
+            anyhow!(
+                "{error}\nStart a cluster with `quillmark up`, or name one with --address or \
+                 --cluster. One that uses TLS needs --tls."
+            )
+        })
+    }
+
+    /// Makes one call to one node, within the timeout.
+    pub(crate) async fn ask<T>(
+        &self,
+        client: &Client,
+        node: u32,
+        call: impl AsyncFnOnce(NodeConnection) -> Result<Response<T>, Status>,
+    ) -> Result<T> {
+        let exchange = async { call(client.node(node).await?).await.map_err(explain) };
+        let answer = tokio::time::timeout(self.timeout, exchange).await;
+        Ok(answer.ok().with_context(|| format!("node {node} did not answer"))??.into_inner())
+    }
+
+    /// Makes one call to the first node that answers it or refuses it for a lasting reason.
+    pub(crate) async fn ask_any<T>(
+        &self,
+        client: &Client,
+        call: impl AsyncFn(NodeConnection) -> Result<Response<T>, Status>,
+    ) -> Result<T> {
+        let mut failure = anyhow!("the cluster has no nodes");
+        for node in client.map().nodes() {
+            match self.ask(client, node.id, &call).await {
+                Err(error) if !error.is::<Refused>() => failure = error,
+                outcome => return outcome,
+            }
+        }
+        Err(failure)
+    }
+}
+
+/// The admin's certificate if `directory` has it, or else the client's.
+pub(crate) fn credentials(directory: &Path) -> Result<ClientTlsConfig> {
+    let identity = match Identity::load(directory, Role::Admin) {
+        Err(quillmark_tls::Error::File { .. }) => Identity::load(directory, Role::Client),
+        admin => admin,
+    };
+    Ok(identity?.tonic_client_config())
+}
+
+/// An answer that asking again, or asking another node, would not change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Refused(String);
+
+/// A gRPC status in words for a person.
+pub(crate) fn explain(status: Status) -> anyhow::Error {
+    let message = if status.message().is_empty() {
+        status.code().description().to_owned()
+    } else {
+        status.message().to_owned()
+    };
+    match status.code() {
+        Code::InvalidArgument
+        | Code::FailedPrecondition
+        | Code::NotFound
+        | Code::AlreadyExists
+        | Code::OutOfRange
+        | Code::PermissionDenied
+        | Code::Unauthenticated
+        | Code::Unimplemented => Refused(message).into(),
+        _ => anyhow!(message),
+    }
+}
