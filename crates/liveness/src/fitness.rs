@@ -1,0 +1,147 @@
+//! How fit this node is to lead, as judged by itself.
+
+use crate::SETTLING;
+use quillmark_model::{Moment, Willingness};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A write that has waited this long means that the log has stalled.
+const STALL: Duration = Duration::from_millis(700);
+/// Syncs faster than this are never slow, however fast the peers' are.
+const SLOW_SYNC: Duration = Duration::from_millis(8);
+/// How many times the peers' median a slow sync takes. If all disks are slow, none gives way.
+const SLOW_FACTOR: u32 = 3;
+/// How long syncs must stay slow before leaderships are given up.
+const SLOW_FOR: Duration = Duration::from_secs(2);
+/// How long they must then stay good. Giving up load makes a disk look better, so this is long.
+const GOOD_FOR: Duration = Duration::from_secs(20);
+
+/// The state of the local log.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct DiskReport {
+    /// As in [`Stamp::syncs`](quillmark_model::Stamp::syncs).
+    pub syncs: u64,
+    /// How long the oldest write that is not yet synced has waited. Zero if there is none.
+    pub oldest_unsynced: Duration,
+    /// How long recent syncs took.
+    pub recent_sync: Duration,
+}
+
+/// What the operator wants of a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Duty {
+    Serving,
+    Drained,
+    Leaving,
+}
+
+/// What a node says of itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Fitness {
+    Fit,
+    Settling,
+    Drained,
+    Slow,
+    Leaving,
+    Stalled,
+}
+
+impl Fitness {
+    /// `None` for a node that counts as absent.
+    pub(crate) fn willingness(self) -> Option<Willingness> {
+        match self {
+            Fitness::Fit => Some(Willingness::Willing),
+            Fitness::Settling => Some(Willingness::Settling),
+            Fitness::Drained | Fitness::Slow | Fitness::Leaving => Some(Willingness::Unwilling),
+            Fitness::Stalled => None,
+        }
+    }
+}
+
+/// Everything that decides this node's [`Fitness`].
+#[derive(Debug)]
+pub(crate) struct Condition {
+    pub(crate) duty: Duty,
+    pub(crate) disk: DiskReport,
+    lagging_since: Option<Moment>,
+    slow_until: Moment,
+    settling_until: Moment,
+}
+
+impl Condition {
+    pub(crate) fn new(syncs: u64) -> Condition {
+        Condition {
+            duty: Duty::Serving,
+            disk: DiskReport { syncs, ..DiskReport::default() },
+            lagging_since: None,
+            slow_until: Moment(0),
+            settling_until: Moment(0),
+        }
+    }
+
+    /// Takes in the log's state, beside the median sync time of the peers that are present.
+    pub(crate) fn observe(&mut self, disk: DiskReport, peers: Option<Duration>, now: Moment) {
+        self.disk = disk;
+        let lagging = disk.recent_sync > SLOW_SYNC
+            && peers.is_some_and(|median| disk.recent_sync > median.saturating_mul(SLOW_FACTOR));
+        self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
+        if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR) {
+            self.slow_until = now + GOOD_FOR;
+        }
+    }
+
+    /// Notes that the node has only just come back.
+    pub(crate) fn unsettle(&mut self, now: Moment) {
+        self.settling_until = now + SETTLING;
+    }
+
+    /// Whether to keep syncing, so that an idle disk is not judged by its last bad sync.
+    pub(crate) fn needs_probing(&self, now: Moment) -> bool {
+        self.lagging_since.is_some() || now < self.slow_until
+    }
+
+    pub(crate) fn fitness(&self, now: Moment) -> Fitness {
+        match self.duty {
+            _ if self.disk.oldest_unsynced > STALL => Fitness::Stalled,
+            Duty::Leaving => Fitness::Leaving,
+            _ if now < self.slow_until => Fitness::Slow,
+            Duty::Drained => Fitness::Drained,
+            Duty::Serving if now < self.settling_until => Fitness::Settling,
+            Duty::Serving => Fitness::Fit,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fitness in each second, given the node's and its peers' sync times in milliseconds.
+    fn judge(seconds: impl IntoIterator<Item = (u64, u64)>) -> Vec<Fitness> {
+        let mut condition = Condition::new(0);
+        let judge = |(second, (own, peers)): (u64, _)| {
+            let now = Moment(second * 1_000_000);
+            let disk = DiskReport { recent_sync: Duration::from_millis(own), ..condition.disk };
+            condition.observe(disk, Some(Duration::from_millis(peers)), now);
+            condition.fitness(now)
+        };
+        (0_u64..).zip(seconds).map(judge).collect()
+    }
+
+    #[test]
+    fn a_slow_disk_gives_way_once_and_returns_late() {
+        let verdicts = judge([(20, 1); 3].into_iter().chain([(1, 1); 21]));
+        assert_eq!(verdicts[..2], [Fitness::Fit; 2]);
+        assert_eq!(verdicts[2..22], [Fitness::Slow; 20]);
+        assert_eq!(verdicts[22..], [Fitness::Fit; 2]);
+    }
+
+    #[test]
+    fn blips_and_shared_slowness_are_not_held_against_a_disk() {
+        assert!(!judge([(50, 1), (50, 1), (1, 1)].repeat(5)).contains(&Fitness::Slow));
+        assert!(!judge([(25, 20); 9]).contains(&Fitness::Slow));
+        assert!(!judge([(7, 1); 9]).contains(&Fitness::Slow));
+    }
+}

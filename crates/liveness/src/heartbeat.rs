@@ -1,0 +1,51 @@
+//! What neighbours tell each other ten times a second.
+
+use crate::Fitness;
+use quillmark_model::{BootId, DiskId, MapVersion, NodeId, Stamp, Witness};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// One heartbeat. It may be lost, delayed, repeated or reordered.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub(crate) disk: DiskId,
+    pub(crate) stamp: Stamp,
+    /// Rises with each heartbeat of a boot.
+    pub(crate) sequence: u64,
+    /// The latest `sequence` heard from the boot named in `echo`.
+    pub(crate) acknowledged: u64,
+    pub(crate) recent_sync: Duration,
+    pub(crate) report: Report,
+    pub(crate) echo: Option<Echo>,
+}
+
+/// What a node tells all its neighbours alike. A change is sent at once.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) map_version: MapVersion,
+    pub(crate) fitness: Fitness,
+    /// The peers that it holds to be present.
+    pub(crate) sees: Arc<[(NodeId, BootId)]>,
+}
+
+/// What a node tells one boot of one neighbour. A change is sent at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    /// The receiver's boot. Any other boot must ignore all of this.
+    pub(crate) boot: BootId,
+    /// Chosen after the receiver's earlier boots were fenced.
+    pub(crate) session: u64,
+    /// The last that the sender saw of the receiver before that.
+    pub(crate) witness: Option<Witness>,
+    /// The receiver's session, whose witness the sender's own disk has passed.
+    pub(crate) passed: Option<u64>,
+    /// Whether the sender hears the receiver, and admits its frames.
+    pub(crate) listening: bool,
+}
+
+impl Heartbeat {
+    /// The version of the map that its sender holds durably.
+    pub fn map_version(&self) -> MapVersion {
+        self.report.map_version
+    }
+}

@@ -1,0 +1,29 @@
+//! Which peers are alive, and whose disks can be trusted.
+//!
+//! Liveness is judged once per pair of nodes, so that no group needs a tick. The same heartbeats
+//! carry the handshake by which a starting node learns whether its disk has gone back in time.
+//! Nothing here reads a clock or does I/O.
+
+mod fitness;
+mod gate;
+mod heartbeat;
+mod history;
+mod monitor;
+mod outlook;
+mod peer;
+
+pub use fitness::{DiskReport, Duty, Fitness};
+pub use gate::Gate;
+pub use heartbeat::Heartbeat;
+pub use history::{History, Rollback};
+pub use monitor::Monitor;
+pub use outlook::{Health, Outlook, Sighting};
+
+use std::time::Duration;
+
+/// The time between heartbeats whose content has not changed.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a peer may be silent before it is suspected.
+pub const SUSPICION: Duration = Duration::from_millis(500);
+/// How long a node that has come back is handed no leaderships.
+pub const SETTLING: Duration = Duration::from_secs(3);
