@@ -1,0 +1,121 @@
+//! What can be asked of the map, and the possible answers.
+
+use crate::{Location, Standing};
+use quillmark_model::{DiskId, GroupId, MapVersion, NodeId, ReplicaId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, time::Duration};
+
+/// The most groups that one command may name.
+pub const MOST_GROUPS_PER_COMMAND: usize = 100_000;
+
+/// The caller's name for a move, which makes repeating it harmless.
+pub type MoveId = [u8; 16];
+
+/// What the planning node believes. Wrong beliefs lead to poor choices, never to unsafe ones.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Conditions {
+    /// The nodes believed to be down.
+    pub down: BTreeSet<NodeId>,
+    /// The wall time, since the Unix epoch.
+    pub now: Duration,
+}
+
+/// A request to edit the map. Each takes effect entirely or not at all.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Replaces each group's replica on one node with a new one on another.
+    Move {
+        /// In any order.
+        groups: Vec<GroupId>,
+        /// The node that gives them up.
+        from: NodeId,
+        /// The node that takes them, or 0 to let the planner choose.
+        to: NodeId,
+        /// For an hour, a move with the same id starts nothing.
+        move_id: Option<MoveId>,
+    },
+    /// Leaders report the moves of these versions complete. Outdated reports are ignored.
+    Done(Vec<(GroupId, MapVersion)>),
+    /// Admits a new node, or a known node's new disk. Repeating it only updates the location.
+    Join {
+        /// Who asks.
+        node: NodeId,
+        /// Where it is.
+        location: Location,
+        /// The disk to admit.
+        disk: DiskId,
+        /// The node's disk in the map, so that a delayed request cannot undo a later one.
+        replaces: Option<DiskId>,
+    },
+    /// Prepares a node to be stopped for a while.
+    Drain(NodeId),
+    /// Ends a drain, or calls off a retirement that has not finished.
+    Resume(NodeId),
+    /// Moves everything off a node, and then shuts it out for good.
+    Retire(NodeId),
+    /// Gives up on a node's disk, and rebuilds its replicas elsewhere.
+    Lose(NodeId),
+    /// Pauses or resumes evening out and retirements. Repairs go on regardless.
+    PauseRebalancer(bool),
+}
+
+/// What an accepted command comes to, once the delta planned with it (if any) is committed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The map says what was asked.
+    Recorded,
+    /// The move is under way: one entry for each distinct group, ascending.
+    Moving(Vec<Removal>),
+}
+
+/// What a move still has to achieve in one group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The group.
+    pub group: GroupId,
+    /// The replica that must vanish from the map, or `None` if it already has.
+    pub replica: Option<ReplicaId>,
+}
+
+/// Why a command changed nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refused {
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error("there is no group {0}")]
+    UnknownGroup(GroupId),
+    #[error("a command may name at most {MOST_GROUPS_PER_COMMAND} groups")]
+    TooManyGroups,
+    #[error("a move needs two different nodes")]
+    SameNode,
+    #[error("group {group} has no replica on node {node}")]
+    NotOnNode { group: GroupId, node: NodeId },
+    #[error("group {group} already has a replica on node {node}")]
+    AlreadyOnNode { group: GroupId, node: NodeId },
+    #[error("group {0} is already moving; try again when that is done")]
+    AlreadyMoving(GroupId),
+    #[error("this move id was already used for a different move")]
+    MoveIdReused,
+    #[error("too many moves were made in the last hour; try again later")]
+    TooManyMoves,
+    #[error("node {node} is {standing:?}")]
+    WrongStanding { node: NodeId, standing: Standing },
+    #[error("the map has a different disk for node {node}")]
+    WrongDisk { node: NodeId, current: Option<DiskId> },
+    #[error("the node's id, addresses or zone are out of bounds, or the cluster is full")]
+    Inadmissible,
+    #[error("group {group} could be left without a majority, as node {other} is unavailable too")]
+    CostsMajority { group: GroupId, other: NodeId },
+    #[error("fewer than three nodes would be left")]
+    TooFewNodes,
+    #[error("no node can take a replica of group {0}")]
+    NowhereToPut(GroupId),
+}
+
+impl Refused {
+    /// Whether the same command may succeed later, with nobody doing anything about it.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Refused::AlreadyMoving(_) | Refused::TooManyMoves)
+    }
+}

@@ -1,0 +1,138 @@
+//! The difference between two consecutive versions of the map.
+
+use crate::{
+    Invalid, Map, MoveId, NodeRecord, Span,
+    map::{Rebalancer, RecentMove},
+    spans::Pins,
+};
+use quillmark_model::{Assignment, GroupId, MapVersion, NodeId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// One edit to the map. It holds results, not commands, so nodes need not agree on how to plan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    version: MapVersion,
+    nodes: Vec<(NodeId, NodeRecord)>,
+    /// Scattered groups mostly share a few placements, so each is spelt out once.
+    placements: Vec<(Assignment, Pins)>,
+    runs: Vec<Run>,
+    directory: Option<Assignment>,
+    rebalancer: Rebalancer,
+    moves: Vec<(MoveId, RecentMove)>,
+}
+
+/// Leaves `skip` groups after the last run alone, and gives the next `count` a placement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Run {
+    skip: u64,
+    count: u64,
+    placement: usize,
+}
+
+impl Delta {
+    /// The version of the map that it makes.
+    pub fn version(&self) -> MapVersion {
+        self.version
+    }
+
+    /// What turns `old` into `new`, or `None` if they differ in nothing but the version.
+    pub(crate) fn between(old: &Map, new: &Map) -> Option<Delta> {
+        let mut delta = Delta {
+            version: new.version,
+            nodes: changed_entries(&old.nodes, &new.nodes),
+            placements: Vec::new(),
+            runs: Vec::new(),
+            directory: (new.directory != old.directory).then(|| new.directory.clone()),
+            rebalancer: new.rebalancer,
+            moves: changed_entries(&old.recent_moves, &new.recent_moves),
+        };
+        delta.pack(new.spans.changed_since(&old.spans));
+        let same = delta.nodes.is_empty()
+            && delta.runs.is_empty()
+            && delta.directory.is_none()
+            && delta.rebalancer == old.rebalancer
+            && delta.moves.is_empty();
+        (!same).then_some(delta)
+    }
+
+    fn pack(&mut self, spans: Vec<Span>) {
+        let mut known = BTreeMap::new();
+        let mut end = 0;
+        for span in &spans {
+            let Assignment { wanted, leaving, moving } = &span.assignment;
+            let placement =
+                *known.entry((wanted, leaving, moving, &span.pins)).or_insert_with(|| {
+                    self.placements.push((span.assignment.clone(), span.pins.clone()));
+                    self.placements.len() - 1
+                });
+            self.runs.push(Run { skip: span.groups.start - end, count: span.count(), placement });
+            end = span.groups.end;
+        }
+    }
+
+    /// The edited spans, or `None` if they are not all among the first `groups`.
+    fn unpack(&self, groups: GroupId) -> Option<Vec<Span>> {
+        let mut end: GroupId = 0;
+        let span = |run: &Run| {
+            let start = end.checked_add(run.skip)?;
+            end = start.checked_add(run.count).filter(|&end| start < end && end <= groups)?;
+            let (assignment, pins) = self.placements.get(run.placement)?.clone();
+            Some(Span { groups: start..end, assignment, pins })
+        };
+        self.runs.iter().map(span).collect()
+    }
+}
+
+fn changed_entries<K: Ord + Copy, V: PartialEq + Clone>(
+    old: &Arc<BTreeMap<K, V>>,
+    new: &Arc<BTreeMap<K, V>>,
+) -> Vec<(K, V)> {
+    if Arc::ptr_eq(old, new) {
+        return Vec::new();
+    }
+    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value));
+    changed.map(|(key, value)| (*key, value.clone())).collect()
+}
+
+impl Map {
+    /// Advances to the next version. On an error the map is unchanged.
+    pub fn apply(&mut self, delta: &Delta) -> Result<(), Invalid> {
+        if delta.version != self.version + 1 {
+            return Err(Invalid::OutOfOrder { map: self.version, delta: delta.version });
+        }
+        let mut next = Map { version: delta.version, rebalancer: delta.rebalancer, ..self.clone() };
+        next.validate_version()?;
+        for (node, record) in &delta.nodes {
+            next.validate_node_change(*node, self.node(*node), record)?;
+            Arc::make_mut(&mut next.nodes).insert(*node, record.clone());
+        }
+        if let Some(directory) = &delta.directory {
+            next.validate_directory(directory)?;
+            next.validate_change(quillmark_model::DIRECTORY, &self.directory, directory)?;
+            next.directory = directory.clone();
+        }
+        for (assignment, pins) in &delta.placements {
+            next.validate_placement(assignment, pins)?;
+        }
+        let edits = delta.unpack(self.groups()).ok_or(Invalid::Groups)?;
+        for edit in &edits {
+            for old in self.spans_in(edit.groups.clone()) {
+                next.validate_change(edit.groups.start, &old.assignment, &edit.assignment)?;
+            }
+        }
+        next.spans.overwrite(edits);
+        for &(id, recent) in &delta.moves {
+            next.remember_move(id, recent);
+        }
+        *self = next;
+        Ok(())
+    }
+
+    /// Records a move, and forgets those that came over an hour before it.
+    pub(crate) fn remember_move(&mut self, id: MoveId, recent: RecentMove) {
+        let moves = Arc::make_mut(&mut self.recent_moves);
+        moves.retain(|_, earlier| earlier.is_remembered(recent.time));
+        moves.insert(id, recent);
+    }
+}

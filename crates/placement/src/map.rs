@@ -1,0 +1,208 @@
+//! The map, and the questions that it answers.
+
+use crate::{MoveId, NodeRecord, Span, founding::FoundingRecord, spans::Spans};
+use quillmark_model::{Assignment, ClusterId, DIRECTORY, GroupId, MapVersion, NodeId, ReplicaId};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+/// Where every replica belongs. Cheap to clone, and validated when it is decoded.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Map {
+    pub(crate) version: MapVersion,
+    pub(crate) founding: Arc<FoundingRecord>,
+    pub(crate) nodes: Arc<BTreeMap<NodeId, NodeRecord>>,
+    pub(crate) spans: Spans,
+    pub(crate) directory: Assignment,
+    pub(crate) rebalancer: Rebalancer,
+    pub(crate) recent_moves: Arc<BTreeMap<MoveId, RecentMove>>,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rebalancer {
+    pub(crate) paused: bool,
+    /// Set when a node joins or leaves, and cleared once the consequences are dealt with.
+    pub(crate) has_work: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecentMove {
+    pub(crate) version: MapVersion,
+    pub(crate) time: Duration,
+}
+
+impl RecentMove {
+    pub(crate) fn is_remembered(&self, now: Duration) -> bool {
+        now.saturating_sub(self.time) <= Duration::from_secs(3600)
+    }
+}
+
+/// A node's share of the data groups.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Load {
+    /// Replicas that are wanted on it.
+    pub replicas: u64,
+    /// Those of them that are the preferred leader.
+    pub leaders: u64,
+    /// Those of them that a move is still bringing in.
+    pub arriving: u64,
+    /// Replicas that are no longer wanted on it, until their moves are done.
+    pub leaving: u64,
+}
+
+impl Map {
+    /// How many edits it has had, counting the founding.
+    pub fn version(&self) -> MapVersion {
+        self.version
+    }
+
+    /// The cluster that it describes.
+    pub fn cluster(&self) -> ClusterId {
+        self.founding.cluster
+    }
+
+    /// How many data groups there are.
+    pub fn groups(&self) -> u64 {
+        self.spans.end()
+    }
+
+    /// Every node that was ever admitted.
+    pub fn nodes(&self) -> &BTreeMap<NodeId, NodeRecord> {
+        &self.nodes
+    }
+
+    /// One of those nodes.
+    pub fn node(&self, node: NodeId) -> Option<&NodeRecord> {
+        self.nodes.get(&node)
+    }
+
+    /// Where a data group, or the [`DIRECTORY`], belongs.
+    pub fn assignment(&self, group: GroupId) -> Option<&Assignment> {
+        if group == DIRECTORY {
+            return Some(&self.directory);
+        }
+        self.spans.get(group).map(|span| &span.assignment)
+    }
+
+    /// Where the directory belongs.
+    pub fn directory(&self) -> &Assignment {
+        &self.directory
+    }
+
+    /// All the data groups, ascending.
+    pub fn spans(&self) -> impl Iterator<Item = &Span> {
+        self.spans.iter()
+    }
+
+    /// The spans that overlap `groups`, uncut.
+    pub fn spans_in(&self, groups: Range<GroupId>) -> impl Iterator<Item = &Span> {
+        self.spans.overlapping(groups)
+    }
+
+    /// The spans with a replica on `node`, be it wanted, leaving or void. Visits every span.
+    pub fn spans_of(&self, node: NodeId) -> impl Iterator<Item = &Span> {
+        self.spans().filter(move |span| span.assignment.replicas().any(|id| id.node() == node))
+    }
+
+    /// Whether the disk that `replica` was made on is out of the cluster.
+    pub fn is_void(&self, replica: ReplicaId) -> bool {
+        self.node(replica.node())
+            .is_none_or(|node| node.standing.is_gone() || replica.version() < node.since)
+    }
+
+    /// The replica of `group`, wanted or leaving, that belongs on the present disk of `node`.
+    pub fn replica_on(&self, group: GroupId, node: NodeId) -> Option<ReplicaId> {
+        self.assignment(group)?.replicas().find(|&id| id.node() == node && !self.is_void(id))
+    }
+
+    /// The nodes that share a group with `node`, counting the directory but no void replica.
+    /// Visits every span.
+    pub fn neighbours(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let live = |id: &ReplicaId| !self.is_void(*id);
+        self.assignments()
+            .filter(|(_, assignment)| {
+                assignment.replicas().any(|id| id.node() == node && live(&id))
+            })
+            .flat_map(|(_, assignment)| assignment.replicas().filter(live))
+            .map(ReplicaId::node)
+            .filter(|&other| other != node)
+            .collect()
+    }
+
+    /// Every node's share. Visits every span.
+    pub fn loads(&self) -> BTreeMap<NodeId, Load> {
+        let mut loads: BTreeMap<_, _> =
+            self.nodes.keys().map(|&id| (id, Load::default())).collect();
+        for span in self.spans() {
+            for (rank, &replica) in span.assignment.wanted.iter().enumerate() {
+                let load = loads.entry(replica.node()).or_default();
+                load.replicas += span.count();
+                load.leaders += if rank == 0 { span.count() } else { 0 };
+                load.arriving +=
+                    if is_arriving(&span.assignment, replica) { span.count() } else { 0 };
+            }
+            for replica in &span.assignment.leaving {
+                loads.entry(replica.node()).or_default().leaving += span.count();
+            }
+        }
+        loads
+    }
+
+    /// The data groups that are placed differently than in `earlier`, ascending. Between maps of
+    /// which one was cloned from the other, the cost follows the size of the change.
+    ///
+    /// Compare [`Map::directory`] and [`Map::nodes`] too: losing a node voids replicas that stay
+    /// in their spans until they are repaired.
+    pub fn changed_since(&self, earlier: &Map) -> Vec<Range<GroupId>> {
+        self.spans.changed_since(&earlier.spans).into_iter().map(|span| span.groups).collect()
+    }
+
+    /// Whether an operator has paused the rebalancer.
+    pub fn is_paused(&self) -> bool {
+        self.rebalancer.paused
+    }
+
+    /// Whether the rebalancer has yet to finish with the last node that joined or left.
+    pub fn is_rebalancing(&self) -> bool {
+        self.rebalancer.has_work
+    }
+
+    /// Each span's first group and assignment, and then the directory's.
+    pub(crate) fn assignments(&self) -> impl Iterator<Item = (GroupId, &Assignment)> {
+        let spans = self.spans().map(|span| (span.groups.start, &span.assignment));
+        spans.chain([(DIRECTORY, &self.directory)])
+    }
+}
+
+/// Whether `replica` was added to a data group since its last completed move. The voters of that
+/// time are all still listed, and are older than anything added since.
+pub(crate) fn is_arriving(assignment: &Assignment, replica: ReplicaId) -> bool {
+    assignment.moving.is_some()
+        && assignment.replicas().filter(|id| id.version() < replica.version()).count()
+            >= crate::REPLICAS
+}
+
+/// How to decode a map that nobody has validated yet.
+#[derive(Deserialize)]
+#[serde(remote = "Map")]
+struct Unchecked {
+    version: MapVersion,
+    founding: Arc<FoundingRecord>,
+    nodes: Arc<BTreeMap<NodeId, NodeRecord>>,
+    spans: Spans,
+    directory: Assignment,
+    rebalancer: Rebalancer,
+    recent_moves: Arc<BTreeMap<MoveId, RecentMove>>,
+}
+
+impl<'de> Deserialize<'de> for Map {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Map, D::Error> {
+        let map = Unchecked::deserialize(deserializer)?;
+        map.validate().map_err(D::Error::custom)?;
+        Ok(map)
+    }
+}

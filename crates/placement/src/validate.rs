@@ -1,0 +1,132 @@
+//! What makes a map or a delta acceptable. Both arrive from the network.
+
+use crate::{Location, Map, NodeRecord, REPLICAS, Standing, spans::Pins};
+use quillmark_model::{Assignment, GroupId, MapVersion, NodeId, ReplicaId};
+
+// A replica's id has 20 bits for its node and 44 for its version.
+const NODE_ID_LIMIT: NodeId = 1 << 20;
+const VERSION_LIMIT: MapVersion = 1 << 43;
+/// Keeps all arithmetic on counts of replicas far from overflow.
+pub(crate) const MOST_GROUPS: u64 = 1 << 48;
+const LONGEST_NAME: usize = 300;
+
+/// Why a map, a delta or a founding was rejected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Invalid {
+    #[error("delta {delta} does not follow version {map}")]
+    OutOfOrder { map: MapVersion, delta: MapVersion },
+    #[error("the version is out of range")]
+    Version,
+    #[error("the groups are out of range")]
+    Groups,
+    #[error("the record of node {0} is malformed, repeated, or goes back in time")]
+    Node(NodeId),
+    #[error("a founding needs at least three nodes, and 6 or 12 peers for each")]
+    Founding,
+    #[error("an assignment is malformed")]
+    Assignment,
+    #[error("the change to group {0} drops a replica early, revives one, or is not marked")]
+    Change(GroupId),
+}
+
+pub(crate) fn is_admissible(node: NodeId, location: &Location) -> bool {
+    let mut names = [&location.client, &location.peer].into_iter().chain(&location.zone);
+    (1..NODE_ID_LIMIT).contains(&node) && names.all(|name| name.len() <= LONGEST_NAME)
+}
+
+pub(crate) fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+impl Map {
+    pub(crate) fn validate(&self) -> Result<(), Invalid> {
+        self.validate_version()?;
+        require((1..=MOST_GROUPS).contains(&self.groups()), Invalid::Groups)?;
+        self.founding.validate(self.groups())?;
+        self.nodes.iter().try_for_each(|(&node, record)| self.validate_node(node, record))?;
+        self.validate_directory(&self.directory)?;
+        self.spans().try_for_each(|span| self.validate_placement(&span.assignment, &span.pins))
+    }
+
+    pub(crate) fn validate_version(&self) -> Result<(), Invalid> {
+        require((1..VERSION_LIMIT).contains(&self.version), Invalid::Version)
+    }
+
+    fn validate_node(&self, node: NodeId, record: &NodeRecord) -> Result<(), Invalid> {
+        let sound = is_admissible(node, &record.location)
+            && (1..=self.version).contains(&record.since)
+            && record.standing.is_gone() == record.voided.is_some();
+        require(sound, Invalid::Node(node))
+    }
+
+    /// No change to a node may bring a void replica back to life.
+    pub(crate) fn validate_node_change(
+        &self,
+        node: NodeId,
+        old: Option<&NodeRecord>,
+        new: &NodeRecord,
+    ) -> Result<(), Invalid> {
+        self.validate_node(node, new)?;
+        let same_disk = old.is_some_and(|old| {
+            (old.disk, old.since) == (new.disk, new.since)
+                && (!old.standing.is_gone() || new.standing.is_gone())
+        });
+        let retired = old.is_some_and(|old| old.standing == Standing::Retired);
+        require(!retired && (same_disk || new.since == self.version), Invalid::Node(node))
+    }
+
+    pub(crate) fn validate_directory(&self, directory: &Assignment) -> Result<(), Invalid> {
+        require([3, 5].contains(&directory.wanted.len()), Invalid::Assignment)?;
+        self.validate_assignment(directory)
+    }
+
+    pub(crate) fn validate_placement(
+        &self,
+        assignment: &Assignment,
+        pins: &Pins,
+    ) -> Result<(), Invalid> {
+        require(
+            assignment.wanted.len() == REPLICAS && pins.len() <= pins.inline_size(),
+            Invalid::Assignment,
+        )?;
+        self.validate_assignment(assignment)
+    }
+
+    fn validate_assignment(&self, assignment: &Assignment) -> Result<(), Invalid> {
+        let exists = |version| (1..=self.version).contains(&version);
+        let sound = assignment
+            .replicas()
+            .all(|id| exists(id.version()) && self.node(id.node()).is_some())
+            && assignment.moving.map_or(assignment.leaving.is_empty(), exists)
+            && distinct(assignment.replicas())
+            && distinct(assignment.wanted.iter().map(|id| id.node()))
+            && distinct(assignment.replicas().filter(|&id| !self.is_void(id)).map(ReplicaId::node));
+        require(sound, Invalid::Assignment)
+    }
+
+    /// Whether this version may turn `old` into `new`.
+    pub(crate) fn validate_change(
+        &self,
+        group: GroupId,
+        old: &Assignment,
+        new: &Assignment,
+    ) -> Result<(), Invalid> {
+        let is_new = |id: &ReplicaId| id.version() == self.version;
+        let same_wanted = old.wanted.len() == new.wanted.len()
+            && old.wanted.iter().all(|id| new.wanted.contains(id));
+        let marked = new.moving == Some(self.version)
+            || same_wanted && (new.moving.is_none() || new.moving == old.moving);
+        let sound = marked
+            && old.wanted.iter().all(|&id| new.replicas().any(|kept| kept == id))
+            && new.wanted.iter().all(|id| is_new(id) || old.wanted.contains(id))
+            && new.leaving.iter().all(|&id| old.replicas().any(|known| known == id));
+        require(sound, Invalid::Change(group))
+    }
+}
+
+fn distinct<T: Ord>(items: impl Iterator<Item = T>) -> bool {
+    let mut items: smallvec::SmallVec<[T; 8]> = items.collect();
+    items.sort_unstable();
+    items.windows(2).all(|pair| pair[0] != pair[1])
+}
