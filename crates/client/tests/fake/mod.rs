@@ -1,0 +1,126 @@
+//! A cluster of scripted nodes that speak real gRPC.
+
+use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
+use prost::Message;
+use quillmark_client::{Client, Options, proto::*};
+use std::sync::Arc;
+use tonic::{Response, Status, Streaming, transport::Server, transport::server::TcpIncoming};
+
+/// What a node does with a request.
+pub(crate) enum Act {
+    /// Answers with its own id as the version.
+    Commit,
+    Refuse(Refusal),
+    Ignore,
+    BreakStream,
+}
+
+type Script = dyn Fn(u32, &Request) -> Act + Send + Sync;
+
+/// Nodes 1 to 4 listen, and node 5 refuses connections. At first every group is on 1, 2 and 3.
+#[derive(Clone)]
+pub(crate) struct FakeCluster {
+    pub(crate) map: Arc<Mutex<ClusterMap>>,
+    script: Arc<Script>,
+}
+
+impl FakeCluster {
+    pub(crate) fn start(script: impl Fn(u32, &Request) -> Act + Send + Sync + 'static) -> Self {
+        let map = Arc::new(Mutex::new(ClusterMap { groups: 1000, ..ClusterMap::default() }));
+        let cluster = FakeCluster { map, script: Arc::new(script) };
+        for id in 1..=4 {
+            let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let client_address = incoming.local_addr().unwrap().to_string();
+            cluster.map.lock().nodes.push(Node { id, client_address });
+            let node = FakeNode { id, cluster: cluster.clone() };
+            let ledger = ledger_server::LedgerServer::new(node.clone());
+            let router = Server::builder()
+                .add_service(ledger)
+                .add_service(cluster_server::ClusterServer::new(node));
+            tokio::spawn(router.serve_with_incoming(incoming.with_nodelay(Some(true))));
+        }
+        cluster.map.lock().nodes.push(Node { id: 5, client_address: "127.0.0.1:1".into() });
+        cluster.place([1, 2, 3]);
+        cluster
+    }
+
+    pub(crate) fn place(&self, nodes: [u32; 3]) {
+        let mut map = self.map.lock();
+        map.version += 1;
+        map.spans = vec![Span { start: 0, end: map.groups, nodes: nodes.into() }];
+    }
+
+    pub(crate) async fn client(&self, options: Options) -> Client {
+        let seeds = self.map.lock().nodes.clone().into_iter().map(|node| node.client_address);
+        Client::connect(seeds, options).await.unwrap()
+    }
+}
+
+#[derive(Clone)]
+struct FakeNode {
+    id: u32,
+    cluster: FakeCluster,
+}
+
+impl FakeNode {
+    fn answer(&self, batch: RequestBatch) -> Result<Option<ReplyBatch>, Status> {
+        assert!(batch.encoded_len() <= limits::BATCH_BYTES);
+        let mut replies = Vec::new();
+        for request in batch.requests {
+            let outcome = match (self.cluster.script)(self.id, &request) {
+                Act::Commit => reply::Outcome::Done(Done { results: vec![OpResult::default()] }),
+                Act::Refuse(refusal) => reply::Outcome::Refusal(refusal),
+                Act::Ignore => continue,
+                Act::BreakStream => return Err(Status::unavailable("broken")),
+            };
+            let (tag, version) = (request.tag, self.id.into());
+            replies.push(Reply { tag, version, outcome: Some(outcome) });
+        }
+        Ok((!replies.is_empty()).then_some(ReplyBatch { replies }))
+    }
+}
+
+type Answer<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl ledger_server::Ledger for FakeNode {
+    type PipelineStream = BoxStream<'static, Result<ReplyBatch, Status>>;
+
+    async fn execute(&self, _: tonic::Request<Request>) -> Answer<Reply> {
+        Err(Status::unimplemented("the client uses only Pipeline"))
+    }
+
+    async fn pipeline(
+        &self,
+        batches: tonic::Request<Streaming<RequestBatch>>,
+    ) -> Answer<Self::PipelineStream> {
+        let node = self.clone();
+        let answer = move |batch: Result<_, _>| {
+            std::future::ready(batch.and_then(|batch| node.answer(batch)).transpose())
+        };
+        Ok(Response::new(batches.into_inner().filter_map(answer).boxed()))
+    }
+}
+
+#[tonic::async_trait]
+impl cluster_server::Cluster for FakeNode {
+    type MoveStream = BoxStream<'static, Result<Removed, Status>>;
+
+    async fn get_map(&self, _: tonic::Request<GetMapRequest>) -> Answer<ClusterMap> {
+        Ok(Response::new(self.cluster.map.lock().clone()))
+    }
+
+    async fn r#move(&self, _: tonic::Request<MoveRequest>) -> Answer<Self::MoveStream> {
+        Err(Status::unimplemented("the client moves nothing"))
+    }
+
+    /// The script sees this as an empty request, and may ignore it as a paused node would.
+    async fn get_status(&self, _: tonic::Request<GetStatusRequest>) -> Answer<NodeStatus> {
+        if let Act::Ignore = (self.cluster.script)(self.id, &Request::default()) {
+            std::future::pending::<()>().await;
+        }
+        let map_version = self.cluster.map.lock().version;
+        Ok(Response::new(NodeStatus { id: self.id, map_version, ..NodeStatus::default() }))
+    }
+}

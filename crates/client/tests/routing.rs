@@ -1,0 +1,233 @@
+//! The client against scripted nodes: where it sends, when it sends again, and what it reports.
+
+mod fake;
+
+use fake::{Act, FakeCluster};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use quillmark_client::proto::{Refusal, Request, refusal::Reason, unix_micros};
+use quillmark_client::{Client, Error, Op, Options};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+/// Every request that a node received, with that node's id.
+#[derive(Clone, Default)]
+struct Seen(Arc<Mutex<Vec<(u32, Request)>>>);
+
+impl Seen {
+    fn nodes(&self) -> Vec<u32> {
+        self.0.lock().iter().map(|(node, _)| *node).collect()
+    }
+
+    fn assert_identical_copies(&self) {
+        let seen = self.0.lock();
+        let mut copies: Vec<_> =
+            seen.iter().map(|(_, copy)| Request { tag: 0, ..copy.clone() }).collect();
+        copies.dedup();
+        assert!(seen.len() > 1 && copies.len() == 1, "{seen:?}");
+        assert!(copies[0].request_id.len() == 16 && copies[0].deadline_unix_micros != 0);
+    }
+}
+
+/// `script` gets the node, and how many requests the cluster had received before.
+fn cluster(script: impl Fn(u32, usize) -> Act + Send + Sync + 'static) -> (FakeCluster, Seen) {
+    let seen = Seen::default();
+    let record = seen.clone();
+    let cluster = FakeCluster::start(move |node, request| {
+        let mut seen = record.0.lock();
+        let act = script(node, seen.len());
+        if !request.ops.is_empty() {
+            seen.push((node, request.clone()));
+        }
+        act
+    });
+    (cluster, seen)
+}
+
+fn patient() -> Options {
+    Options { timeout: Duration::from_secs(30), ..Options::default() }
+}
+
+fn impatient() -> Options {
+    Options { timeout: Duration::from_secs(1), ..Options::default() }
+}
+
+fn led_by(leader: u32, node: u32) -> Act {
+    if node == leader { Act::Commit } else { Act::Refuse(Refusal::not_leader(leader)) }
+}
+
+fn refuse(reason: Reason) -> Act {
+    Act::Refuse(Refusal::new(reason, "scripted"))
+}
+
+/// Returns the node that committed it.
+async fn write(client: &Client) -> Result<u64, Error> {
+    client.put("alice", "key", "value").await
+}
+
+#[tokio::test]
+async fn a_redirect_is_followed_and_remembered() {
+    let (cluster, seen) = cluster(|node, _| led_by(3, node));
+    let client = cluster.client(patient()).await;
+    assert_eq!((write(&client).await, write(&client).await), (Ok(3), Ok(3)));
+    assert_eq!(seen.nodes(), [1, 3, 3]);
+}
+
+#[tokio::test]
+async fn a_redirect_without_a_leader_tries_the_groups_other_nodes() {
+    let (cluster, seen) = cluster(|node, _| led_by(if node == 3 { 3 } else { 0 }, node));
+    let client = cluster.client(patient()).await;
+    assert_eq!((write(&client).await, write(&client).await), (Ok(3), Ok(3)));
+    assert_eq!(seen.nodes(), [1, 2, 3, 3]);
+}
+
+#[tokio::test]
+async fn a_leader_missing_from_the_map_is_found_by_refreshing_it() {
+    let (cluster, _) = cluster(|node, _| led_by(4, node));
+    let newcomer = cluster.map.lock().nodes.remove(3);
+    let client = cluster.client(patient()).await;
+    cluster.map.lock().nodes.push(newcomer);
+    cluster.place([4, 2, 3]);
+    assert_eq!(write(&client).await, Ok(4));
+    assert_eq!(client.map().nodes_of(0), [4, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_write_is_resent_identically_after_a_broken_stream_and_an_unknown_outcome() {
+    let (cluster, seen) = cluster(|_, earlier| match earlier {
+        0 => Act::BreakStream,
+        1 => refuse(Reason::OutcomeUnknown),
+        _ => Act::Commit,
+    });
+    assert!(write(&cluster.client(patient()).await).await.is_ok());
+    seen.assert_identical_copies();
+}
+
+#[tokio::test]
+async fn a_silent_node_is_passed_over_until_it_answers_again() {
+    let paused = Arc::new(AtomicBool::new(true));
+    let is_paused = paused.clone();
+    let (cluster, seen) = cluster(move |node, earlier| match node {
+        1 if is_paused.load(Relaxed) => Act::Ignore,
+        // The successor goes on believing in node 1 for a while.
+        _ if earlier < 4 => led_by(1, node),
+        _ => led_by(if is_paused.load(Relaxed) { 2 } else { 1 }, node),
+    });
+    let client = cluster.client(patient()).await;
+    assert_eq!(write(&client).await, Ok(2));
+    assert_eq!(seen.nodes(), [1, 2, 2, 2, 2]);
+    seen.assert_identical_copies();
+
+    paused.store(false, Relaxed);
+    assert_eq!(write(&client).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_request_that_a_live_node_forgets_is_sent_again() {
+    let (cluster, _) = cluster(|_, earlier| if earlier == 0 { Act::Ignore } else { Act::Commit });
+    let client = cluster.client(patient()).await;
+    let chatter = async {
+        loop {
+            client.get("bob", "key").await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = write(&client) => assert!(outcome.is_ok()),
+        () = chatter => {}
+    }
+}
+
+#[tokio::test]
+async fn no_refusal_is_reported_while_an_earlier_copy_may_have_run() {
+    let doubts = [|| Act::BreakStream, || Act::Ignore, || refuse(Reason::OutcomeUnknown)];
+    let reasons =
+        [Reason::Busy, Reason::Expired, Reason::NotLeader, Reason::Invalid, Reason::Denied];
+    let case = async |doubt: fn() -> Act, reason| {
+        let (cluster, _) =
+            cluster(move |_, earlier| if earlier == 0 { doubt() } else { refuse(reason) });
+        let client = cluster.client(Options { retry_busy: false, ..impatient() }).await;
+        assert_eq!(write(&client).await, Err(Error::OutcomeUnknown), "{reason:?}");
+    };
+    join_all(doubts.into_iter().flat_map(|doubt| reasons.map(|reason| case(doubt, reason)))).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_never_reached_leaves_no_doubt() {
+    let (cluster, _) = cluster(|_, _| refuse(Reason::Expired));
+    cluster.place([5, 2, 3]);
+    assert_eq!(write(&cluster.client(patient()).await).await, Err(Error::Expired));
+}
+
+#[tokio::test]
+async fn an_unanswered_read_is_unavailable_rather_than_unknown() {
+    let (cluster, _) = cluster(|_, _| Act::Ignore);
+    let client = cluster.client(impatient()).await;
+    assert_eq!(client.get("alice", "key").await, Err(Error::Unavailable));
+}
+
+#[tokio::test]
+async fn nodes_that_point_at_each_other_cause_no_storm() {
+    let (cluster, seen) = cluster(|node, _| led_by(3 - node, node));
+    assert_eq!(write(&cluster.client(impatient()).await).await, Err(Error::Unavailable));
+    // Three copies to a round, and after the first five a round at most every 25 ms.
+    assert!(seen.nodes().len() <= 3 * (6 + 40), "{} copies", seen.nodes().len());
+}
+
+#[tokio::test]
+async fn busy_is_retried_unless_that_is_switched_off() {
+    let busy = || Act::Refuse(Refusal::busy(100));
+    let (cluster, seen) = cluster(move |_, earlier| if earlier < 3 { busy() } else { Act::Commit });
+    let counting = cluster.client(Options { retry_busy: false, ..patient() }).await;
+    assert_eq!(write(&counting).await, Err(Error::Busy));
+    assert_eq!(write(&cluster.client(patient()).await).await, Ok(1));
+    assert_eq!(seen.nodes(), [1; 4]);
+}
+
+#[tokio::test]
+async fn requests_beyond_the_bound_are_busy_when_submitted_and_wait_when_executed() {
+    let (cluster, _) = cluster(|_, _| Act::Commit);
+    let client = cluster.client(Options { max_in_flight: 1, ..patient() }).await;
+    let submit = |tag| {
+        let (sender, reply) = oneshot::channel();
+        let request =
+            Request { tag, account: "a".into(), ops: vec![Op::get("k")], ..<_>::default() };
+        client.submit(request, |reply| sender.send(reply).unwrap());
+        reply
+    };
+    let (first, mut second) = (submit(7), submit(8));
+    let second = second.try_recv().unwrap();
+    assert_eq!((second.tag, second.refusal().unwrap().reason()), (8, Reason::Busy));
+    assert_eq!(write(&client).await, Ok(1));
+    assert_eq!(first.await.unwrap().tag, 7);
+}
+
+#[tokio::test]
+async fn invalid_and_expired_requests_are_never_sent() {
+    let (cluster, seen) = cluster(|_, _| Act::Commit);
+    let client = cluster.client(patient()).await;
+    assert!(matches!(client.put("alice", "key", vec![0; 2 << 20]).await, Err(Error::Invalid(_))));
+    let (ops, deadline_unix_micros) = (vec![Op::get("key")], unix_micros() - 1);
+    let late = Request { account: "alice".into(), ops, deadline_unix_micros, ..<_>::default() };
+    assert_eq!(client.request(late).await.refusal().unwrap().reason(), Reason::Expired);
+    assert_eq!(seen.nodes(), []);
+}
+
+#[tokio::test]
+async fn large_requests_are_split_into_batches_that_fit() {
+    let (cluster, _) = cluster(|_, _| Act::Commit);
+    let linger = Duration::from_millis(1);
+    let client = cluster.client(Options { linger, connections_per_node: 2, ..patient() }).await;
+    let ops = vec![Op::put("key", vec![0; 60 << 10]); 4];
+    let writes = (0..40).map(|account| client.execute(account.to_string(), ops.clone()));
+    assert!(join_all(writes).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn a_failure_to_connect_names_its_cause() {
+    let connect = tokio::spawn(Client::connect(["127.0.0.1:1"], patient()));
+    let error = connect.await.unwrap().err().unwrap().to_string();
+    assert!(error.contains("127.0.0.1:1") && error.contains("refused"), "{error}");
+}
