@@ -1,0 +1,13 @@
+//! The clients. They use the bare gRPC stubs, so that no retry or redirect goes unrecorded.
+
+mod conversation;
+pub(crate) mod load;
+mod names;
+pub(crate) mod nodes;
+mod pipeline;
+pub(crate) mod routing;
+pub(crate) mod sweeps;
+mod wire;
+
+pub(crate) use conversation::{Plan, converse};
+pub(crate) use names::Names;

@@ -1,0 +1,125 @@
+//! Loads and hurts a real cluster, records what its clients see, and checks that record.
+//!
+//! It knows the cluster only through the public API and the command line. A run has four parts:
+//!
+//! 1. Every group is read and written once.
+//! 2. `clients` send load and `mover` moves replicas, while `faults` hurts the nodes and `watch`
+//!    questions those that replicas were removed from.
+//! 3. The faults end. Every group must take a write again, and every account is listed in full.
+//! 4. `check` holds the `history` against the promises.
+
+mod account;
+mod check;
+mod clients;
+mod faults;
+mod findings;
+mod history;
+mod mover;
+mod options;
+mod removals;
+mod report;
+mod run;
+mod subject;
+mod watch;
+
+pub use faults::Fault;
+pub use findings::{Example, Findings, Violation, Violations};
+pub use options::{Options, Subject};
+pub use report::Report;
+
+use anyhow::{Context, Result, ensure};
+use clients::{load, sweeps};
+use faults::Nemesis;
+use run::Run;
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Instant};
+use tokio::task::JoinSet;
+
+/// Carries out one run, showing progress on standard error.
+///
+/// An error means that the run could not be held. Broken promises are in the report. In either
+/// case the run's directory, which is under the system's temporary one, is kept.
+pub async fn run(options: &Options) -> Result<Report> {
+    let directory = tempfile::Builder::new().prefix("quillmark-chaos-").tempdir()?.keep();
+    eprintln!("Seed {}, in {}", options.seed, directory.display());
+    let kept = || format!("the run broke off; its files are in {}", directory.display());
+    let report = run_in(options, &directory).await.with_context(kept)?;
+    if report.passed {
+        std::fs::remove_dir_all(&directory)?;
+    }
+    Ok(report)
+}
+
+async fn run_in(options: &Options, directory: &Path) -> Result<Report> {
+    let (cluster, nodes, map) = subject::reach(&options.subject, directory).await?;
+    let node_count = map.nodes.len();
+    let run = Arc::new(Run::new(options, nodes, map, directory)?);
+    let mut nemesis = cluster.map(|cluster| Nemesis::new(run.clone(), cluster));
+    let (going, watching) = tokio::sync::watch::channel(true);
+    let watcher = tokio::spawn(watch::watch(run.clone(), watching));
+
+    run.say(format_args!(
+        "writing to {} groups, at {} µs Unix time",
+        run.groups,
+        quillmark_proto::unix_micros()
+    ));
+    let silent = sweeps::open(&run).await;
+    ensure!(silent == 0, "{silent} groups took no write, before any fault");
+    let seconds = storm(&run, options, nemesis.as_mut()).await?;
+    run.say("writing to every group again, and listing every account");
+    sweeps::audit(&run).await;
+    going.send_replace(false);
+    let sightings = watcher.await?;
+    let faults = match nemesis {
+        Some(nemesis) => nemesis.finish().await?,
+        None => BTreeMap::new(),
+    };
+
+    run.say("checking the history");
+    let (seed, groups) = (run.seed, run.groups);
+    let findings = tokio::task::spawn_blocking(move || judge(&run, &sightings)).await??;
+    let passed = findings.violations.is_empty();
+    let evidence = (!passed).then(|| directory.to_owned());
+    Ok(Report { passed, seed, nodes: node_count, groups, seconds, faults, findings, evidence })
+}
+
+/// Runs load, moves and faults, then lets them die down. Returns the seconds that they lasted.
+async fn storm(
+    run: &Arc<Run>,
+    options: &Options,
+    mut nemesis: Option<&mut Nemesis>,
+) -> Result<f64> {
+    run.say("load has begun");
+    let start = Instant::now();
+    let load = tokio::spawn(load::offer(run.clone(), options.rate));
+    let movers: JoinSet<()> =
+        (0..mover::MOVERS).map(|mover| mover::keep_moving(run.clone(), mover)).collect();
+    match (&mut nemesis, &options.subject) {
+        (Some(nemesis), Subject::Local { faults, .. }) => {
+            nemesis.rage(faults, options.duration).await?;
+        }
+        _ => tokio::time::sleep(options.duration).await,
+    }
+    run.stop();
+    run.say("load has ended");
+    let seconds = start.elapsed().as_secs_f64();
+    if let Some(nemesis) = nemesis {
+        nemesis.await_whole().await;
+    } else if tokio::time::timeout(run.patience(), movers.join_all()).await.is_err() {
+        run.report(Violation::Stuck, "a move was never acknowledged");
+    }
+    load.await?;
+    Ok(seconds)
+}
+
+fn judge(run: &Run, sightings: &[watch::Sighting]) -> Result<Findings> {
+    let removals = run.removals.lock().finish();
+    let mut findings = run.findings.lock().clone();
+    watch::judge(sightings, &removals, &mut findings);
+    let setting = check::Setting { clock_error: run.clock_error, removals };
+    findings.merge(check::check_history(&run.history, &setting)?);
+    let examples = findings.violations.values().flat_map(|violations| &violations.examples);
+    for group in examples.filter_map(|example| example.group) {
+        run.history.transcribe(group)?;
+    }
+    Ok(findings)
+}

@@ -1,0 +1,92 @@
+//! Moves replicas throughout a run.
+
+use crate::clients::{nodes::briefly, routing::holders};
+use crate::run::Run;
+use quillmark_proto::MoveRequest;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tonic::{Code, Status};
+
+/// Several, so that moves go on while one of them waits for a node that is down.
+pub(crate) const MOVERS: u64 = 2;
+const PAUSE: Duration = Duration::from_millis(300);
+/// After this much silence, a move is asked for again, perhaps of another node.
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+/// How many groups are drawn for a move. Those that it does not suit are left out.
+const DRAWS: usize = 60;
+
+/// Makes one move after another, each of groups that no other mover touches, until the run stops.
+pub(crate) async fn keep_moving(run: Arc<Run>, mover: u64) {
+    let mut random = SmallRng::seed_from_u64(run.seed.wrapping_add(1 + mover));
+    while !run.stopping() {
+        if let Some(request) = choose(&run, mover, &mut random) {
+            let _moving = run.moves.read().await;
+            carry_out(&run, request, &mut random).await;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+fn choose(run: &Run, mover: u64, random: &mut SmallRng) -> Option<MoveRequest> {
+    let map = run.routing.map();
+    let first = if random.random() { run.heat.hot(random) } else { run.heat.quiet(random) };
+    let from = *holders(&map, first).choose(random)?;
+    let mut targets: Vec<u32> = map.nodes.iter().map(|node| node.id).collect();
+    targets.retain(|node| !holders(&map, first).contains(node));
+    let target = *targets.choose(random)?;
+    let to = if random.random_ratio(1, 4) { 0 } else { target };
+
+    let mut groups: BTreeSet<u64> = (0..DRAWS).map(|_| run.heat.quiet(random)).collect();
+    groups.insert(first);
+    groups.retain(|&group| {
+        let holders = holders(&map, group);
+        group % MOVERS == mover && holders.contains(&from) && !holders.contains(&to)
+    });
+    let move_id = [run.names.run.to_be_bytes(), run.next_number().to_be_bytes()].concat().into();
+    (!groups.is_empty()).then(|| MoveRequest { groups: Vec::from_iter(groups), from, to, move_id })
+}
+
+/// Asks until every removal is acknowledged, or the move is refused.
+async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
+    for &group in &request.groups {
+        run.removals.lock().lift(group, request.to, run.now());
+    }
+    let mut waiting: BTreeSet<u64> = request.groups.iter().copied().collect();
+    let mut asked_before = false;
+    while !waiting.is_empty() {
+        let node = run.routing.any_node(random);
+        let error = ask(run, node, &request, &mut waiting).await.err();
+        if error.is_some_and(|status| is_refusal(&status)) {
+            if asked_before {
+                // An earlier copy may yet arrive, and be allowed by then.
+                run.removals.lock().expect_unasked_moves();
+            }
+            return run.count("moves refused", 1);
+        }
+        asked_before = true;
+        tokio::time::sleep(PAUSE / 3).await;
+    }
+    run.count("moves finished", 1);
+}
+
+fn is_refusal(status: &Status) -> bool {
+    matches!(status.code(), Code::InvalidArgument | Code::FailedPrecondition | Code::NotFound)
+}
+
+async fn ask(
+    run: &Run,
+    node: u32,
+    request: &MoveRequest,
+    waiting: &mut BTreeSet<u64>,
+) -> Result<(), Status> {
+    let node = run.nodes.get(node).ok_or_else(|| Status::unavailable("no address"))?;
+    let mut reports = briefly(node.cluster().r#move(request.clone())).await?;
+    while let Ok(report) = tokio::time::timeout(SILENCE_LIMIT, reports.message()).await {
+        let Some(removed) = report? else { break };
+        for group in removed.groups.into_iter().filter(|group| waiting.remove(group)) {
+            run.removals.lock().acknowledge(group, request.from, run.now());
+            run.count("removals acknowledged", 1);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,119 @@
+//! Which replicas were acknowledged as removed, and for how long that must hold.
+
+use crate::clients::routing::holders;
+use crate::history::Micros;
+use quillmark_proto::ClusterMap;
+use std::collections::{BTreeMap, HashMap};
+
+/// A time during which `node` must neither serve `group` nor play any part in it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Removal {
+    pub(crate) node: u32,
+    pub(crate) acknowledged: Micros,
+    /// When a move that could bring the group back was first asked for.
+    pub(crate) until: Micros,
+}
+
+impl Removal {
+    /// Whether an exchange with `node` took place wholly within this time.
+    pub(crate) fn covers(&self, node: u32, sent: Micros, ended: Micros) -> bool {
+        self.node == node && self.acknowledged < sent && ended < self.until
+    }
+}
+
+/// Removals, by group.
+pub(crate) type RemovalsByGroup = HashMap<u64, Vec<Removal>>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Removals {
+    /// By group and node.
+    standing: BTreeMap<(u64, u32), Standing>,
+    ended: RemovalsByGroup,
+    unasked_moves: bool,
+}
+
+#[derive(Debug)]
+struct Standing {
+    acknowledged: Micros,
+    /// Whether any map has shown the removal yet.
+    mapped: bool,
+}
+
+impl Removals {
+    pub(crate) fn acknowledge(&mut self, group: u64, node: u32, now: Micros) {
+        self.standing.entry((group, node)).or_insert(Standing { acknowledged: now, mapped: false });
+    }
+
+    /// Call before asking for `group` to move to `target`, or to any node if that is 0.
+    pub(crate) fn lift(&mut self, group: u64, target: u32, now: Micros) {
+        let nodes = if target == 0 { 0..=u32::MAX } else { target..=target };
+        let range = (group, *nodes.start())..=(group, *nodes.end());
+        for ((_, node), standing) in self.standing.extract_if(range, |_, _| true) {
+            let removal = Removal { node, acknowledged: standing.acknowledged, until: now };
+            self.ended.entry(group).or_default().push(removal);
+        }
+    }
+
+    /// From now on the cluster may move replicas by itself, to repair or to rebalance.
+    pub(crate) fn expect_unasked_moves(&mut self) {
+        self.unasked_moves = true;
+    }
+
+    /// Forgets the removals that the cluster has undone by right, and returns how many. Nobody
+    /// outside can tell when such a group's new replica arrived.
+    ///
+    /// Unless `map` is known to be `current`, it may simply be older than a removal.
+    pub(crate) fn follow(&mut self, map: &ClusterMap, current: bool) -> usize {
+        let before = self.standing.len();
+        self.standing.retain(|&(group, node), standing| {
+            let wanted = holders(map, group).contains(&node);
+            standing.mapped |= !wanted;
+            !(wanted && (standing.mapped || current) && self.unasked_moves)
+        });
+        before - self.standing.len()
+    }
+
+    /// The group and node of every removal that still stands, and when it was acknowledged.
+    pub(crate) fn standing(&self) -> impl Iterator<Item = (u64, u32, Micros)> {
+        self.standing.iter().map(|(&(group, node), standing)| (group, node, standing.acknowledged))
+    }
+
+    pub(crate) fn finish(&mut self) -> RemovalsByGroup {
+        while let Some((&(group, _), _)) = self.standing.first_key_value() {
+            self.lift(group, 0, Micros::MAX);
+        }
+        std::mem::take(&mut self.ended)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quillmark_proto::Span;
+
+    fn map(nodes: [u32; 3]) -> ClusterMap {
+        let spans = vec![Span { start: 0, end: 10, nodes: nodes.into() }];
+        ClusterMap { spans, ..ClusterMap::default() }
+    }
+
+    #[test]
+    fn only_a_move_back_ends_a_removal() {
+        let mut removals = Removals::default();
+        removals.acknowledge(7, 1, 10);
+        removals.acknowledge(7, 2, 20);
+        removals.lift(7, 2, 30);
+        let ends: Vec<_> = removals.finish()[&7].iter().map(|it| (it.node, it.until)).collect();
+        assert_eq!(ends, [(2, 30), (1, Micros::MAX)]);
+    }
+
+    #[test]
+    fn a_return_is_excused_only_by_a_newer_map_and_a_cause() {
+        let mut removals = Removals::default();
+        removals.acknowledge(7, 1, 10);
+        assert_eq!(removals.follow(&map([1, 2, 3]), true), 0);
+        removals.expect_unasked_moves();
+        assert_eq!(removals.follow(&map([1, 2, 3]), false), 0);
+        assert_eq!(removals.follow(&map([4, 2, 3]), false), 0);
+        assert_eq!(removals.follow(&map([4, 2, 1]), false), 1);
+    }
+}

@@ -1,0 +1,121 @@
+//! What all the tasks of a run share.
+
+use crate::clients::{Names, load::Heat, nodes::Nodes, routing::Routing};
+use crate::history::{History, Micros, Record};
+use crate::{Findings, Options, Subject, Violation, removals::Removals};
+use anyhow::Result;
+use parking_lot::Mutex;
+use quillmark_proto::ClusterMap;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{fmt::Display, path::Path};
+use tokio::sync::RwLock;
+
+/// How far other machines' clocks may be from this one's.
+const REMOTE_CLOCK_ERROR: Micros = 500_000;
+
+pub(crate) struct Run {
+    pub(crate) seed: u64,
+    pub(crate) groups: u64,
+    /// How far the nodes' clocks may be from the clients'.
+    pub(crate) clock_error: Micros,
+    pub(crate) heat: Heat,
+    pub(crate) names: Names,
+    pub(crate) nodes: Nodes,
+    pub(crate) routing: Routing,
+    pub(crate) history: History,
+    pub(crate) removals: Mutex<Removals>,
+    pub(crate) findings: Mutex<Findings>,
+    /// Each move holds this shared, so holding it alone keeps moves from starting.
+    pub(crate) moves: RwLock<()>,
+    start: Instant,
+    numbers: AtomicU64,
+    answered: AtomicU64,
+    latest_deadline: AtomicI64,
+    stopping: AtomicBool,
+}
+
+impl Run {
+    pub(crate) fn new(
+        options: &Options,
+        nodes: Nodes,
+        map: ClusterMap,
+        directory: &Path,
+    ) -> Result<Run> {
+        let remote = matches!(options.subject, Subject::Remote { .. });
+        let mut removals = Removals::default();
+        if remote {
+            removals.expect_unasked_moves();
+        }
+        Ok(Run {
+            seed: options.seed,
+            groups: map.groups,
+            clock_error: if remote { REMOTE_CLOCK_ERROR } else { 0 },
+            heat: Heat::new(map.groups, options.rate),
+            names: Names::find(map.groups),
+            nodes,
+            routing: Routing::new(map),
+            history: History::create(directory.join("history"))?,
+            removals: Mutex::new(removals),
+            findings: Mutex::default(),
+            moves: RwLock::new(()),
+            start: Instant::now(),
+            numbers: AtomicU64::new(1),
+            answered: AtomicU64::new(0),
+            latest_deadline: AtomicI64::new(0),
+            stopping: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn now(&self) -> Micros {
+        self.start.elapsed().as_micros() as Micros
+    }
+
+    /// How long a cluster that is left in peace may take to recover, rebuild or finish a move.
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_secs(60 + self.groups / 500)
+    }
+
+    pub(crate) fn next_number(&self) -> u64 {
+        self.numbers.fetch_add(1, Relaxed)
+    }
+
+    pub(crate) fn record(&self, record: &Record) {
+        self.history.append(record);
+        self.latest_deadline.fetch_max(record.deadline, Relaxed);
+        if record.attempts.iter().any(|attempt| attempt.answer().is_some()) {
+            self.answered.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Waits until no recorded request may be proposed any more.
+    pub(crate) async fn outlast_deadlines(&self) {
+        let left = self.latest_deadline.load(Relaxed) + self.clock_error - self.now();
+        tokio::time::sleep(Duration::from_micros(left.max(0) as u64)).await;
+    }
+
+    /// Tells the load and the movers to begin nothing more.
+    pub(crate) fn stop(&self) {
+        self.stopping.store(true, Relaxed);
+    }
+
+    pub(crate) fn stopping(&self) -> bool {
+        self.stopping.load(Relaxed)
+    }
+
+    pub(crate) fn count(&self, name: &'static str, amount: usize) {
+        self.findings.lock().count(name, amount);
+    }
+
+    pub(crate) fn report(&self, kind: Violation, detail: impl Display) {
+        self.say(format_args!("VIOLATION: {kind}"));
+        let detail = format!("at {:.3} s, {detail}", self.start.elapsed().as_secs_f64());
+        self.findings.lock().report(kind, None, detail);
+    }
+
+    /// Shows progress, with the time that the history uses.
+    pub(crate) fn say(&self, what: impl Display) {
+        let (seconds, answered) = (self.start.elapsed().as_secs_f64(), self.answered.load(Relaxed));
+        eprintln!("{seconds:9.3} s {answered:>9} answered  {what}");
+    }
+}

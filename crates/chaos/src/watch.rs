@@ -1,0 +1,135 @@
+//! Keeps an eye on the map, and on the nodes that replicas were removed from.
+
+use crate::account::{Account, Action};
+use crate::clients::{Plan, converse};
+use crate::history::Micros;
+use crate::removals::RemovalsByGroup;
+use crate::{Findings, Violation, run::Run};
+use futures::future::join_all;
+use quillmark_proto::{ReplicaStatus, replica_status::Role};
+use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use std::{sync::Arc, time::Duration};
+use tokio::task::JoinSet;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// In each round a node is asked about this many of its latest removals, and as many others.
+const DESCRIBED: usize = 100;
+/// Likewise for the removed replicas that are sent a read.
+const READ: usize = 4;
+const READ_LIFETIME: Micros = 500_000;
+
+/// A node's word that it plays a part in a group it was removed from.
+#[derive(Debug)]
+pub(crate) struct Sighting {
+    node: u32,
+    sent: Micros,
+    ended: Micros,
+    replica: ReplicaStatus,
+}
+
+/// Watches every node, each at its own pace, for as long as `going` says.
+pub(crate) async fn watch(
+    run: Arc<Run>,
+    going: tokio::sync::watch::Receiver<bool>,
+) -> Vec<Sighting> {
+    let (mut watched, mut watchers) = (Vec::new(), JoinSet::new());
+    while *going.borrow() {
+        for node in &run.routing.map().nodes {
+            if !watched.contains(&node.id) {
+                watched.push(node.id);
+                watchers.spawn(watch_node(run.clone(), node.id, going.clone()));
+            }
+        }
+        follow_map(&run, false);
+        tokio::time::sleep(INTERVAL).await;
+    }
+    let sightings = watchers.join_all().await;
+    follow_map(&run, true);
+    sightings.into_iter().flatten().collect()
+}
+
+fn follow_map(run: &Run, current: bool) {
+    let undone = run.removals.lock().follow(&run.routing.map(), current);
+    run.count("removals undone by repair or rebalancing", undone);
+}
+
+async fn watch_node(
+    run: Arc<Run>,
+    id: u32,
+    going: tokio::sync::watch::Receiver<bool>,
+) -> Vec<Sighting> {
+    let mut random = SmallRng::seed_from_u64(run.seed ^ u64::from(id));
+    let mut sightings = Vec::new();
+    while *going.borrow() {
+        let mut removed: Vec<_> = run.removals.lock().standing().filter(|it| it.1 == id).collect();
+        removed.sort_by_key(|&(_, _, acknowledged)| -acknowledged);
+        let mut sample = |size: usize| -> Vec<u64> {
+            let groups = removed.iter().map(|&(group, ..)| group);
+            let others = groups.clone().skip(size).choose_multiple(&mut random, size);
+            groups.take(size).chain(others).collect()
+        };
+        let reads = join_all(sample(READ).into_iter().map(|group| read(&run, id, group)));
+        let (seen, ..) = tokio::join!(
+            question(&run, id, sample(DESCRIBED)),
+            reads,
+            tokio::time::sleep(INTERVAL)
+        );
+        sightings.extend(seen.into_iter().flatten());
+    }
+    sightings
+}
+
+async fn read(run: &Run, node: u32, group: u64) {
+    let plan = Plan::plain(Account { group, slot: 0 }, Action::Read, READ_LIFETIME);
+    converse(run, Plan { aim: Some(node), ..plan }).await;
+}
+
+/// Asks a node for its part in `groups`, and for its map if that is newer than the clients'.
+async fn question(run: &Run, id: u32, groups: Vec<u64>) -> Option<Vec<Sighting>> {
+    let node = run.nodes.get(id)?;
+    let sent = run.now();
+    let status = node.status(groups).await.ok()?;
+    let ended = run.now();
+    if status.map_version > run.routing.map().version
+        && let Ok(map) = node.map().await
+    {
+        run.nodes.learn(&map);
+        run.routing.offer(map);
+    }
+    run.count("roles asked of removed replicas", status.described.len());
+    let active = |replica: &ReplicaStatus| !matches!(replica.role(), Role::Removed | Role::Absent);
+    let sighting = |replica| Sighting { node: id, sent, ended, replica };
+    Some(status.described.into_iter().filter(active).map(sighting).collect())
+}
+
+/// Reports the sightings that no move back can explain.
+pub(crate) fn judge(sightings: &[Sighting], removals: &RemovalsByGroup, findings: &mut Findings) {
+    for sighting @ Sighting { node, sent, ended, replica } in sightings {
+        let mut removals = removals.get(&replica.group).into_iter().flatten();
+        if let Some(removal) = removals.find(|removal| removal.covers(*node, *sent, *ended)) {
+            let detail = format!("{sighting:?} after {removal:?}");
+            findings.report(Violation::RemovedReplicaActive, Some(replica.group), detail);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::removals::Removal;
+
+    #[test]
+    fn a_role_is_wrong_only_while_the_removal_stands() {
+        let removals = [(7, vec![Removal { node: 1, acknowledged: 10, until: 30 }])].into();
+        let replica = ReplicaStatus { group: 7, role: Role::Follower.into(), ..Default::default() };
+        let sightings = [(5, 15), (15, 20), (25, 35)].map(|(sent, ended)| Sighting {
+            node: 1,
+            sent,
+            ended,
+            replica,
+        });
+        let mut findings = Findings::default();
+        judge(&sightings, &removals, &mut findings);
+        assert_eq!(findings.violations[&Violation::RemovedReplicaActive].count, 1);
+    }
+}
