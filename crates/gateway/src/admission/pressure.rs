@@ -1,0 +1,57 @@
+//! Shrinks the node's limits while its delay stays high, and restores them when it falls.
+//!
+//! It limits how much is in flight, not the rate, and only down to a floor. So a node that is slow
+//! without being crowded, say from a slow disk, refuses nothing.
+
+use std::time::{Duration, Instant};
+
+const INTERVAL: Duration = Duration::from_millis(25);
+/// One stall makes an interval or two slow. Overload makes them all slow.
+const SLOW_INTERVALS_TOLERATED: u32 = 2;
+const FEWEST_SAMPLES: u64 = 8;
+const SHRINK: f64 = 0.75;
+const GROW: f64 = 1.1;
+const FLOOR: f64 = 0.125;
+
+pub(super) struct Pressure {
+    target: Duration,
+    began: Instant,
+    samples: u64,
+    slow_samples: u64,
+    slow_intervals: u32,
+    allowance: f64,
+}
+
+impl Pressure {
+    pub(super) fn new(target: Duration, began: Instant) -> Pressure {
+        Pressure { target, began, samples: 0, slow_samples: 0, slow_intervals: 0, allowance: 1.0 }
+    }
+
+    pub(super) fn observe(&mut self, delay: Duration) {
+        self.samples += 1;
+        self.slow_samples += u64::from(delay > self.target);
+    }
+
+    /// Judges by the median. The least delay would be a cached read's, and the greatest a stuck
+    /// group's.
+    pub(super) fn advance(&mut self, now: Instant) {
+        let intervals = (now - self.began).div_duration_f64(INTERVAL);
+        if intervals < 1.0 {
+            return;
+        }
+        if self.samples >= FEWEST_SAMPLES && self.slow_samples * 2 > self.samples {
+            self.slow_intervals = self.slow_intervals.saturating_add(1);
+            if self.slow_intervals > SLOW_INTERVALS_TOLERATED {
+                self.allowance = (self.allowance * SHRINK).max(FLOOR);
+            }
+        } else {
+            self.slow_intervals = 0;
+            self.allowance = (self.allowance * GROW.powf(intervals)).min(1.0);
+        }
+        (self.began, self.samples, self.slow_samples) = (now, 0, 0);
+    }
+
+    pub(super) fn scale(&self, limit: u64) -> u64 {
+        (limit as f64 * self.allowance) as u64
+    }
+}

@@ -1,0 +1,181 @@
+use super::*;
+use quillmark_proto::Op;
+use std::collections::VecDeque;
+
+const SMALL: u32 = LEAST_CHARGE as u32;
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+struct Door {
+    admission: Admission,
+    now: Instant,
+    last_group: u64,
+}
+
+impl Door {
+    fn new() -> Door {
+        let now = Instant::now();
+        Door { admission: Admission::new(Credits::default(), now), now, last_group: 1_000 }
+    }
+
+    fn ask(&mut self, connection: u64, group: u64, charge: u32) -> Result<Grant, Busy> {
+        let applicant = Applicant { connection, group, account: &group.to_be_bytes(), charge };
+        self.admission.admit(applicant, self.now)
+    }
+
+    /// Asks for a group that has never been asked for.
+    fn ask_quietly(&mut self, connection: u64) -> Result<Grant, Busy> {
+        self.last_group += 1;
+        self.ask(connection, self.last_group, SMALL)
+    }
+}
+
+/// A node that answers 40 requests a millisecond, in order.
+#[derive(Default)]
+struct Server(VecDeque<(Grant, Instant)>);
+
+impl Server {
+    fn offer(&mut self, verdict: Result<Grant, Busy>, now: Instant) -> bool {
+        verdict.map(|grant| self.0.push_back((grant, now))).is_ok()
+    }
+
+    /// Runs for a millisecond, and returns the delays of what it answered.
+    fn run(&mut self, door: &mut Door) -> Vec<Duration> {
+        door.now += MILLISECOND;
+        let answer = |(grant, admitted): (Grant, Instant)| {
+            door.admission.release(grant, Some(door.now - admitted));
+            door.now - admitted
+        };
+        self.0.drain(..self.0.len().min(40)).map(answer).collect()
+    }
+}
+
+#[test]
+fn reads_and_scans_are_charged_for_their_replies() {
+    let request = |ops| Request { ops, ..Request::default() };
+    assert_eq!(charge(&request(vec![Op::put("k", "v")]), 20), SMALL);
+    assert_eq!(charge(&request(vec![Op::get("k"), Op::scan("", "", 0)]), 20), 20 + (17 << 10));
+}
+
+#[test]
+fn a_full_group_refuses_only_itself_until_credits_return() {
+    let mut door = Door::new();
+    let mut grants: Vec<_> = (0..1_000).filter_map(|_| door.ask(1, 7, SMALL).ok()).collect();
+    assert_eq!(grants.len(), 512);
+    assert!(!grants[0].backlogged && grants[511].backlogged);
+    assert_eq!(door.ask(1, 7, SMALL).unwrap_err(), Busy::Group);
+    assert!(!door.ask_quietly(1).unwrap().backlogged);
+
+    door.admission.release(grants.pop().unwrap(), None);
+    assert!(door.ask(1, 7, SMALL).is_ok());
+}
+
+#[test]
+fn a_group_may_always_have_one_request() {
+    let mut door = Door::new();
+    let grant = door.ask(1, 7, 4 << 20).unwrap();
+    assert_eq!(door.ask(1, 7, SMALL).unwrap_err(), Busy::Group);
+    door.admission.release(grant, None);
+    assert!(door.ask(1, 7, 4 << 20).is_ok());
+}
+
+#[test]
+fn backlogged_groups_share_evenly_and_leave_room_for_quiet_ones() {
+    let (mut door, mut server) = (Door::new(), Server::default());
+    for _ in 0..500 {
+        for group in 0..16 {
+            for _ in 0..10 + group * 5 {
+                server.offer(door.ask(1, group, SMALL), door.now);
+            }
+        }
+        server.run(&mut door);
+    }
+    for group in 0..16 {
+        let held = server.0.iter().filter(|(grant, _)| grant.group == group).count();
+        assert!((88..=128).contains(&held), "group {group} holds {held}");
+    }
+    assert!((0..1_000).all(|_| door.ask_quietly(1).is_ok()));
+}
+
+#[test]
+fn the_node_is_bounded_in_requests_and_bytes() {
+    let mut door = Door::new();
+    assert_eq!(
+        (0..10_000).filter(|&connection| door.ask_quietly(connection).is_ok()).count(),
+        4_096
+    );
+
+    let mut door = Door::new();
+    for group in 0..10_000 {
+        door.now += MILLISECOND;
+        _ = door.ask(group, group, 200 << 10);
+    }
+    assert!((63 << 20..=64 << 20).contains(&door.admission.bytes()));
+}
+
+#[test]
+fn requests_stuck_in_leaderless_groups_do_not_shut_out_the_rest() {
+    let mut door = Door::new();
+    for _ in 0..5_000 {
+        door.now += MILLISECOND;
+        assert!((0..5).all(|_| door.ask_quietly(1).is_ok()));
+    }
+}
+
+#[test]
+fn overload_sheds_heavy_users_keeps_delay_low_and_ends() {
+    let (mut door, mut server) = (Door::new(), Server::default());
+    for millisecond in 0..3_000 {
+        let mut hot_admitted = 0;
+        for request in 0..200 {
+            server.offer(door.ask_quietly(request % 4), door.now);
+            hot_admitted += u32::from(server.offer(door.ask(5, 7, SMALL), door.now));
+        }
+        assert!(server.offer(door.ask_quietly(9), door.now), "a light user was refused");
+        let delays = server.run(&mut door);
+        assert_eq!(delays.len(), 40, "the node ran out of work");
+        if millisecond > 1_000 {
+            assert!(hot_admitted <= 1);
+            assert!(delays.iter().all(|&delay| delay <= 15 * MILLISECOND), "{delays:?}");
+        }
+    }
+    for _ in 0..1_000 {
+        server.run(&mut door);
+        assert!(server.offer(door.ask_quietly(9), door.now));
+    }
+    assert_eq!(door.admission.window(), Door::new().admission.window());
+}
+
+#[test]
+fn a_node_that_is_slow_but_not_crowded_refuses_nothing() {
+    let (mut door, mut waiting) = (Door::new(), VecDeque::new());
+    for _ in 0..2_000 {
+        door.now += MILLISECOND;
+        waiting.extend((0..7).map(|_| door.ask_quietly(1).unwrap()));
+        for grant in waiting.drain(..waiting.len().saturating_sub(7 * 40)) {
+            door.admission.release(grant, Some(40 * MILLISECOND));
+        }
+    }
+}
+
+#[test]
+fn hot_groups_stand_out_from_any_number_of_quiet_ones_and_then_cool() {
+    let (mut door, mut server) = (Door::new(), Server::default());
+    for _ in 0..3_000 {
+        for group in [3, 3, 3, 4] {
+            server.offer(door.ask(1, group, SMALL), door.now);
+        }
+        for _ in 0..30 {
+            let grant = door.ask_quietly(1).unwrap();
+            assert!(!grant.backlogged);
+            server.offer(Ok(grant), door.now);
+        }
+        server.run(&mut door);
+    }
+    let hottest = door.admission.hottest(5, door.now);
+    let found = hottest.iter().map(|spot| (spot.group, (spot.requests_per_second + 50) / 100));
+    assert_eq!(Vec::from_iter(found), [(3, 30), (4, 10)]);
+    assert_eq!(hottest[0].account[..], 3u64.to_be_bytes());
+
+    door.now += Duration::from_secs(2);
+    assert!(!door.ask(1, 3, SMALL).unwrap().backlogged);
+}

@@ -1,0 +1,52 @@
+//! What the gateway needs from the node behind it.
+
+use crate::Ticket;
+use futures::stream::BoxStream;
+use quillmark_proto::{
+    ChangeReply, ChangeRequest, ClusterMap, InjectFaultRequest, Inspection, MoveRequest,
+    NodeStatus, Removed, Request,
+};
+use tonic::Status;
+
+/// The removals of one move, as they are acknowledged.
+pub type Removals = BoxStream<'static, Result<Removed, Status>>;
+
+/// The node, as its client port sees it. The caller's role has been checked before every call.
+pub trait Backend: Send + Sync + 'static {
+    /// Starts a request, without blocking. It is valid, and its deadline is not 0.
+    /// The ticket holds credits, so answer or drop it soon after the deadline at the latest.
+    fn submit(&self, group: u64, request: Request, ticket: Ticket);
+
+    /// How many groups the cluster has.
+    fn groups(&self) -> u64;
+
+    /// Where to forward a request for `node`, as `host:port`.
+    fn client_address(&self, node: u32) -> Option<String>;
+
+    /// The latest map, or `None` until the node has one.
+    fn map(&self) -> Option<ClusterMap>;
+
+    /// Describes the node and `groups`. With no groups it is a health check, and must not block.
+    fn status(&self, groups: &[u64]) -> NodeStatus;
+
+    /// The gateway adds stages, counters, hot spots and the figures of the process.
+    fn inspect(&self) -> Inspection;
+
+    /// Records a move. It must go on if the stream is dropped.
+    fn start_move(
+        &self,
+        request: MoveRequest,
+    ) -> impl Future<Output = Result<Removals, Status>> + Send;
+
+    /// Edits the map.
+    fn change(
+        &self,
+        request: ChangeRequest,
+    ) -> impl Future<Output = Result<ChangeReply, Status>> + Send;
+
+    /// Declares this node's disk sound.
+    fn release(&self);
+
+    /// Refuses unless the node allows fault injection.
+    fn inject_fault(&self, request: InjectFaultRequest) -> Result<(), Status>;
+}

@@ -1,0 +1,117 @@
+//! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
+
+use crate::{Backend, Removals, caller::Caller, door::Door, process};
+use quillmark_proto::{
+    ChangeReply, ChangeRequest, ClusterMap, GetMapRequest, GetStatusRequest, InjectFaultReply,
+    InjectFaultRequest, InspectRequest, Inspection, MoveRequest, NodeStatus, Refusal, ReleaseReply,
+    ReleaseRequest, admin_server::Admin, cluster_server::Cluster, limits::ID_BYTES,
+    refusal::Reason,
+};
+use std::{sync::Arc, time::Instant};
+use tokio::{sync::Semaphore, task::spawn_blocking};
+use tonic::{Request, Response, Status};
+
+const HOT_SPOTS: usize = 10;
+/// How many threads may be describing the node at once.
+const DESCRIBERS: usize = 2;
+
+type Outcome<T> = Result<Response<T>, Status>;
+
+pub(crate) struct Control<B> {
+    pub(crate) backend: Arc<B>,
+    pub(crate) door: Arc<Door>,
+    started: Instant,
+    describers: Arc<Semaphore>,
+}
+
+impl<B: Backend> Control<B> {
+    pub(crate) fn new(backend: Arc<B>, door: Arc<Door>) -> Control<B> {
+        let describers = Arc::new(Semaphore::new(DESCRIBERS));
+        Control { backend, door, started: Instant::now(), describers }
+    }
+
+    /// Runs `work` away from the threads that serve requests, since it may take milliseconds.
+    pub(crate) async fn describe<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&B, &Door) -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let permit = self.describers.clone().acquire_owned().await;
+        let (backend, door) = (self.backend.clone(), self.door.clone());
+        let described = spawn_blocking(move || {
+            let _held_even_if_the_caller_leaves = permit;
+            work(&backend, &door)
+        });
+        described.await.map_err(|_| Status::unavailable("the node is stopping"))
+    }
+
+    pub(crate) async fn inspection(&self) -> Result<Inspection, Status> {
+        let started = self.started;
+        self.describe(move |backend, door| {
+            let mut inspection = backend.inspect();
+            inspection.uptime_micros = started.elapsed().as_micros() as u64;
+            inspection.cpu_micros = process::cpu_micros();
+            inspection.resident_bytes = process::resident_bytes();
+            inspection.threads = process::threads() as u32;
+            inspection.stages = door.telemetry.stages();
+            inspection.counters.extend(door.telemetry.counters());
+            inspection.hottest = door.admission.lock().hottest(HOT_SPOTS, Instant::now());
+            inspection
+        })
+        .await
+    }
+
+    fn require_admin<T>(&self, call: Request<T>) -> Result<T, Status> {
+        if !Caller::of(&call).may_administer() {
+            return Err(self
+                .door
+                .refuse(Refusal::new(Reason::Denied, "this needs the admin role")));
+        }
+        Ok(call.into_inner())
+    }
+}
+
+#[tonic::async_trait]
+impl<B: Backend> Cluster for Control<B> {
+    type MoveStream = Removals;
+
+    async fn get_map(&self, _: Request<GetMapRequest>) -> Outcome<ClusterMap> {
+        let map = self.describe(|backend, _| backend.map()).await?;
+        map.map(Response::new).ok_or_else(|| Status::unavailable("this node has no map yet"))
+    }
+
+    async fn r#move(&self, call: Request<MoveRequest>) -> Outcome<Removals> {
+        let request = self.require_admin(call)?;
+        if !matches!(request.move_id.len(), 0 | ID_BYTES) {
+            let message = format!("a move id must be empty or {ID_BYTES} bytes");
+            return Err(self.door.refuse(Refusal::new(Reason::Invalid, message)));
+        }
+        self.backend.start_move(request).await.map(Response::new)
+    }
+
+    async fn get_status(&self, call: Request<GetStatusRequest>) -> Outcome<NodeStatus> {
+        let groups = call.into_inner().groups;
+        self.describe(move |backend, _| backend.status(&groups)).await.map(Response::new)
+    }
+}
+
+#[tonic::async_trait]
+impl<B: Backend> Admin for Control<B> {
+    async fn inspect(&self, _: Request<InspectRequest>) -> Outcome<Inspection> {
+        self.inspection().await.map(Response::new)
+    }
+
+    async fn change(&self, call: Request<ChangeRequest>) -> Outcome<ChangeReply> {
+        self.backend.change(self.require_admin(call)?).await.map(Response::new)
+    }
+
+    async fn release(&self, call: Request<ReleaseRequest>) -> Outcome<ReleaseReply> {
+        self.require_admin(call)?;
+        self.backend.release();
+        Ok(Response::new(ReleaseReply {}))
+    }
+
+    async fn inject_fault(&self, call: Request<InjectFaultRequest>) -> Outcome<InjectFaultReply> {
+        self.backend.inject_fault(self.require_admin(call)?)?;
+        Ok(Response::new(InjectFaultReply {}))
+    }
+}

@@ -1,0 +1,60 @@
+//! The deadline of a request that names none.
+
+use quillmark_proto::limits::{DEADLINE_AHEAD_MICROS, DEFAULT_DEADLINE_MICROS};
+use tonic::metadata::MetadataMap;
+
+/// A gRPC call's own deadline, if it has one, in Unix microseconds.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct CallDeadline(Option<u64>);
+
+impl CallDeadline {
+    pub(crate) fn new(metadata: &MetadataMap, now: u64) -> CallDeadline {
+        let timeout = metadata.get("grpc-timeout").and_then(|value| value.to_str().ok());
+        CallDeadline(timeout.and_then(parse_micros).map(|micros| now.saturating_add(micros)))
+    }
+
+    /// The deadline of a request that names `requested` and arrives `now`.
+    pub(crate) fn resolve(self, requested: u64, now: u64) -> u64 {
+        match (requested, self.0) {
+            (0, Some(call)) => call.min(now + DEADLINE_AHEAD_MICROS),
+            (0, None) => now + DEFAULT_DEADLINE_MICROS,
+            (explicit, _) => explicit,
+        }
+    }
+}
+
+fn parse_micros(timeout: &str) -> Option<u64> {
+    let (digits, unit) = timeout.split_at_checked(timeout.len().checked_sub(1)?)?;
+    let amount: u64 = digits.parse().ok()?;
+    let micros_per_unit = match unit {
+        "H" => 3_600_000_000,
+        "M" => 60_000_000,
+        "S" => 1_000_000,
+        "m" => 1_000,
+        "u" => 1,
+        "n" => return Some(amount / 1_000),
+        _ => return None,
+    };
+    Some(amount.saturating_mul(micros_per_unit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_request_goes_before_the_call_and_the_call_before_the_default() {
+        for (timeout, requested, expected) in [
+            ("2S", 7, 7),
+            ("2S", 0, 2_000_100),
+            ("5000n", 0, 105),
+            ("18446744073709551615H", 0, 60_000_100),
+            ("", 0, 5_000_100),
+            ("2x", 0, 5_000_100),
+        ] {
+            let mut metadata = MetadataMap::new();
+            metadata.insert("grpc-timeout", timeout.parse().unwrap());
+            assert_eq!(CallDeadline::new(&metadata, 100).resolve(requested, 100), expected);
+        }
+    }
+}

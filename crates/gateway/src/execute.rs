@@ -1,0 +1,115 @@
+//! `Ledger.Execute`: tries here, then follows hints to the leader.
+
+use crate::{
+    Backend,
+    caller::Caller,
+    chase::{Chase, Step, unknown},
+    deadline::CallDeadline,
+    door::{Arrival, Checked},
+    ledger::Ledger,
+    peers::FORWARDED_HEADER,
+    ticket::Destination,
+    wire::Encoded,
+};
+use bytes::Bytes;
+use quillmark_proto::{Refusal, Reply, refusal::Reason, reply::Outcome, unix_micros};
+use std::time::{Duration, Instant};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use tonic::{Response, Status};
+
+/// An attempt may run this far past the deadline, so that its own, more exact answer can arrive.
+const GRACE: Duration = Duration::from_millis(100);
+/// A request that is safe to repeat gives up on another node after this long: it may be paused.
+const PATIENCE: Duration = Duration::from_millis(750);
+/// About what an open call takes in memory, apart from its request.
+const CALL_BYTES: u32 = 16 << 10;
+
+pub(crate) async fn run<B: Backend>(
+    ledger: &Ledger<B>,
+    call: tonic::Request<Bytes>,
+) -> Result<Response<Reply>, Status> {
+    let now = unix_micros();
+    let connection = Caller::of(&call).connection;
+    let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
+    let deadline = CallDeadline::new(call.metadata(), now);
+    let checked = Checked::new(&Encoded(call.into_inner()), deadline, now)
+        .map_err(|refusal| ledger.door.refuse(refusal))?;
+
+    let allowed = Duration::from_micros(checked.request.deadline_unix_micros - now);
+    let call = Call { ledger, connection, checked, deadline: Instant::now() + allowed };
+    if forwarded {
+        // The forwarding node does the chasing, so it needs the refusal whole, hint and all.
+        return Ok(Response::new(call.try_here().await));
+    }
+    match call.chase().await {
+        Reply { outcome: Some(Outcome::Refusal(refusal)), .. } => Err(ledger.door.refuse(refusal)),
+        reply => Ok(Response::new(reply)),
+    }
+}
+
+struct Call<'a, B> {
+    ledger: &'a Ledger<B>,
+    connection: u64,
+    checked: Checked,
+    deadline: Instant,
+}
+
+impl<B: Backend> Call<'_, B> {
+    async fn chase(&self) -> Reply {
+        let Ok(_room) = self.ledger.chasing.try_acquire_many(self.checked.charge + CALL_BYTES)
+        else {
+            // Calls stuck on other groups must not keep this one from a leader that is right here.
+            let reply = self.try_here().await;
+            let elsewhere = reply.refusal().is_some_and(|why| why.reason() == Reason::NotLeader);
+            return if elsewhere { Refusal::busy(10_000).into() } else { reply };
+        };
+        let mut chase = Chase::new(&self.checked.request);
+        let mut reply = self.try_here().await;
+        loop {
+            let (node, after) = match chase.next(reply, self.time_left()) {
+                Step::Answer(reply) => return reply,
+                Step::Try { node, after } => (node, after),
+            };
+            if !after.is_zero() {
+                sleep(after).await;
+            }
+            let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
+            reply = match address {
+                Some(address) => self.try_at(node, address, chase.repeatable).await,
+                None => self.try_here().await,
+            };
+        }
+    }
+
+    async fn try_here(&self) -> Reply {
+        let Ledger { door, backend, .. } = self.ledger;
+        let (sender, answer) = oneshot::channel();
+        let arrival = Arrival { connection: self.connection, at: Instant::now() };
+        let destination = || Destination::Call(sender);
+        if let Err(limit) = door.enter(&**backend, self.checked.clone(), arrival, destination) {
+            return Refusal::busy(limit.retry_after_micros()).into();
+        }
+        match timeout(self.time_left() + GRACE, answer).await {
+            Ok(Ok(answer)) => answer.depart(&door.telemetry, Instant::now()),
+            _ => unknown("the node did not answer in time"),
+        }
+    }
+
+    async fn try_at(&self, node: u32, address: String, repeatable: bool) -> Reply {
+        let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
+            return Refusal::not_leader(0).into();
+        };
+        let time = self.time_left() + GRACE;
+        let time = if repeatable { time.min(PATIENCE) } else { time };
+        self.ledger.door.tally.forwarded.add(1);
+        let reply = timeout(time, peer.forward(self.checked.request.clone())).await;
+        reply.unwrap_or_else(|_| unknown("the leader did not answer in time"))
+    }
+
+    fn time_left(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
+    }
+}

@@ -1,0 +1,60 @@
+//! The `Ledger` service. It is routed by hand, because the generated server decodes whole batches.
+
+use crate::{Backend, Options, door::Door, execute, peers::Peers, pipeline, wire::Undecoded};
+use axum::{
+    Router,
+    extract::{Request, State},
+    response::IntoResponse,
+    routing::post,
+};
+use quillmark_proto::limits::BATCH_BYTES;
+use std::{future, sync::Arc};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tower::service_fn;
+
+pub(crate) struct Ledger<B> {
+    pub(crate) backend: Arc<B>,
+    pub(crate) door: Arc<Door>,
+    pub(crate) peers: Peers,
+    pub(crate) pipelines: Arc<Semaphore>,
+    /// Bytes, for calls that are looking for a leader and so hold no credits.
+    pub(crate) chasing: Semaphore,
+    pub(crate) closing: CancellationToken,
+}
+
+impl<B: Backend> Ledger<B> {
+    pub(crate) fn new(
+        backend: Arc<B>,
+        door: Arc<Door>,
+        options: &Options,
+        closing: CancellationToken,
+    ) -> Ledger<B> {
+        Ledger {
+            backend,
+            door,
+            peers: Peers::new(options.tls.as_ref()),
+            pipelines: Arc::new(Semaphore::new(options.pipelines)),
+            chasing: Semaphore::new(options.credits.node_bytes as usize),
+            closing,
+        }
+    }
+
+    pub(crate) fn routes(self) -> Router {
+        Router::new()
+            .route("/quillmark.v1.Ledger/Execute", post(Self::execute))
+            .route("/quillmark.v1.Ledger/Pipeline", post(Self::pipeline))
+            .with_state(Arc::new(self))
+    }
+
+    async fn execute(State(ledger): State<Arc<Self>>, request: Request) -> impl IntoResponse {
+        let service = service_fn(|call| execute::run(&ledger, call));
+        Undecoded::grpc(BATCH_BYTES).unary(service, request).await
+    }
+
+    async fn pipeline(State(ledger): State<Arc<Self>>, request: Request) -> impl IntoResponse {
+        let open = |call| pipeline::open(ledger.clone(), call).map(tonic::Response::new);
+        let service = service_fn(|call| future::ready(open(call)));
+        Undecoded::grpc(BATCH_BYTES).streaming(service, request).await
+    }
+}

@@ -1,0 +1,107 @@
+//! Everything on a node's client port: gRPC and HTTP on one listener, plain or under mutual TLS.
+//!
+//! ```text
+//! listener -> ledger -+-> pipeline -+-> door (checks, admission) -> Backend::submit
+//!    |                +-> execute --+                                    |
+//!    |                      +-> peers          outbox <- Ticket::reply <-+
+//!    +-> control, health, web
+//! ```
+//!
+//! The node is reached only through [`Backend`], so all of this is tested without one.
+
+mod admission;
+mod backend;
+mod caller;
+mod chase;
+mod control;
+mod deadline;
+mod door;
+mod execute;
+mod health;
+mod ledger;
+mod listener;
+mod outbox;
+mod peers;
+mod pipeline;
+mod process;
+mod tally;
+mod ticket;
+mod web;
+mod wire;
+
+pub use admission::Credits;
+pub use backend::{Backend, Removals};
+pub use ticket::Ticket;
+
+use control::Control;
+use door::Door;
+use health::Readiness;
+use ledger::Ledger;
+use quillmark_proto::{
+    DESCRIPTORS, admin_server::AdminServer, cluster_server::ClusterServer, limits::BATCH_BYTES,
+};
+use quillmark_telemetry::Telemetry;
+use quillmark_tls::Identity;
+use std::sync::Arc;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+use tonic_health::pb::health_server::HealthServer;
+
+/// How a gateway runs.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The node's own identity. Without one the port is plain, and every caller is an admin.
+    pub tls: Option<Identity>,
+    /// How much work it lets in.
+    pub credits: Credits,
+    /// Further connections are closed at once.
+    pub connections: usize,
+    /// Further `Pipeline` calls are refused as busy.
+    pub pipelines: usize,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { tls: None, credits: Credits::default(), connections: 4_096, pipelines: 4_096 }
+    }
+}
+
+/// Serves the client port until `shutdown` completes. Then it takes no more requests, allows a
+/// second for the last replies to leave, and returns.
+pub async fn serve<B: Backend>(
+    listener: TcpListener,
+    backend: Arc<B>,
+    telemetry: Arc<Telemetry>,
+    options: Options,
+    shutdown: impl Future<Output = ()>,
+) {
+    process::register(&telemetry);
+    let closing = CancellationToken::new();
+    let door = Door::new(options.credits, telemetry.clone());
+    let ledger = Ledger::new(backend.clone(), door.clone(), &options, closing.clone());
+    let control = Arc::new(Control::new(backend.clone(), door));
+
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let routes = Routes::new(HealthServer::new(Readiness(backend)))
+        .add_service(
+            ClusterServer::from_arc(control.clone()).max_decoding_message_size(BATCH_BYTES),
+        )
+        .add_service(AdminServer::from_arc(control.clone()).max_decoding_message_size(BATCH_BYTES))
+        .add_service(reflection().build_v1().expect("the descriptors are valid"))
+        .add_service(reflection().build_v1alpha().expect("the descriptors are valid"))
+        .into_axum_router()
+        .merge(ledger.routes())
+        .merge(web::routes(control))
+        .fallback(web::not_found);
+
+    let accepting = listener::accept(listener, routes, &options, &telemetry, closing.clone());
+    tokio::join!(accepting, async {
+        shutdown.await;
+        closing.cancel();
+    });
+}

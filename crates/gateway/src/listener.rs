@@ -1,0 +1,130 @@
+//! Sockets: accepts them, learns who is calling, and speaks HTTP/1.1 or HTTP/2 on them.
+
+use crate::{Options, caller::Caller};
+use axum::Router;
+use hyper::{Request, body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto::Builder,
+};
+use quillmark_telemetry::Telemetry;
+use quillmark_tls::{Role, role_of};
+use std::{error::Error, pin::pin, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+/// Room for two of the largest batches, so that flow control never paces a healthy stream.
+const STREAM_WINDOW: u32 = 2 << 20;
+const CONNECTION_WINDOW: u32 = 8 << 20;
+const STREAMS_PER_CONNECTION: u32 = 1_024;
+/// For a handshake, a request's headers, or the answer to a ping.
+const PATIENCE: Duration = Duration::from_secs(20);
+const PING_INTERVAL: Duration = Duration::from_secs(60);
+/// Failing to accept usually means no file descriptors, which retrying at once will not cure.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const DRAIN_TIME: Duration = Duration::from_secs(1);
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// Serves `routes` until `closing`.
+pub(crate) async fn accept(
+    listener: TcpListener,
+    routes: Router,
+    options: &Options,
+    telemetry: &Telemetry,
+    closing: CancellationToken,
+) {
+    let open = telemetry.gauge("client_connections", "Connections to the client port");
+    let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
+    let tls = options.tls.as_ref().map(|identity| identity.http_server_config().into());
+    let server = Server { routes, tls, closing };
+    let mut connections = JoinSet::new();
+    for id in 0.. {
+        open.set(connections.len() as u64);
+        let accepted = tokio::select! {
+            biased;
+            () = server.closing.cancelled() => break,
+            Some(_) = connections.join_next() => continue,
+            accepted = listener.accept() => accepted,
+        };
+        match accepted {
+            Ok(_) if connections.len() >= options.connections => refused.add(1),
+            Ok((socket, address)) => {
+                let server = server.clone();
+                connections.spawn(async move {
+                    if let Err(error) = server.greet(socket, id).await {
+                        tracing::debug!(%address, %error, "a client's connection failed");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client's connection");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+    drop(listener);
+    _ = timeout(DRAIN_TIME, connections.join_all()).await;
+}
+
+#[derive(Clone)]
+struct Server {
+    routes: Router,
+    tls: Option<TlsAcceptor>,
+    closing: CancellationToken,
+}
+
+impl Server {
+    async fn greet(&self, socket: TcpStream, connection: u64) -> Result<(), Failure> {
+        socket.set_nodelay(true)?;
+        let Some(tls) = &self.tls else {
+            timeout(PATIENCE, socket.readable()).await??;
+            return self.converse(socket, Caller { connection, role: Role::Admin }).await;
+        };
+        let stream = timeout(PATIENCE, tls.accept(socket)).await??;
+        let role = stream.get_ref().1.peer_certificates().and_then(role_of);
+        let role = role.ok_or("its certificate names no role")?;
+        self.converse(stream, Caller { connection, role }).await
+    }
+
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        caller: Caller,
+    ) -> Result<(), Failure> {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(caller);
+            self.routes.clone().oneshot(request)
+        });
+        let protocols = protocols();
+        let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
+        if let Some(ended) = self.closing.run_until_cancelled(connection.as_mut()).await {
+            return ended;
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
+    }
+}
+
+fn protocols() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(PATIENCE);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_concurrent_streams(STREAMS_PER_CONNECTION)
+        // After a pause, every call that timed out meanwhile arrives already cancelled.
+        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PATIENCE);
+    builder
+}

@@ -1,0 +1,157 @@
+//! The replies that one `Pipeline` stream has not sent yet.
+//!
+//! They hold no credits, so a client that stops reading costs the others nothing. It is bounded by
+//! no longer reading that client's requests.
+
+use crate::{door::Door, ticket::Answer};
+use parking_lot::Mutex;
+use prost::Message;
+use quillmark_proto::{Refusal, Reply, ReplyBatch, limits::BATCH_BYTES, refusal::Reason};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Instant,
+};
+use tokio::sync::Notify;
+use tonic::Status;
+
+/// With this much unsent, the stream's requests are left unread.
+const PAUSE_BYTES: usize = 4 << 20;
+/// Requests already let in can still bring large results. Past this, those are dropped.
+const MOST_BYTES: usize = 64 << 20;
+const SMALL_REPLY_BYTES: usize = 1 << 10;
+/// Batches stop growing here, so that a quiet reply never waits behind a long one.
+const FULL_BATCH_BYTES: usize = 64 << 10;
+
+pub(crate) struct Outbox {
+    door: Arc<Door>,
+    contents: Mutex<Contents>,
+    drained: Notify,
+}
+
+#[derive(Default)]
+struct Contents {
+    /// Quiet, then backlogged; each reply with its size in a batch.
+    queues: [VecDeque<(Answer, usize)>; 2],
+    /// The memory that they take.
+    bytes: usize,
+    /// Tickets that are still out.
+    expected: usize,
+    /// Why no more requests will come.
+    end: Option<Result<(), Status>>,
+    sender: Option<Waker>,
+}
+
+impl Outbox {
+    pub(crate) fn new(door: Arc<Door>) -> Outbox {
+        Outbox { door, contents: Mutex::default(), drained: Notify::new() }
+    }
+
+    /// Keeps the stream open for one more call of [`Outbox::fulfil`].
+    pub(crate) fn expect_reply(&self) {
+        self.contents.lock().expected += 1;
+    }
+
+    pub(crate) fn fulfil(&self, mut answer: Answer, writes: bool) {
+        let size = size_in_batch(&answer);
+        self.change(|contents| {
+            contents.expected -= 1;
+            let no_room = size > SMALL_REPLY_BYTES && contents.bytes > MOST_BYTES;
+            if size <= BATCH_BYTES && !no_room {
+                return self.queue(contents, answer, size);
+            }
+            // Only a read can truthfully be refused after it has run.
+            let refusal = match (writes, no_room) {
+                (true, _) => Refusal::new(Reason::OutcomeUnknown, "no room for its results"),
+                (false, true) => Refusal::busy(100_000),
+                (false, false) => Refusal::new(Reason::Invalid, "its results exceed a batch"),
+            };
+            answer.reply = Reply { tag: answer.reply.tag, ..refusal.into() };
+            let size = size_in_batch(&answer);
+            self.queue(contents, answer, size);
+        });
+    }
+
+    /// Answers a request that was not let in. These come in floods, so they count as backlogged.
+    pub(crate) fn refuse(&self, tag: u64, refusal: Refusal) {
+        let reply = Reply { tag, ..refusal.into() };
+        let answer = Answer { reply, backlogged: true, times: None };
+        let size = size_in_batch(&answer);
+        self.change(|contents| self.queue(contents, answer, size));
+    }
+
+    /// Ends the stream this way, once everything has been answered.
+    pub(crate) fn finish(&self, end: Result<(), Status>) {
+        self.change(|contents| contents.end = Some(end));
+    }
+
+    /// Waits until the client has read enough of its replies to be heard again.
+    pub(crate) async fn room(&self) {
+        while self.contents.lock().bytes > PAUSE_BYTES {
+            self.drained.notified().await;
+        }
+    }
+
+    /// Whatever is ready, quiet replies first. It never waits for a batch to fill.
+    pub(crate) fn poll_batch(&self, cx: &Context<'_>) -> Poll<Option<Result<ReplyBatch, Status>>> {
+        let mut contents = self.contents.lock();
+        let was_full = contents.bytes > PAUSE_BYTES;
+        let answers = contents.take_batch();
+        if answers.is_empty() {
+            if contents.expected == 0
+                && let Some(end) = &mut contents.end
+            {
+                return Poll::Ready(std::mem::replace(end, Ok(())).err().map(Err));
+            }
+            contents.sender = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        drop(contents);
+        if was_full {
+            self.drained.notify_one();
+        }
+        let now = Instant::now();
+        let replies = answers.into_iter().map(|answer| answer.depart(&self.door.telemetry, now));
+        Poll::Ready(Some(Ok(ReplyBatch { replies: replies.collect() })))
+    }
+
+    fn queue(&self, contents: &mut Contents, answer: Answer, size: usize) {
+        if let Some(refusal) = answer.reply.refusal() {
+            self.door.tally.refused(refusal.reason());
+        }
+        contents.bytes += size + size_of::<Answer>();
+        contents.queues[usize::from(answer.backlogged)].push_back((answer, size));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Contents)) {
+        let mut contents = self.contents.lock();
+        change(&mut contents);
+        let sender = contents.sender.take();
+        drop(contents);
+        if let Some(sender) = sender {
+            sender.wake();
+        }
+    }
+}
+
+impl Contents {
+    fn take_batch(&mut self) -> Vec<Answer> {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        for queue in &mut self.queues {
+            while let Some((answer, size)) = queue.pop_front_if(|(_, size)| {
+                batch.is_empty() || batch_bytes + *size <= FULL_BATCH_BYTES
+            }) {
+                batch_bytes += size;
+                self.bytes -= size + size_of::<Answer>();
+                batch.push(answer);
+            }
+        }
+        batch
+    }
+}
+
+fn size_in_batch(answer: &Answer) -> usize {
+    let length = answer.reply.encoded_len();
+    1 + prost::length_delimiter_len(length) + length
+}

@@ -1,0 +1,105 @@
+//! `Ledger.Pipeline`: a task reads requests, while the connection drains the outbox.
+
+use crate::{
+    Backend,
+    caller::Caller,
+    deadline::CallDeadline,
+    door::{Arrival, Checked},
+    ledger::Ledger,
+    outbox::Outbox,
+    ticket::Destination,
+    wire::{self, Encoded},
+};
+use bytes::Bytes;
+use futures::{Stream, stream};
+use quillmark_proto::{Refusal, ReplyBatch, unix_micros};
+use std::{sync::Arc, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Status, Streaming};
+
+/// A reader lets other tasks run after this much work, which takes about 100 µs.
+const SLICE_BYTES: usize = 128 << 10;
+/// The work of a request apart from its bytes.
+const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
+
+pub(crate) fn open<B: Backend>(
+    ledger: Arc<Ledger<B>>,
+    call: tonic::Request<Streaming<Bytes>>,
+) -> Result<impl Stream<Item = Result<ReplyBatch, Status>>, Status> {
+    let Ok(permit) = ledger.pipelines.clone().try_acquire_owned() else {
+        let message = "this node has too many pipelines open".into();
+        return Err(ledger.door.refuse(Refusal { message, ..Refusal::busy(1_000_000) }));
+    };
+    let outbox = Arc::new(Outbox::new(ledger.door.clone()));
+    let reader = Reader {
+        connection: Caller::of(&call).connection,
+        deadline: CallDeadline::new(call.metadata(), unix_micros()),
+        outbox: outbox.clone(),
+        ledger,
+        work: 0,
+    };
+    let reading = AbortOnDropHandle::new(tokio::spawn(reader.run(call.into_inner())));
+    Ok(stream::poll_fn(move |cx| {
+        let _kept_while_the_client_listens = (&permit, &reading);
+        outbox.poll_batch(cx)
+    }))
+}
+
+struct Reader<B> {
+    ledger: Arc<Ledger<B>>,
+    outbox: Arc<Outbox>,
+    connection: u64,
+    deadline: CallDeadline,
+    work: usize,
+}
+
+impl<B: Backend> Reader<B> {
+    async fn run(mut self, batches: Streaming<Bytes>) {
+        let closing = self.ledger.closing.clone();
+        let end = closing.run_until_cancelled(self.read(batches)).await;
+        self.outbox.finish(end.unwrap_or_else(|| Err(Status::unavailable("the node is stopping"))));
+    }
+
+    /// An error here is no refusal: it says nothing about the requests of the stream.
+    async fn read(&mut self, mut batches: Streaming<Bytes>) -> Result<(), Status> {
+        while let Some(mut batch) = batches.message().await? {
+            let arrival = Arrival { connection: self.connection, at: Instant::now() };
+            while !batch.is_empty() {
+                let before = batch.len();
+                let field = wire::take_field(&mut batch)
+                    .map_err(|error| Status::invalid_argument(error.to_string()))?;
+                if let Some(encoded) = field {
+                    self.submit(&encoded, arrival);
+                }
+                self.pace(before - batch.len()).await;
+            }
+            self.pace(0).await;
+        }
+        Ok(())
+    }
+
+    fn submit(&self, encoded: &Encoded, arrival: Arrival) {
+        let checked = match Checked::new(encoded, self.deadline, unix_micros()) {
+            Ok(checked) => checked,
+            Err(refusal) => return self.outbox.refuse(encoded.tag(), refusal),
+        };
+        let tag = checked.request.tag;
+        let destination = || {
+            self.outbox.expect_reply();
+            Destination::Pipeline(self.outbox.clone())
+        };
+        let Ledger { door, backend, .. } = &*self.ledger;
+        if let Err(limit) = door.enter(&**backend, checked, arrival, destination) {
+            self.outbox.refuse(tag, Refusal::busy(limit.retry_after_micros()));
+        }
+    }
+
+    async fn pace(&mut self, bytes: usize) {
+        self.work += bytes + REQUEST_OVERHEAD_BYTES;
+        if self.work >= SLICE_BYTES {
+            self.work = 0;
+            tokio::task::yield_now().await;
+            self.outbox.room().await;
+        }
+    }
+}
