@@ -1,0 +1,46 @@
+//! How a group's keys are laid out.
+
+use quillmark_proto::account_hash;
+
+const ACCOUNTS: u8 = b'a';
+const OUTCOMES: u8 = b'o';
+
+/// The end of the keys that hold outcomes.
+pub(crate) const OUTCOMES_END: &[u8] = &[OUTCOMES + 1];
+
+/// The keys of one account. They start with its hash, so that a group can be split by hash range.
+pub(crate) struct Account {
+    prefix: Vec<u8>,
+}
+
+impl Account {
+    pub(crate) fn new(name: &[u8]) -> Account {
+        let hash = account_hash(name).to_be_bytes();
+        let length = (name.len() as u16).to_be_bytes();
+        // The final zero leaves room for a bound just above every key.
+        Account { prefix: [&[ACCOUNTS][..], &hash, &length, name, &[0]].concat() }
+    }
+
+    pub(crate) fn key(&self, key: &[u8]) -> Vec<u8> {
+        [&self.prefix, key].concat()
+    }
+
+    /// Above all the account's keys, and below those of any other.
+    pub(crate) fn end(&self) -> Vec<u8> {
+        [&self.prefix[..self.prefix.len() - 1], &[1]].concat()
+    }
+
+    /// The reverse of [`Account::key`].
+    pub(crate) fn strip<'a>(&self, stored: &'a [u8]) -> &'a [u8] {
+        &stored[self.prefix.len()..]
+    }
+}
+
+/// Outcomes sort by deadline, which is the order they are forgotten in.
+pub(crate) fn outcome(deadline: u64, id: &[u8]) -> Vec<u8> {
+    [&[OUTCOMES][..], &deadline.to_be_bytes(), id].concat()
+}
+
+pub(crate) fn deadline_of_outcome(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key[1..].first_chunk().expect("an outcome's key holds its deadline"))
+}

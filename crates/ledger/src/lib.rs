@@ -1,0 +1,91 @@
+//! Operations on accounts, run at most once.
+//!
+//! Everything here is a function of the group's state and the entry being applied, so every
+//! replica reaches the same state and the same answers. Even the time comes from the entry.
+
+mod batch;
+mod keys;
+mod memory;
+mod operations;
+mod outcomes;
+mod overlay;
+#[cfg(test)]
+mod tests;
+
+pub use batch::Batch;
+pub use memory::MemoryData;
+
+use bytes::Bytes;
+use outcomes::{Outcomes, Recall};
+use overlay::Overlay;
+use quillmark_model::{Change, CopyId, Data, GroupId};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, reply::Outcome};
+use serde::{Deserialize, Serialize};
+
+/// What a group keeps beside its accounts.
+#[derive(Default, Serialize, Deserialize)]
+struct Summary {
+    version: u64,
+    outcomes: Outcomes,
+}
+
+/// One group's accounts, with changes that have not yet been written to the store.
+pub struct Ledger<'a> {
+    overlay: Overlay<'a>,
+    summary: Summary,
+}
+
+impl<'a> Ledger<'a> {
+    /// Opens a copy, given the summary that [`Ledger::close`] last returned for it.
+    pub fn open(data: &'a dyn Data, group: GroupId, copy: CopyId, summary: &[u8]) -> Ledger<'a> {
+        let summary = match summary {
+            [] => Summary::default(),
+            _ => postcard::from_bytes(summary).expect("a checksummed summary decodes"),
+        };
+        Ledger { overlay: Overlay::new(data, group, copy), summary }
+    }
+
+    /// Applies a committed batch, and passes each request's reply to `answer` in order.
+    pub fn apply(&mut self, batch: &Batch, mut answer: impl FnMut(Reply)) {
+        self.summary.outcomes.forget_before(batch.unix_micros, &mut self.overlay);
+        for request in &batch.requests {
+            answer(self.run_once(request));
+        }
+    }
+
+    /// Answers a request that does not write.
+    pub fn read(&self, request: &Request) -> Reply {
+        let (outcome, changes) = operations::run(request, &self.overlay);
+        assert!(changes.is_empty(), "a write must go through the log");
+        Reply { tag: 0, outcome: Some(outcome), version: self.summary.version }
+    }
+
+    /// The new summary and the changes, which must be stored together.
+    pub fn close(self) -> (Bytes, Vec<Change>) {
+        let summary = postcard::to_stdvec(&self.summary).expect("a summary encodes");
+        (summary.into_boxed_slice().into(), self.overlay.into_changes())
+    }
+
+    fn run_once(&mut self, request: &Request) -> Reply {
+        let Ok(id) = request.request_id[..].try_into() else { return self.run(request) };
+        let deadline = request.deadline_unix_micros;
+        match self.summary.outcomes.recall(deadline, &id, &self.overlay) {
+            Recall::Seen(reply) => reply,
+            Recall::Forgotten => Refusal::new(Reason::Expired, "").into(),
+            Recall::New => {
+                let reply = self.run(request);
+                self.summary.outcomes.remember(deadline, id, &reply, &mut self.overlay);
+                reply
+            }
+        }
+    }
+
+    fn run(&mut self, request: &Request) -> Reply {
+        let (outcome, changes) = operations::run(request, &self.overlay);
+        if matches!(outcome, Outcome::Done(_)) && request.writes() {
+            self.summary.version += 1;
+            changes.into_iter().for_each(|(key, value)| self.overlay.set(key, value));
+        }
+        Reply { tag: 0, outcome: Some(outcome), version: self.summary.version }
+    }
+}

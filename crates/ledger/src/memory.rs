@@ -1,0 +1,80 @@
+//! A state store in memory, for tests and simulation.
+
+use bytes::Bytes;
+use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+use std::{cell::RefCell, collections::BTreeMap, ops::Bound};
+
+type Contents = BTreeMap<Vec<u8>, Bytes>;
+
+/// Holds every copy in ordered maps. A clone is independent, as a flushed disk would be.
+#[derive(Debug, Default, Clone)]
+pub struct MemoryData {
+    current: RefCell<BTreeMap<GroupId, Applied>>,
+    copies: RefCell<BTreeMap<(GroupId, CopyId), Contents>>,
+}
+
+impl MemoryData {
+    /// Everything in a copy.
+    pub fn contents(&self, group: GroupId, copy: CopyId) -> Contents {
+        self.copies.borrow().get(&(group, copy)).cloned().unwrap_or_default()
+    }
+
+    /// Adds a copy that is not yet current, as receiving a snapshot does.
+    pub fn stage(&self, group: GroupId, copy: CopyId, contents: Contents) {
+        self.copies.borrow_mut().insert((group, copy), contents);
+    }
+
+    /// Drops a copy.
+    pub fn discard(&self, group: GroupId, copy: CopyId) {
+        self.copies.borrow_mut().remove(&(group, copy));
+    }
+}
+
+impl Data for MemoryData {
+    fn applied(&self, group: GroupId) -> Option<Applied> {
+        self.current.borrow().get(&group).cloned()
+    }
+
+    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        self.copies.borrow().get(&(group, copy))?.get(key).cloned()
+    }
+
+    fn scan(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        if let Some(contents) = self.copies.borrow().get(&(group, copy)) {
+            let range = (Bound::Included(start), Bound::Excluded(end));
+            contents.range::<[u8], _>(range).all(|(key, value)| visit(key, value));
+        }
+    }
+
+    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+        let mut copies = self.copies.borrow_mut();
+        let contents = copies.entry((group, applied.copy)).or_default();
+        for (key, change) in changes {
+            match change {
+                Some(value) => contents.insert(key.clone(), value.clone()),
+                None => contents.remove(key),
+            };
+        }
+        self.current.borrow_mut().insert(group, applied.clone());
+    }
+
+    fn install(&self, group: GroupId, applied: &Applied) {
+        let replaced = self.current.borrow_mut().insert(group, applied.clone());
+        if let Some(old) = replaced.filter(|old| old.copy != applied.copy) {
+            self.discard(group, old.copy);
+        }
+    }
+
+    fn destroy(&self, group: GroupId) {
+        if let Some(old) = self.current.borrow_mut().remove(&group) {
+            self.discard(group, old.copy);
+        }
+    }
+}

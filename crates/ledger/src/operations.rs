@@ -1,0 +1,118 @@
+//! Runs one request's operations, all or nothing.
+
+use crate::{
+    keys::Account,
+    overlay::{Changes, Overlay, Visit, scan_through},
+};
+use bytes::Bytes;
+use prost::Message;
+use quillmark_proto::{
+    Aborted, Add, Done, Entry, OpResult, Refusal, Request, Scan, aborted::Reason, limits, op::Kind,
+    refusal, reply::Outcome,
+};
+
+const DEFAULT_SCAN_ENTRIES: u32 = 100;
+/// Scans stop once a reply is this large, which keeps a turn short.
+const SCAN_BYTES: usize = 128 << 10;
+/// Leaves room in a batch for the framing around the results.
+const RESULT_BYTES: usize = limits::BATCH_BYTES - (4 << 10);
+
+/// The outcome, and the changes to make. There are none unless it is `Done`.
+pub(crate) fn run(request: &Request, overlay: &Overlay<'_>) -> (Outcome, Changes) {
+    let account = Account::new(&request.account);
+    let mut attempt = Attempt { overlay, account, changes: Changes::new(), result_bytes: 0 };
+    let mut results = Vec::with_capacity(request.ops.len());
+    for (index, kind) in request.ops.iter().filter_map(|op| op.kind.as_ref()).enumerate() {
+        let result = match attempt.run(kind) {
+            Ok(result) => result,
+            Err(Failure { reason, current }) => {
+                let aborted = Aborted { reason: reason.into(), op: index as u32, current };
+                return (Outcome::Aborted(aborted), Changes::new());
+            }
+        };
+        attempt.result_bytes += result.encoded_len();
+        if attempt.result_bytes > RESULT_BYTES {
+            let refusal = Refusal::new(refusal::Reason::Invalid, "the results would exceed 1 MiB");
+            return (Outcome::Refusal(refusal), Changes::new());
+        }
+        results.push(result);
+    }
+    (Outcome::Done(Done { results }), attempt.changes)
+}
+
+struct Failure {
+    reason: Reason,
+    current: Option<Bytes>,
+}
+
+struct Attempt<'a> {
+    overlay: &'a Overlay<'a>,
+    account: Account,
+    changes: Changes,
+    result_bytes: usize,
+}
+
+impl Attempt<'_> {
+    fn run(&mut self, kind: &Kind) -> Result<OpResult, Failure> {
+        let mut result = OpResult::default();
+        match kind {
+            Kind::Get(get) => result.value = self.get(&get.key),
+            Kind::Put(put) => self.set(&put.key, Some(put.value.clone())),
+            Kind::Delete(delete) => self.set(&delete.key, None),
+            Kind::Add(add) => result.value = Some(self.add(add)?),
+            Kind::Scan(scan) => result = self.scan(scan),
+            Kind::Expect(expect) => {
+                let current = self.get(&expect.key);
+                if current != expect.value {
+                    return Err(Failure { reason: Reason::Mismatch, current });
+                }
+            }
+        }
+        Ok(result)
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        let key = self.account.key(key);
+        self.changes.get(&key).cloned().unwrap_or_else(|| self.overlay.get(&key))
+    }
+
+    fn set(&mut self, key: &[u8], value: Option<Bytes>) {
+        self.changes.insert(self.account.key(key), value);
+    }
+
+    fn add(&mut self, add: &Add) -> Result<Bytes, Failure> {
+        let current = self.get(&add.key);
+        let sum = sum(current.as_deref(), add).map_err(|reason| Failure { reason, current })?;
+        let text = Bytes::from(sum.to_string());
+        self.set(&add.key, Some(text.clone()));
+        Ok(text)
+    }
+
+    fn scan(&self, scan: &Scan) -> OpResult {
+        let start = self.account.key(&scan.start);
+        let end =
+            if scan.end.is_empty() { self.account.end() } else { self.account.key(&scan.end) };
+        let limit = if scan.limit == 0 { DEFAULT_SCAN_ENTRIES } else { scan.limit } as usize;
+        let mut result = OpResult::default();
+        let mut bytes = self.result_bytes;
+        let below = |visit: Visit<'_>| self.overlay.scan(&start, &end, visit);
+        scan_through(&self.changes, &start, &end, below, &mut |key, value| {
+            let found = result.entries.len();
+            result.more = found == limit || (found > 0 && bytes >= SCAN_BYTES);
+            if !result.more {
+                bytes += key.len() + value.len();
+                let key = Bytes::copy_from_slice(self.account.strip(key));
+                result.entries.push(Entry { key, value: Bytes::copy_from_slice(value) });
+            }
+            !result.more
+        });
+        result
+    }
+}
+
+fn sum(current: Option<&[u8]>, add: &Add) -> Result<i64, Reason> {
+    let parse = |text| str::from_utf8(text).ok()?.parse::<i64>().ok();
+    let number = current.map_or(Some(0), parse).ok_or(Reason::NotANumber)?;
+    let sum = number.checked_add(add.delta).ok_or(Reason::Overflow)?;
+    if add.floor.is_some_and(|floor| sum < floor) { Err(Reason::BelowFloor) } else { Ok(sum) }
+}
