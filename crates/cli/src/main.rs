@@ -2,6 +2,7 @@
 
 mod add;
 mod certs;
+mod chaos;
 mod cluster;
 mod get;
 mod move_groups;
@@ -43,6 +44,8 @@ enum Command {
     Cluster(cluster::Arguments),
     /// Make certificates for mutual TLS
     Certs(certs::Arguments),
+    /// Load and hurt a cluster, and check that it keeps its promises
+    Chaos(chaos::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
         Command::Move(arguments) => block_on(move_groups::run(arguments)),
         Command::Cluster(arguments) => block_on(cluster::run(arguments)),
         Command::Certs(arguments) => certs::run(arguments),
+        Command::Chaos(arguments) => chaos::run(arguments),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

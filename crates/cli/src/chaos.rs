@@ -1,0 +1,59 @@
+//! `quillmark chaos`
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use quillmark_chaos::{Fault, Options, Subject};
+use std::{path::PathBuf, time::Duration};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Decides the faults and the requests, though not their timing [default: a random one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How long load and faults go on
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Also write the report to this file, as JSON
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// How many nodes to start; replicas can move only if there are four or more
+    #[arg(long, default_value_t = 5)]
+    nodes: u32,
+    /// How many groups the cluster has
+    #[arg(long, default_value_t = 1000)]
+    groups: u64,
+    /// Requests a second to the quiet groups; three hot groups share as many again
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Inject only these faults [default: all]
+    #[arg(long, value_name = "FAULT,...", value_delimiter = ',', value_parser = fault_parser())]
+    faults: Vec<Fault>,
+    /// Inject nothing: load, move and check a running cluster that nothing else writes to
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["nodes", "groups", "faults"])]
+    cluster: Vec<String>,
+}
+
+fn fault_parser() -> impl TypedValueParser<Value = Fault> {
+    PossibleValuesParser::new(Fault::ALL.iter().map(<&str>::from)).try_map(|name| name.parse())
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { seed, duration, json, nodes, groups, rate, faults, cluster } = arguments;
+    let subject = if cluster.is_empty() {
+        let faults = if faults.is_empty() { Fault::ALL.into() } else { faults };
+        Subject::Local { binary: std::env::current_exe()?, nodes, groups, faults }
+    } else {
+        Subject::Remote { addresses: cluster }
+    };
+    let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let options = Options { seed, duration, rate, subject };
+    let report = tokio::runtime::Runtime::new()?.block_on(quillmark_chaos::run(&options))?;
+    println!("{report}");
+    if let Some(path) = json {
+        std::fs::write(&path, serde_json::to_string_pretty(&report)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    ensure!(report.passed, "a promise was broken");
+    Ok(())
+}
