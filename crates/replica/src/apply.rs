@@ -1,0 +1,153 @@
+//! The half of a replica that touches data: applies committed entries and answers reads.
+
+use crate::{
+    Budget, SnapshotOrder,
+    consensus::{decode_membership, memory_of},
+};
+use prost::Message;
+use quillmark_ledger::{Batch, Ledger};
+use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, Position};
+use quillmark_proto::{Reply, Request};
+
+/// Replies up to this size were paid for on the way in.
+const PREPAID_REPLY_BYTES: usize = 4 << 10;
+
+/// Work for an [`Applier`]. A group's tasks must run in order.
+pub enum Task<T> {
+    /// Switch to this copy.
+    Install(Box<Applied>),
+    /// Apply a committed entry.
+    Apply {
+        /// Its place in the log.
+        index: u64,
+        /// The entry.
+        entry: Entry,
+        /// On the leader that proposed it, whoever still waits for each of its requests.
+        tickets: Vec<Option<T>>,
+    },
+    /// Answer reads that a quorum has confirmed.
+    Read(Vec<(Request, T)>),
+    /// Passed on once the store holds everything before it.
+    SendSnapshot(SnapshotOrder),
+    /// Give up the current copy.
+    Destroy,
+    /// Passed on once nothing before it can still be answered.
+    Enforced(MapVersion),
+}
+
+impl<T> Task<T> {
+    /// Roughly its size in bytes, for the queue that it waits in.
+    pub fn cost(&self) -> usize {
+        match self {
+            Task::Apply { entry, .. } => memory_of(entry),
+            Task::Read(reads) => reads.len() * 256,
+            _ => 64,
+        }
+    }
+}
+
+/// What comes of a task.
+pub enum Outcome<T> {
+    /// A request's answer.
+    Reply(T, Reply),
+    /// To be returned to the replica as [`Input::Charge`](crate::Input::Charge).
+    Charge(usize),
+    /// See [`Task::SendSnapshot`].
+    SendSnapshot(SnapshotOrder),
+    /// See [`Task::Enforced`].
+    Enforced(MapVersion),
+}
+
+/// One group's place in the state store.
+#[derive(Default)]
+pub struct Applier {
+    /// Read from the store when first needed.
+    applied: Option<Box<Applied>>,
+}
+
+impl Applier {
+    /// Runs `tasks`. Replies are emitted before the store is written: they rest on the log.
+    pub fn turn<T>(
+        &mut self,
+        group: GroupId,
+        tasks: impl Iterator<Item = Task<T>>,
+        data: &dyn Data,
+        budget: &Budget,
+        emit: &mut dyn FnMut(Outcome<T>),
+    ) {
+        let mut tasks = tasks.peekable();
+        while let Some(task) = tasks.next() {
+            match task {
+                Task::Install(applied) => {
+                    data.install(group, &applied);
+                    self.applied = Some(applied);
+                }
+                Task::Destroy => {
+                    data.destroy(group);
+                    self.applied = None;
+                }
+                Task::SendSnapshot(order) => emit(Outcome::SendSnapshot(order)),
+                Task::Enforced(version) => emit(Outcome::Enforced(version)),
+                first @ (Task::Apply { .. } | Task::Read(_)) => {
+                    let alike = |task: &Task<T>| matches!(task, Task::Apply { .. } | Task::Read(_));
+                    let run =
+                        std::iter::once(first).chain(std::iter::from_fn(|| tasks.next_if(alike)));
+                    self.run_together(group, run, data, budget, emit);
+                }
+            }
+        }
+    }
+
+    /// Runs entries and reads against one open ledger, and writes the store once.
+    fn run_together<T>(
+        &mut self,
+        group: GroupId,
+        tasks: impl Iterator<Item = Task<T>>,
+        data: &dyn Data,
+        budget: &Budget,
+        emit: &mut dyn FnMut(Outcome<T>),
+    ) {
+        let load = || Box::new(data.applied(group).expect("a copy is installed before it is used"));
+        let applied = self.applied.get_or_insert_with(load);
+        let before = applied.position;
+        let mut ledger = Ledger::open(data, group, applied.copy, &applied.summary);
+        let mut reply_bytes = 0;
+        let mut answer = |ticket: T, reply: Reply| {
+            reply_bytes += reply.encoded_len();
+            emit(Outcome::Reply(ticket, reply));
+        };
+        for task in tasks {
+            match task {
+                Task::Apply { index, entry, tickets } => {
+                    assert_eq!(index, applied.position.index + 1, "group {group} skipped an entry");
+                    applied.position = Position { index, term: entry.term };
+                    budget.release(memory_of(&entry));
+                    if entry.kind == EntryKind::Membership {
+                        applied.membership = decode_membership(&entry.data);
+                        continue;
+                    }
+                    let mut tickets = tickets.into_iter();
+                    ledger.apply(&Batch::from_bytes(entry.data), |reply| {
+                        if let Some(ticket) = tickets.next().flatten() {
+                            answer(ticket, reply);
+                        }
+                    });
+                }
+                Task::Read(reads) => {
+                    for (request, ticket) in reads {
+                        answer(ticket, ledger.read(&request));
+                    }
+                }
+                _ => unreachable!("only entries and reads run together"),
+            }
+        }
+        if reply_bytes > PREPAID_REPLY_BYTES {
+            emit(Outcome::Charge(reply_bytes));
+        }
+        if applied.position != before {
+            let (summary, changes) = ledger.close();
+            applied.summary = summary;
+            data.write(group, applied, &changes);
+        }
+    }
+}

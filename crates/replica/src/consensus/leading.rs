@@ -1,0 +1,113 @@
+//! What only a leader asks of the Raft library.
+
+use super::{Consensus, membership::encode_membership, wire};
+use bytes::Bytes;
+use quillmark_model::{Body, Entry, EntryKind, Membership, ReplicaId};
+use raft::{
+    ProgressState,
+    eraftpb::{self, Message, MessageType},
+};
+
+/// A follower this few entries behind can be promoted or handed the lead without a long wait.
+const NEARBY_ENTRIES: u64 = 16;
+
+impl Consensus {
+    /// The last entry that `follower` is known to hold durably.
+    pub(crate) fn matched(&self, follower: ReplicaId) -> u64 {
+        self.progress(follower).matched
+    }
+
+    /// Whether `follower` needs entries that are no longer kept.
+    pub(crate) fn needs_snapshot(&self, follower: ReplicaId) -> bool {
+        self.progress(follower).next_idx <= self.raft.store().base.index
+    }
+
+    pub(crate) fn is_nearby(&self, follower: ReplicaId) -> bool {
+        let matched = self.matched(follower);
+        matched >= self.raft.store().base.index && matched + NEARBY_ENTRIES >= self.last_index()
+    }
+
+    /// Tells `follower` who leads, and as much of the commit index as it is known to hold.
+    pub(crate) fn notice(&self, follower: ReplicaId, settled: u64) -> Body {
+        Body::Notice { commit: self.committed().min(self.matched(follower)), settled }
+    }
+
+    /// Stops building appends for `follower`, until it answers or they are resent.
+    pub(crate) fn suspend(&mut self, follower: ReplicaId) {
+        self.probe(follower).pause();
+    }
+
+    /// Assumes that everything unacknowledged was lost.
+    pub(crate) fn resend(&mut self, follower: ReplicaId) {
+        self.probe(follower).resume();
+        self.raft.send_append(follower.0);
+    }
+
+    /// Until then a new leader knows neither the commit index nor the membership for sure.
+    pub(crate) fn has_committed_in_term(&self) -> bool {
+        self.raft.commit_to_current_term()
+    }
+
+    /// Returns the new entry's index.
+    pub(crate) fn propose(&mut self, requests: Bytes) -> u64 {
+        self.append(EntryKind::Requests, requests)
+    }
+
+    /// Changes go one at a time, and only on top of a membership that is known to be the latest.
+    pub(crate) fn may_reconfigure(&self) -> bool {
+        let is_change = |index| {
+            self.raft.store().get(index).is_none_or(|entry| entry.kind == EntryKind::Membership)
+        };
+        self.raft.apply_to_current_term() && !(self.handed() + 1..=self.last_index()).any(is_change)
+    }
+
+    pub(crate) fn propose_membership(&mut self, membership: &Membership) {
+        assert!(self.may_reconfigure(), "two membership changes at once");
+        self.append(EntryKind::Membership, encode_membership(membership));
+    }
+
+    /// Asks a quorum to confirm that this replica still leads. Reusing a `round` within a term
+    /// would let an old answer confirm a new read.
+    pub(crate) fn confirm(&mut self, round: u64) {
+        assert!(round != 0 && self.has_committed_in_term(), "the library would drop this round");
+        let context = eraftpb::Entry { data: wire::round_to_context(round), ..Default::default() };
+        let entries = vec![context].into();
+        let message =
+            Message { msg_type: MessageType::MsgReadIndex, entries, ..Message::default() };
+        self.raft.step(message).expect("only proposals can be refused");
+    }
+
+    /// Asks again, for the latest round and so for all.
+    pub(crate) fn confirm_again(&mut self) {
+        self.raft.ping();
+    }
+
+    /// Confirmed rounds, each with the index that its reads must wait for.
+    pub(crate) fn take_confirmed(&mut self) -> impl Iterator<Item = (u64, u64)> {
+        self.raft
+            .read_states
+            .drain(..)
+            .map(|state| (wire::round_of_context(&state.request_ctx), state.index))
+    }
+
+    fn append(&mut self, kind: EntryKind, data: Bytes) -> u64 {
+        assert!(self.is_leader(), "only a leader proposes");
+        let entry = wire::to_raft_entry(0, Entry { term: 0, kind, data });
+        assert!(self.raft.append_entry(&mut [entry]), "the library has no limit set");
+        self.raft.bcast_append();
+        self.last_index()
+    }
+
+    fn progress(&self, follower: ReplicaId) -> &raft::Progress {
+        self.raft.prs().get(follower.0).expect("a follower is a member")
+    }
+
+    fn probe(&mut self, follower: ReplicaId) -> &mut raft::Progress {
+        let progress = self.raft.mut_prs().get_mut(follower.0).expect("a follower is a member");
+        // Probing anew would forget how far the present probe has got.
+        if progress.state == ProgressState::Replicate {
+            progress.become_probe();
+        }
+        progress
+    }
+}

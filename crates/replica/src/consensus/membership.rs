@@ -1,0 +1,61 @@
+//! Translates memberships for the Raft library, which wants differences between them.
+
+use bytes::Bytes;
+use quillmark_model::{Membership, ReplicaId, Replicas};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
+
+pub(super) fn encode_membership(membership: &Membership) -> Bytes {
+    postcard::to_stdvec(membership).expect("a membership encodes").into()
+}
+
+pub(super) fn is_membership(data: &[u8]) -> bool {
+    postcard::from_bytes::<Membership>(data).is_ok()
+}
+
+pub(crate) fn decode_membership(data: &[u8]) -> Membership {
+    postcard::from_bytes(data).expect("memberships are checked before they enter the log")
+}
+
+pub(super) fn conf_state(membership: &Membership) -> ConfState {
+    let numbers = |replicas: &Replicas| replicas.iter().map(|replica| replica.0).collect();
+    ConfState {
+        voters: numbers(&membership.voters),
+        voters_outgoing: numbers(&membership.outgoing),
+        learners: numbers(&membership.learners),
+        ..ConfState::default()
+    }
+}
+
+/// The library's changes that lead from `old` to `new`, which is one step of a move.
+pub(super) fn conf_changes(old: &Membership, new: &Membership) -> Vec<ConfChangeV2> {
+    let differences = |old: &Replicas, new: &Replicas, adding| {
+        let single = |change_type, replica: &ReplicaId| ConfChangeSingle {
+            change_type,
+            node_id: replica.0,
+            ..Default::default()
+        };
+        let added = new.iter().filter(|id| !old.contains(id)).map(|id| single(adding, id));
+        let removed = old
+            .iter()
+            .filter(|id| !new.contains(id))
+            .map(|id| single(ConfChangeType::RemoveNode, id));
+        added.chain(removed).collect::<Vec<_>>()
+    };
+    let change = |transition, changes: Vec<_>| ConfChangeV2 {
+        transition,
+        changes: changes.into(),
+        ..Default::default()
+    };
+    if !old.outgoing.is_empty() {
+        // An empty change is how the library spells leaving joint consensus.
+        vec![ConfChangeV2::default()]
+    } else if !new.outgoing.is_empty() {
+        let changes = differences(&old.voters, &new.voters, ConfChangeType::AddNode);
+        vec![change(ConfChangeTransition::Explicit, changes)]
+    } else {
+        let changes = differences(&old.learners, &new.learners, ConfChangeType::AddLearnerNode);
+        changes.into_iter().map(|single| change(ConfChangeTransition::Auto, vec![single])).collect()
+    }
+}

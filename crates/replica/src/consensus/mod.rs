@@ -1,0 +1,188 @@
+//! The Raft library behind our own types. Nothing outside this module names it.
+//!
+//! It is never ticked. Everything a tick would do is asked for explicitly, by the parts of a member.
+
+mod dormant;
+mod leading;
+mod log;
+mod membership;
+mod wire;
+
+pub(crate) use dormant::Dormant;
+pub(crate) use log::memory_of;
+pub(crate) use membership::decode_membership;
+
+use crate::{Role, Status};
+use log::Log;
+use quillmark_model::{
+    Entry, EntryKind, Envelope, GroupId, HardState, Membership, Position, ReplicaId, Tail,
+};
+use raft::{
+    Raft, StateRole,
+    eraftpb::{Message, MessageType},
+};
+
+pub(crate) struct Consensus {
+    raft: Raft<Log>,
+}
+
+impl Consensus {
+    pub(crate) fn id(&self) -> ReplicaId {
+        ReplicaId(self.raft.id)
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub(crate) fn hard_state(&self) -> HardState {
+        let vote = (self.raft.vote != raft::INVALID_ID).then_some(ReplicaId(self.raft.vote));
+        HardState { term: self.term(), vote, commit: self.committed() }
+    }
+
+    /// As of the last entry handed to the applier.
+    pub(crate) fn membership(&self) -> &Membership {
+        &self.raft.store().membership
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// Whether it is asking for real votes.
+    pub(crate) fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
+    /// Whether it is asking for votes, real or trial.
+    pub(crate) fn is_campaigning(&self) -> bool {
+        matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate)
+    }
+
+    pub(crate) fn last_index(&self) -> u64 {
+        self.raft.raft_log.last_index()
+    }
+
+    pub(crate) fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    /// The last entry handed to the applier.
+    pub(crate) fn handed(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    pub(crate) fn holds(&self, position: Position) -> bool {
+        self.raft.raft_log.match_term(position.index, position.term)
+    }
+
+    /// Whether this log is better than one that ends at `last`.
+    pub(crate) fn is_ahead_of(&self, last: Position) -> bool {
+        !self.raft.raft_log.is_up_to_date(last.index, last.term)
+    }
+
+    pub(crate) fn log_bytes(&self) -> usize {
+        self.raft.store().bytes
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let role = match self.raft.state {
+            StateRole::Leader => Role::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+            StateRole::Follower if self.membership().votes(self.id()) => Role::Follower,
+            StateRole::Follower => Role::Learner,
+        };
+        Status { role, term: self.term(), applied: self.handed() }
+    }
+
+    /// Whether a correct peer could have sent this.
+    pub(crate) fn is_plausible(&self, envelope: &Envelope) -> bool {
+        wire::is_plausible(envelope, self.last_index(), self.term())
+    }
+
+    /// Handles a plausible message.
+    pub(crate) fn step(&mut self, envelope: Envelope) {
+        let from = envelope.from.0;
+        let Some(message) = wire::to_raft(envelope) else { return };
+        self.raft.step(message).expect("only proposals can be refused");
+        // After reordering, this release of the library can fall back to entries already matched.
+        if let Some(progress) = self.raft.mut_prs().get_mut(from) {
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    /// Starts a pre-vote.
+    pub(crate) fn campaign(&mut self) {
+        // The library would let a learner win.
+        assert!(self.raft.promotable(), "only a voter may campaign");
+        let message = Message { msg_type: MessageType::MsgHup, ..Message::default() };
+        self.raft.step(message).expect("only proposals can be refused");
+    }
+
+    /// Stops leading or campaigning.
+    pub(crate) fn stand_down(&mut self) {
+        self.raft.become_follower(self.term(), raft::INVALID_ID);
+    }
+
+    pub(crate) fn persisted(&mut self, last: Position) {
+        self.raft.on_persist_entries(last.index, last.term);
+    }
+
+    /// The next entry that is both committed and durable here. A membership takes effect at once.
+    pub(crate) fn hand_next(&mut self) -> Option<(u64, Entry)> {
+        let index = self.handed() + 1;
+        if index > self.committed().min(self.raft.raft_log.persisted) {
+            return None;
+        }
+        let entry = self.raft.store().get(index).expect("unapplied entries are kept").clone();
+        if entry.kind == EntryKind::Membership {
+            let next = decode_membership(&entry.data);
+            for change in membership::conf_changes(self.membership(), &next) {
+                self.raft.apply_conf_change(&change).expect("a leader proposes only valid steps");
+            }
+            self.raft.mut_store().membership = next;
+        }
+        self.raft.commit_apply(index);
+        Some((index, entry))
+    }
+
+    /// Drops handed entries up to `index`, and then more while the log exceeds `max_bytes`.
+    pub(crate) fn trim(&mut self, index: u64, max_bytes: usize) {
+        let handed = self.handed();
+        let log = self.raft.mut_store();
+        while log.base.index < handed && (log.base.index < index || log.bytes > max_bytes) {
+            log.drop_first();
+        }
+    }
+
+    /// Whether there are new entries, or a new term or vote, for the disk.
+    pub(crate) fn has_unwritten(&self) -> bool {
+        let (written, now) = (self.raft.store().hard_state, self.hard_state());
+        (written.term, written.vote) != (now.term, now.vote)
+            || !self.raft.raft_log.unstable_entries().is_empty()
+    }
+
+    /// Takes whatever is new for the disk. The commit index goes along, so that whoever holds an
+    /// entry durably also knows what was committed before it was sent.
+    pub(crate) fn take_unwritten(&mut self) -> Tail {
+        let first_index = self.raft.raft_log.unstable.offset;
+        let entries: Vec<_> =
+            self.raft.raft_log.unstable_entries().iter().map(wire::from_raft_entry).collect();
+        if let Some(last) = entries.last() {
+            let last_index = self.last_index();
+            self.raft.raft_log.stable_entries(last_index, last.term);
+            self.raft.mut_store().append(first_index, entries.iter().cloned());
+        }
+        let hard_state = self.hard_state();
+        self.raft.mut_store().hard_state = hard_state;
+        Tail { replica: self.id(), hard_state, restore: None, first_index, entries }
+    }
+
+    pub(crate) fn take_messages(
+        &mut self,
+        group: GroupId,
+        settled: u64,
+    ) -> impl Iterator<Item = Envelope> {
+        self.raft.msgs.drain(..).filter_map(move |message| wire::from_raft(message, group, settled))
+    }
+}

@@ -1,0 +1,22 @@
+//! One member of one consensus group, free of I/O and of ticks.
+//!
+//! A [`Replica`] takes [`Input`]s in turns and returns [`Effects`]. It asks for a timer only while
+//! it has unfinished work, and between writes it is parked in a few hundred bytes. What it commits
+//! goes, as [`Task`]s, to the group's [`Applier`], which may block on the disk and so runs elsewhere.
+//!
+//! Both are generic over a ticket `T`: whatever the caller needs to deliver a request's reply.
+//! Every ticket that goes in comes out exactly once, with a reply.
+
+mod apply;
+mod budget;
+mod consensus;
+mod member;
+mod recovery;
+mod replica;
+mod turn;
+mod writes;
+
+pub use apply::{Applier, Outcome, Task};
+pub use budget::{Budget, Limits};
+pub use replica::{Replica, Role, Status};
+pub use turn::{Effects, Input, LogWrite, Snapshot, SnapshotOrder, Turn};

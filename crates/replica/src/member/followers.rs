@@ -1,0 +1,171 @@
+//! How a leader keeps its followers supplied, without heartbeats.
+
+use crate::{SnapshotOrder, Task, Turn, consensus::Consensus};
+use quillmark_model::{Moment, ReplicaId, Replicas, Urgency};
+use std::time::Duration;
+
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const DOUBLINGS: u8 = 4;
+
+#[derive(Default)]
+pub(super) struct Followers {
+    /// Only those who lack something.
+    laggards: Vec<Laggard>,
+    /// The commit and settled indexes that everyone was last told.
+    announced: (u64, u64),
+}
+
+struct Laggard {
+    id: ReplicaId,
+    matched: u64,
+    /// Since it last made progress.
+    retries: u8,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    /// For an answer, until then.
+    Answer(Moment),
+    /// For its node to come back, which brings a review.
+    Return,
+    /// For a snapshot to be sent.
+    Snapshot,
+}
+
+impl Followers {
+    /// Whether an acknowledgement is likely to arrive at any moment.
+    pub(super) fn expects_answers(&self) -> bool {
+        self.laggards
+            .iter()
+            .any(|laggard| matches!(laggard.wait, Wait::Answer(_)) && laggard.retries == 0)
+    }
+
+    pub(super) fn snapshot_ended(&mut self, to: ReplicaId, now: Moment) {
+        if let Some(laggard) = self
+            .laggards
+            .iter_mut()
+            .find(|laggard| laggard.id == to && laggard.wait == Wait::Snapshot)
+        {
+            laggard.retry_later(now);
+        }
+    }
+
+    /// Resends and orders snapshots as needed, and returns when to look again.
+    pub(super) fn tend<T>(
+        &mut self,
+        consensus: &mut Consensus,
+        reviewing: bool,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        let behind: Replicas = others(consensus)
+            .filter(|&id| consensus.matched(id) < consensus.last_index())
+            .collect();
+        self.laggards.retain(|laggard| behind.contains(&laggard.id));
+        for id in behind {
+            if !self.laggards.iter().any(|laggard| laggard.id == id) {
+                self.laggards.push(Laggard::new(id, consensus.matched(id), turn.now));
+            }
+        }
+        if self.laggards.is_empty() {
+            self.laggards = Vec::new();
+        }
+        self.laggards
+            .iter_mut()
+            .filter_map(|laggard| laggard.tend(consensus, reviewing, turn))
+            .min()
+    }
+
+    /// The index up to which no follower that can still be served from the log needs entries.
+    pub(super) fn settled<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> u64 {
+        let needs_log = |laggard: &&Laggard| match laggard.wait {
+            Wait::Return => turn.budget.may_retain() && !consensus.needs_snapshot(laggard.id),
+            Wait::Answer(_) | Wait::Snapshot => true,
+        };
+        self.laggards
+            .iter()
+            .filter(needs_log)
+            .map(|laggard| laggard.matched)
+            .fold(consensus.handed(), u64::min)
+    }
+
+    /// Once the group falls quiet, tells the followers what they may apply and drop. While it is
+    /// busy its appends do that. A review repeats it, for followers that have restarted.
+    pub(super) fn announce<T>(
+        &mut self,
+        consensus: &Consensus,
+        settled: u64,
+        reviewing: bool,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let news = (consensus.committed(), settled);
+        let quiet = !self.expects_answers() && consensus.handed() == consensus.last_index();
+        if !(reviewing || (quiet && news != self.announced)) {
+            return;
+        }
+        self.announced = news;
+        for id in others(consensus) {
+            if turn.is_present(id) {
+                turn.send(
+                    consensus.id(),
+                    id,
+                    consensus.term(),
+                    consensus.notice(id, settled),
+                    Urgency::Lazy,
+                );
+            }
+        }
+    }
+}
+
+impl Laggard {
+    fn new(id: ReplicaId, matched: u64, now: Moment) -> Laggard {
+        Laggard { id, matched, retries: 0, wait: Wait::Answer(now + FIRST_RETRY) }
+    }
+
+    fn tend<T>(
+        &mut self,
+        consensus: &mut Consensus,
+        reviewing: bool,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        let matched = consensus.matched(self.id);
+        if matched != self.matched
+            && !(self.wait == Wait::Snapshot && consensus.needs_snapshot(self.id))
+        {
+            *self = Laggard::new(self.id, matched, turn.now);
+        }
+        let due = match self.wait {
+            Wait::Snapshot => return None,
+            _ if !turn.is_present(self.id) => {
+                consensus.suspend(self.id);
+                (self.wait, self.retries) = (Wait::Return, 0);
+                return None;
+            }
+            Wait::Return => true,
+            Wait::Answer(until) => until <= turn.now || (reviewing && self.retries > 0),
+        };
+        if consensus.needs_snapshot(self.id) && (due || self.retries == 0) {
+            let order = SnapshotOrder { from: consensus.id(), to: self.id, term: consensus.term() };
+            turn.hand_to_applier(Task::SendSnapshot(order));
+            self.wait = Wait::Snapshot;
+        } else if due {
+            consensus.resend(self.id);
+            if self.wait == Wait::Return {
+                *self = Laggard::new(self.id, matched, turn.now)
+            } else {
+                self.retry_later(turn.now)
+            }
+        }
+        if let Wait::Answer(until) = self.wait { Some(until) } else { None }
+    }
+
+    fn retry_later(&mut self, now: Moment) {
+        self.wait = Wait::Answer(now + FIRST_RETRY * (1 << self.retries.min(DOUBLINGS)));
+        self.retries = self.retries.saturating_add(1);
+    }
+}
+
+fn others(consensus: &Consensus) -> impl Iterator<Item = ReplicaId> {
+    consensus.membership().members().filter(|&id| id != consensus.id())
+}

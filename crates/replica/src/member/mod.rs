@@ -1,0 +1,280 @@
+//! A replica that is awake. Each concern owns its own state; this file sets the order they run in.
+
+mod election;
+mod followers;
+mod handover;
+mod pace;
+mod receive;
+mod reconfigure;
+mod requests;
+
+use crate::{
+    Status, Task, Turn,
+    consensus::{Consensus, Dormant, memory_of},
+    writes::Writes,
+};
+use election::{Demand, Election};
+use followers::Followers;
+use handover::Handover;
+use pace::Pace;
+use quillmark_model::{
+    Body, BootId, Envelope, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
+};
+use quillmark_proto::{Refusal, Request};
+use requests::Requests;
+use std::mem;
+
+pub(crate) struct Member<T> {
+    consensus: Consensus,
+    lasting: Lasting,
+    requests: Requests<T>,
+    /// Whether the world has changed since the last turn.
+    reviewing: bool,
+    /// The move that has been reported as done since waking.
+    reported: Option<MapVersion>,
+}
+
+/// The parts that survive parking.
+#[derive(Default)]
+struct Lasting {
+    election: Election,
+    followers: Followers,
+    handover: Handover,
+    pace: Pace,
+    /// The last round of reads.
+    round: u64,
+    /// No member needs the entries up to here.
+    settled: u64,
+    /// How much of the node's budget the log has taken.
+    budgeted_bytes: usize,
+}
+
+/// A replica that is asleep. Waking takes microseconds and no messages.
+pub(crate) struct Parked {
+    consensus: Dormant,
+    lasting: Lasting,
+}
+
+impl Parked {
+    pub(crate) fn new(consensus: Dormant, leader: Option<(ReplicaId, BootId)>) -> Parked {
+        Parked {
+            consensus,
+            lasting: Lasting { election: Election::new(leader), ..Lasting::default() },
+        }
+    }
+
+    pub(crate) fn id(&self) -> ReplicaId {
+        self.consensus.id()
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.consensus.status()
+    }
+
+    pub(crate) fn wake<T>(self) -> Member<T> {
+        let Parked { consensus, lasting } = self;
+        Member {
+            consensus: consensus.wake(),
+            lasting,
+            requests: Requests::default(),
+            reviewing: false,
+            reported: None,
+        }
+    }
+}
+
+impl<T> Member<T> {
+    pub(crate) fn id(&self) -> ReplicaId {
+        self.consensus.id()
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.consensus.status()
+    }
+
+    /// Whether no input is expected soon.
+    pub(crate) fn is_idle(&self) -> bool {
+        let awaits_commit = self.consensus.handed() < self.consensus.last_index();
+        self.requests.is_empty()
+            && !self.consensus.is_campaigning()
+            && !self.lasting.followers.expects_answers()
+            && !self.lasting.handover.is_under_way()
+            && !(awaits_commit && self.lasting.election.has_leader())
+    }
+
+    pub(crate) fn park(self) -> Parked {
+        Parked { consensus: self.consensus.park(), lasting: self.lasting }
+    }
+
+    pub(crate) fn retire(mut self: Box<Self>, turn: &mut Turn<'_, T>) {
+        self.requests.abandon(0, turn);
+        turn.budget.release(self.lasting.budgeted_bytes);
+    }
+
+    pub(crate) fn enqueue(&mut self, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
+        if turn.budget.is_exhausted() {
+            return turn.refuse(ticket, Refusal::busy(100_000));
+        }
+        self.requests.enqueue(request, ticket);
+    }
+
+    pub(crate) fn persisted(&mut self, last: Position) {
+        self.consensus.persisted(last);
+    }
+
+    pub(crate) fn review(&mut self) {
+        self.reviewing = true;
+    }
+
+    pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, now: Moment) {
+        self.lasting.followers.snapshot_ended(to, now);
+    }
+
+    pub(crate) fn charge(&mut self, bytes: usize, turn: &Turn<'_, T>) {
+        self.lasting.pace.spend(bytes, turn);
+    }
+
+    /// Does all that the turn's inputs have made possible, and returns the next timer.
+    pub(crate) fn advance(
+        &mut self,
+        writes: &mut Writes,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        self.hand_committed(turn);
+        self.requests.expire(&mut self.consensus, turn);
+        let reviewing = mem::take(&mut self.reviewing);
+        if self.consensus.is_leader() && self.must_resign(turn) {
+            self.resign(turn);
+        }
+        let timer = if self.consensus.is_leader() {
+            self.lead(reviewing, turn)
+        } else {
+            self.follow(writes, turn)
+        };
+        self.flush(writes, turn);
+        self.trim(turn);
+        earliest([timer, self.requests.timer()])
+    }
+
+    fn hand_committed(&mut self, turn: &mut Turn<'_, T>) {
+        while let Some((index, entry)) = self.consensus.hand_next() {
+            turn.budget.hold(memory_of(&entry));
+            let tickets = self.requests.take_proposal(Position { index, term: entry.term });
+            turn.hand_to_applier(Task::Apply { index, entry, tickets });
+        }
+    }
+
+    fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let fit = turn.is_present(self.id())
+            && self.consensus.membership().has_quorum(|id| turn.is_present(id));
+        let mut resume = None;
+        if !fit {
+            let successor =
+                election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
+            self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
+        } else if !self.lasting.handover.is_under_way() {
+            self.reconfigure(reviewing, turn);
+            let Lasting { pace, round, .. } = &mut self.lasting;
+            resume = self.requests.serve(&mut self.consensus, pace, round, turn);
+        }
+        self.requests.release_reads(&mut self.consensus, turn);
+
+        let Lasting { followers, handover, settled, .. } = &mut self.lasting;
+        let retry = followers.tend(&mut self.consensus, reviewing, turn);
+        *settled = followers.settled(&self.consensus, turn);
+        followers.announce(&self.consensus, *settled, reviewing, turn);
+        let handover = handover.tend(&self.consensus, self.requests.is_in_flight(), turn);
+        earliest([resume, retry, handover])
+    }
+
+    fn follow(&mut self, writes: &Writes, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        self.lasting.followers = Followers::default();
+        self.lasting.handover = Handover::default();
+        let election = &mut self.lasting.election;
+        let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
+        let timer = election.tend(&mut self.consensus, demand, writes.is_idle(), turn);
+        if demand == Demand::Waiting {
+            match election.redirect(&self.consensus, turn) {
+                Some(leader) => self.requests.abandon(leader, turn),
+                None => self.requests.abandon_in_flight(0, turn),
+            }
+        }
+        timer
+    }
+
+    /// A leader that is alive but useless would keep those who see it from voting for another.
+    fn must_resign(&self, turn: &Turn<'_, T>) -> bool {
+        let membership = self.consensus.membership();
+        let live = |id| id == self.id() || turn.is_present(id);
+        !membership.votes(self.id())
+            || (!membership.has_quorum(live)
+                && membership
+                    .members()
+                    .any(|id| id != self.id() && membership.votes(id) && live(id)))
+    }
+
+    fn resign(&mut self, turn: &mut Turn<'_, T>) {
+        let (id, term) = (self.id(), self.consensus.term());
+        for other in self.consensus.membership().members().filter(|&other| other != id) {
+            turn.send(id, other, term, Body::NotLeading, Urgency::Quiet);
+        }
+        self.consensus.stand_down();
+    }
+
+    /// Takes the next step towards the replicas that the map wants.
+    fn reconfigure(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) {
+        let Some(assignment) = turn.world.assignment(turn.group) else { return };
+        let Some(epoch) = assignment.moving else { return };
+        let current = self.consensus.membership();
+        if current.sealed && current.epoch == epoch {
+            if self.reported.replace(epoch) != Some(epoch) || reviewing {
+                turn.effects.sealed.push((turn.group, epoch));
+            }
+        } else if self.consensus.may_reconfigure() {
+            let ready =
+                |id| id == self.id() || (turn.is_present(id) && self.consensus.is_nearby(id));
+            if let Some(next) =
+                reconfigure::next_step(current, &assignment.wanted, epoch, self.id(), ready)
+            {
+                self.consensus.propose_membership(&next);
+            }
+        }
+    }
+
+    /// Starts the turn's log write, and sends its messages before or after it as safety requires.
+    fn flush(&mut self, writes: &mut Writes, turn: &mut Turn<'_, T>) {
+        let urgency = self.lasting.pace.urgency(turn.now);
+        let unwritten = self.consensus.has_unwritten();
+        // A leader's appends promise nothing about its own disk, so they race its sync. Whatever
+        // else a replica says rests on everything it has written so far.
+        let wait = !self.consensus.is_leader() && (unwritten || !writes.is_idle());
+        let mut held: Vec<Envelope> = Vec::new();
+        for envelope in self.consensus.take_messages(turn.group, self.lasting.settled) {
+            match envelope.body {
+                Body::Append { .. } if !turn.is_present(envelope.to) => {}
+                _ if wait => held.push(envelope),
+                _ => turn.effects.messages.push((envelope, urgency)),
+            }
+        }
+        if unwritten || !held.is_empty() {
+            writes.start(LogRecord::Tail(self.consensus.take_unwritten()), held, urgency, turn);
+        }
+    }
+
+    fn trim(&mut self, turn: &Turn<'_, T>) {
+        let retain = self.consensus.is_leader() || turn.budget.may_retain();
+        let needless = if retain { self.lasting.settled } else { u64::MAX };
+        self.consensus.trim(needless, turn.budget.limits.group_log_bytes);
+        let bytes = self.consensus.log_bytes();
+        let before = mem::replace(&mut self.lasting.budgeted_bytes, bytes);
+        if bytes > before {
+            turn.budget.hold(bytes - before);
+        } else if bytes < before {
+            turn.budget.release(before - bytes);
+        }
+    }
+}
+
+fn earliest(timers: impl IntoIterator<Item = Option<Moment>>) -> Option<Moment> {
+    timers.into_iter().flatten().min()
+}

@@ -1,0 +1,47 @@
+//! Tells a quiet group from a backlogged one, and holds the backlogged to their share.
+//!
+//! Work is metered where it enters, so the log, the links and the disk behind it stay short of
+//! saturation, and a quiet write finds no queue at any of them.
+
+use crate::Turn;
+use quillmark_model::{Moment, Urgency};
+use std::time::Duration;
+
+/// A group that stays under this rate is never held back.
+const QUIET_BYTES_PER_SECOND: u64 = 200_000;
+/// How much of that rate may be spent at once.
+const BURST: Duration = Duration::from_millis(200);
+/// How soon after a burst a group counts as quiet again.
+const MEMORY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// When the group's recent work would have been done, at the quiet rate.
+    paid_until: Moment,
+    resume_at: Moment,
+}
+
+impl Pace {
+    pub(super) fn urgency(&self, now: Moment) -> Urgency {
+        if self.paid_until - now > BURST { Urgency::Backlogged } else { Urgency::Quiet }
+    }
+
+    /// When the group may next start work, unless it may now.
+    pub(super) fn held_until(&self, now: Moment) -> Option<Moment> {
+        (self.resume_at > now).then_some(self.resume_at)
+    }
+
+    /// Counts work that another node has already paced.
+    pub(super) fn note(&mut self, bytes: usize, now: Moment) {
+        let duration = Duration::from_micros(bytes as u64 * 1_000_000 / QUIET_BYTES_PER_SECOND);
+        self.paid_until = (self.paid_until.max(now) + duration).min(now + BURST + MEMORY);
+    }
+
+    /// Counts work just started here. If the group is backlogged, its next work waits for that.
+    pub(super) fn spend<T>(&mut self, bytes: usize, turn: &Turn<'_, T>) {
+        if self.urgency(turn.now) == Urgency::Backlogged {
+            self.resume_at = turn.budget.book(bytes, turn.now);
+        }
+        self.note(bytes, turn.now);
+    }
+}

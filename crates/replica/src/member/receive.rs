@@ -1,0 +1,148 @@
+//! What a member does with messages and snapshots from the others.
+
+use super::Member;
+use crate::{Snapshot, Turn, consensus::Dormant, writes::Writes};
+use quillmark_model::{Body, Envelope, LogRecord, ReplicaId, Tail, Urgency};
+
+impl<T> Member<T> {
+    pub(crate) fn receive(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
+        if !self.consensus.is_plausible(&envelope) {
+            return;
+        }
+        let Envelope { from, term, .. } = envelope;
+        match &envelope.body {
+            Body::Doubt => return self.answer_doubt(from, term, turn),
+            Body::NotLeading if term == self.consensus.term() => {
+                return self.lasting.election.disown(from);
+            }
+            Body::Canvass { handover: false, .. } if self.is_loyal(from, turn) => return,
+            Body::Canvass { trial: true, last, .. } if self.consensus.is_ahead_of(*last) => {
+                self.lasting.election.outrank(turn.now);
+            }
+            Body::Append { entries, .. } => {
+                let has_data = entries.iter().any(|entry| !entry.data.is_empty());
+                if has_data && turn.budget.is_exhausted() {
+                    return;
+                }
+                self.lasting.pace.note(envelope.cost(), turn.now);
+            }
+            // The library will not campaign while a committed membership is unapplied.
+            Body::TakeOver => self.hand_committed(turn),
+            _ => {}
+        }
+        self.step(envelope, turn);
+    }
+
+    /// Passes a message to Raft, and keeps the belief about the leader in step with it.
+    fn step(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
+        let Envelope { from, term, .. } = envelope;
+        let (from_leader, settled) = match envelope.body {
+            Body::Append { settled, .. } | Body::Notice { settled, .. } => (true, settled),
+            Body::Check { .. } => (true, 0),
+            _ => (false, 0),
+        };
+        let canvassing = matches!(envelope.body, Body::Canvass { trial: false, .. });
+        let handover = envelope.body == Body::TakeOver;
+        let term_before = self.consensus.term();
+        self.consensus.step(envelope);
+
+        let election = &mut self.lasting.election;
+        if self.consensus.term() != term_before {
+            election.new_term(self.consensus.is_candidate(), turn.now);
+            turn.effects.elections += u64::from(self.consensus.is_candidate());
+            turn.effects.handovers += u64::from(self.consensus.is_candidate() && handover);
+        }
+        let voted_for_sender = canvassing && self.consensus.hard_state().vote == Some(from);
+        if term == self.consensus.term() && (from_leader || voted_for_sender) {
+            election.follow(from, turn.world);
+            self.lasting.settled = self.lasting.settled.max(settled);
+        }
+    }
+
+    /// Whether there is a live leader, so that `candidate` gets no hearing. Nothing else would ever
+    /// correct whichever of the two is mistaken, so this starts to.
+    fn is_loyal(&mut self, candidate: ReplicaId, turn: &mut Turn<'_, T>) -> bool {
+        if self.consensus.is_leader() {
+            self.assert_leadership(candidate, turn);
+            return true;
+        }
+        self.lasting.election.disown(candidate);
+        let Some(leader) = self.lasting.election.live_leader(turn.world) else { return false };
+        turn.send(self.id(), leader, self.consensus.term(), Body::Doubt, Urgency::Quiet);
+        true
+    }
+
+    fn answer_doubt(&self, from: ReplicaId, term: u64, turn: &mut Turn<'_, T>) {
+        if self.consensus.is_leader() {
+            if term != self.consensus.term() {
+                self.assert_leadership(from, turn);
+            }
+        } else if !self.consensus.is_candidate() {
+            turn.send(self.id(), from, term, Body::NotLeading, Urgency::Quiet);
+        }
+    }
+
+    /// A member in a later term answers this in a way that deposes the sender.
+    fn assert_leadership(&self, to: ReplicaId, turn: &mut Turn<'_, T>) {
+        if self.consensus.membership().members().any(|member| member == to) {
+            let notice = self.consensus.notice(to, self.lasting.settled);
+            turn.send(self.id(), to, self.consensus.term(), notice, Urgency::Quiet);
+        }
+    }
+
+    /// Takes up a snapshot, unless the log already reaches as far.
+    pub(crate) fn restore(
+        &mut self,
+        snapshot: Snapshot,
+        writes: &mut Writes,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let position = snapshot.applied.position;
+        let body = Body::Append {
+            previous: position,
+            entries: Vec::new(),
+            commit: position.index,
+            settled: 0,
+        };
+        let append = Envelope {
+            group: turn.group,
+            from: snapshot.from,
+            to: self.id(),
+            term: snapshot.term,
+            body,
+        };
+        let current =
+            snapshot.term >= self.consensus.term() + u64::from(self.consensus.is_leader());
+        if !(current
+            && snapshot.applied.replica == self.id()
+            && snapshot.is_sound()
+            && self.consensus.is_plausible(&append))
+        {
+            return turn.discard(&snapshot);
+        }
+        // As an empty append it settles the term, and is acknowledged if the log has its last entry.
+        self.step(append, turn);
+        if position.index <= self.consensus.committed() || self.consensus.holds(position) {
+            return turn.discard(&snapshot);
+        }
+        self.requests.abandon(snapshot.from.node(), turn);
+        self.consensus =
+            Dormant::new(snapshot.applied.clone(), self.consensus.hard_state(), Vec::new()).wake();
+        self.adopt(snapshot, writes, turn);
+    }
+
+    /// Records that this member's log now starts at `snapshot`, and then tells the leader so.
+    pub(crate) fn adopt(
+        &mut self,
+        snapshot: Snapshot,
+        writes: &mut Writes,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let Snapshot { from, term, applied } = snapshot;
+        self.lasting.election.follow(from, turn.world);
+        let body = Body::Appended { index: applied.position.index };
+        let acknowledgement = Envelope { group: turn.group, from: self.id(), to: from, term, body };
+        let tail = Tail { restore: Some(Box::new(applied)), ..self.consensus.take_unwritten() };
+        writes.start(LogRecord::Tail(tail), vec![acknowledgement], Urgency::Backlogged, turn);
+    }
+}

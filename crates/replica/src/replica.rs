@@ -1,0 +1,227 @@
+//! A group's place on a node, and the life of whoever occupies it: arrival, parking and removal.
+
+use crate::{
+    Input, Snapshot, Turn,
+    consensus::Dormant,
+    member::{Member, Parked},
+    recovery::{Recovered, recover},
+    writes::Writes,
+};
+use quillmark_model::{
+    Body, Envelope, HardState, LogRecord, Moment, Position, ReplicaId, Stored, Urgency,
+};
+use quillmark_proto::Refusal;
+use std::mem;
+
+/// One group on one node.
+pub struct Replica<T> {
+    occupant: Occupant<T>,
+    /// Outlives the occupant, whose removal is itself a write.
+    writes: Writes,
+    /// The last replica removed from here. No replica up to it may ever occupy this place again.
+    buried: Option<ReplicaId>,
+    /// Once the occupant is known to have forgotten nothing, that holds for the rest of the boot.
+    vouched: bool,
+}
+
+enum Occupant<T> {
+    /// The disk has not been looked at yet.
+    Unread(Box<Stored>),
+    Vacant,
+    Parked(Parked),
+    Awake(Box<Member<T>>),
+}
+
+/// What a replica is to its group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Role {
+    Absent,
+    Learner,
+    Follower,
+    Candidate,
+    Leader,
+    Removed,
+}
+
+/// A replica as seen from outside.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Status {
+    pub role: Role,
+    pub term: u64,
+    /// The last entry handed to the applier.
+    pub applied: u64,
+}
+
+impl<T> Replica<T> {
+    /// The group as this node's disk has it. Must be called at most once per group and boot.
+    pub fn new(stored: Stored) -> Replica<T> {
+        let occupant = Occupant::Unread(Box::new(stored));
+        Replica { occupant, writes: Writes::default(), buried: None, vouched: false }
+    }
+
+    /// Handles `inputs`, and returns when it wants a turn even if nothing more arrives.
+    pub fn turn(
+        &mut self,
+        inputs: impl Iterator<Item = Input<T>>,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        self.read_disk(turn);
+        self.obey_map(turn);
+        self.wake(turn);
+        for input in inputs {
+            self.handle(input, turn);
+        }
+        let Occupant::Awake(member) = &mut self.occupant else { return None };
+        let timer = member.advance(&mut self.writes, turn);
+        if self.writes.is_idle()
+            && member.is_idle()
+            && let Occupant::Awake(member) = mem::replace(&mut self.occupant, Occupant::Vacant)
+        {
+            self.occupant = Occupant::Parked(member.park());
+        }
+        timer
+    }
+
+    /// Looks without waking.
+    pub fn status(&self) -> Status {
+        let empty = |role| Status { role, term: 0, applied: 0 };
+        match &self.occupant {
+            Occupant::Awake(member) => member.status(),
+            Occupant::Parked(parked) => parked.status(),
+            _ if self.buried.is_some() => empty(Role::Removed),
+            _ => empty(Role::Absent),
+        }
+    }
+
+    fn read_disk(&mut self, turn: &mut Turn<'_, T>) {
+        let Occupant::Unread(stored) = &mut self.occupant else { return };
+        self.occupant = match recover(mem::take(stored), turn) {
+            Recovered::Nothing => Occupant::Vacant,
+            Recovered::Member(parked) => Occupant::Parked(parked),
+            Recovered::Buried(replica) => {
+                self.buried = Some(replica);
+                Occupant::Vacant
+            }
+        };
+    }
+
+    /// Removes the occupant if the map no longer has it. This comes before every input, so a
+    /// removed replica handles none.
+    fn obey_map(&mut self, turn: &mut Turn<'_, T>) {
+        let id = match &self.occupant {
+            Occupant::Awake(member) => member.id(),
+            Occupant::Parked(parked) => parked.id(),
+            _ => return,
+        };
+        if turn.world.own_replica(turn.group) == Some(id) {
+            return;
+        }
+        match mem::replace(&mut self.occupant, Occupant::Vacant) {
+            Occupant::Awake(member) => member.retire(turn),
+            Occupant::Parked(parked) => Box::new(parked.wake()).retire(turn),
+            _ => {}
+        }
+        (self.buried, self.vouched) = (Some(id), false);
+        self.writes.start(LogRecord::Tombstone(id), Vec::new(), Urgency::Backlogged, turn);
+    }
+
+    fn wake(&mut self, turn: &Turn<'_, T>) {
+        if !matches!(self.occupant, Occupant::Parked(_)) {
+            return;
+        }
+        self.vouched = self.vouched || turn.world.vouched(turn.group);
+        if self.vouched
+            && let Occupant::Parked(parked) = mem::replace(&mut self.occupant, Occupant::Vacant)
+        {
+            self.occupant = Occupant::Awake(Box::new(parked.wake()));
+        }
+    }
+
+    fn handle(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
+        match (input, &mut self.occupant) {
+            (Input::Persisted, occupant) => {
+                if let Some((replica, last)) = self.writes.finish(turn)
+                    && let Occupant::Awake(member) = occupant
+                    && member.id() == replica
+                {
+                    member.persisted(last);
+                }
+            }
+            (Input::Enforce(version), _) => self.writes.enforce(version, turn),
+
+            (Input::Request(request, ticket), Occupant::Awake(member)) => {
+                member.enqueue(*request, ticket, turn)
+            }
+            (Input::Message(envelope), Occupant::Awake(member)) if envelope.to == member.id() => {
+                member.receive(envelope, turn);
+            }
+            (Input::Snapshot(snapshot), Occupant::Awake(member)) => {
+                member.restore(*snapshot, &mut self.writes, turn)
+            }
+            (Input::Review, Occupant::Awake(member)) => member.review(),
+            (Input::SnapshotEnded(to), Occupant::Awake(member)) => {
+                member.snapshot_ended(to, turn.now)
+            }
+            (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
+
+            (Input::Request(_, ticket), _) => {
+                turn.refuse(ticket, Refusal::not_leader(likely_leader(turn)))
+            }
+            (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
+            (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
+            (Input::Review | Input::SnapshotEnded(_) | Input::Charge(_), _) => {}
+        }
+    }
+
+    /// Whether `replica` is one that the map has put here, and that has yet to get its snapshot.
+    fn awaits(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
+        matches!(self.occupant, Occupant::Vacant)
+            && turn.world.own_replica(turn.group) == Some(replica)
+            && self.buried < Some(replica)
+            && turn.world.vouched(turn.group)
+    }
+
+    fn answer_for_nobody(&self, envelope: &Envelope, turn: &mut Turn<'_, T>) {
+        let answer = match &envelope.body {
+            Body::Doubt => Body::NotLeading,
+            Body::Append { previous, .. } if self.awaits(envelope.to, turn) => {
+                Body::Mismatch { index: previous.index, hint: Position::default() }
+            }
+            _ => return,
+        };
+        turn.send(envelope.to, envelope.from, envelope.term, answer, Urgency::Backlogged);
+    }
+
+    /// Every replica but a founder begins here.
+    fn admit(&mut self, snapshot: Snapshot, turn: &mut Turn<'_, T>) {
+        if !self.awaits(snapshot.applied.replica, turn) || !snapshot.is_sound() {
+            return turn.discard(&snapshot);
+        }
+        let hard_state = HardState { term: snapshot.term, ..HardState::default() };
+        let consensus = Dormant::new(snapshot.applied.clone(), hard_state, Vec::new());
+        let mut member = Box::new(Parked::new(consensus, None).wake());
+        member.adopt(snapshot, &mut self.writes, turn);
+        (self.occupant, self.vouched) = (Occupant::Awake(member), true);
+    }
+}
+
+/// The best guess that the map alone gives, or 0.
+fn likely_leader<T>(turn: &Turn<'_, T>) -> u32 {
+    let Some(assignment) = turn.world.assignment(turn.group) else { return 0 };
+    let others = || assignment.replicas().filter(|replica| replica.node() != turn.world.node());
+    // A node knows nothing of the health of nodes that are not its peers.
+    let live = others().find(|&replica| turn.is_present(replica));
+    live.or_else(|| others().next()).map_or(0, ReplicaId::node)
+}
+
+impl Snapshot {
+    /// Whether it can be the state of a group that its receiver belongs to.
+    pub(crate) fn is_sound(&self) -> bool {
+        let applied = &self.applied;
+        applied.membership.members().any(|member| member == applied.replica)
+            && applied.position.index >= Position::FOUNDING.index
+            && (Position::FOUNDING.term..=self.term).contains(&applied.position.term)
+    }
+}

@@ -1,0 +1,137 @@
+//! What goes into a replica's turn, and what comes out.
+
+use crate::{Budget, Task};
+use quillmark_model::{
+    Applied, Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, ReplicaId, Urgency,
+    World,
+};
+use quillmark_proto::{Refusal, Reply, Request};
+
+/// Something for a replica to act on.
+pub enum Input<T> {
+    /// A valid client request with an explicit deadline.
+    Request(Box<Request>, T),
+    /// A message from another replica.
+    Message(Envelope),
+    /// The oldest outstanding [`LogWrite`] is durable.
+    Persisted,
+    /// Something in the [`World`] has changed.
+    Review,
+    /// Report, through the applier, once every removal up to this map version is final.
+    Enforce(MapVersion),
+    /// A snapshot has arrived, and its copy is durable.
+    Snapshot(Box<Snapshot>),
+    /// The [`SnapshotOrder`] for this replica has been carried out, or has failed.
+    SnapshotEnded(ReplicaId),
+    /// Replies turned out to cost this many bytes.
+    Charge(usize),
+}
+
+/// Asks for the group's current copy to be sent to another replica.
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs)]
+pub struct SnapshotOrder {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: u64,
+}
+
+/// A received snapshot.
+#[derive(Debug, Clone)]
+pub struct Snapshot {
+    /// The leader that sent it.
+    pub from: ReplicaId,
+    /// That leader's term.
+    pub term: u64,
+    /// The sender's record, renamed to the receiving replica and its new copy.
+    pub applied: Applied,
+}
+
+/// A record to make durable. A group's writes must complete in order.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub struct LogWrite {
+    pub group: GroupId,
+    pub record: LogRecord,
+    pub urgency: Urgency,
+    /// To be sent once it is durable, and only after [`Input::Persisted`] has been posted.
+    pub then_send: Vec<Envelope>,
+}
+
+/// What turns ask for. The caller empties it when it likes.
+pub struct Effects<T> {
+    /// To send now.
+    pub messages: Vec<(Envelope, Urgency)>,
+    /// For the log.
+    pub writes: Vec<LogWrite>,
+    /// For the groups' appliers, in order.
+    pub tasks: Vec<(GroupId, Task<T>)>,
+    /// Requests that end here.
+    pub replies: Vec<(T, Reply)>,
+    /// Moves that are done, by the map version that wanted them.
+    pub sealed: Vec<(GroupId, MapVersion)>,
+    /// Received copies that were not needed.
+    pub discarded: Vec<(GroupId, CopyId)>,
+    /// Elections begun, pre-votes aside.
+    pub elections: u64,
+    /// Of those, the ones that a leader asked for.
+    pub handovers: u64,
+}
+
+impl<T> Default for Effects<T> {
+    fn default() -> Self {
+        Effects {
+            messages: Vec::new(),
+            writes: Vec::new(),
+            tasks: Vec::new(),
+            replies: Vec::new(),
+            sealed: Vec::new(),
+            discarded: Vec::new(),
+            elections: 0,
+            handovers: 0,
+        }
+    }
+}
+
+/// Everything outside a replica, for the length of one turn.
+#[allow(missing_docs)]
+pub struct Turn<'a, T> {
+    pub group: GroupId,
+    pub now: Moment,
+    /// The wall clock, which only deadlines depend on.
+    pub unix_micros: u64,
+    /// Must be read after the turn's inputs were taken, or a review could see a stale world.
+    pub world: &'a dyn World,
+    pub budget: &'a Budget,
+    pub effects: &'a mut Effects<T>,
+}
+
+impl<T> Turn<'_, T> {
+    pub(crate) fn is_present(&self, replica: ReplicaId) -> bool {
+        self.world.presence(replica).is_some()
+    }
+
+    pub(crate) fn refuse(&mut self, ticket: T, refusal: Refusal) {
+        self.effects.replies.push((ticket, refusal.into()));
+    }
+
+    pub(crate) fn hand_to_applier(&mut self, task: Task<T>) {
+        self.effects.tasks.push((self.group, task));
+    }
+
+    /// Sends a message that promises nothing about this node's disk.
+    pub(crate) fn send(
+        &mut self,
+        from: ReplicaId,
+        to: ReplicaId,
+        term: u64,
+        body: Body,
+        urgency: Urgency,
+    ) {
+        self.effects.messages.push((Envelope { group: self.group, from, to, term, body }, urgency));
+    }
+
+    pub(crate) fn discard(&mut self, snapshot: &Snapshot) {
+        self.effects.discarded.push((self.group, snapshot.applied.copy));
+    }
+}

@@ -1,0 +1,73 @@
+//! A group's outstanding log writes, and what must follow each.
+
+use crate::{LogWrite, Task, Turn};
+use quillmark_model::{Applied, Envelope, LogRecord, MapVersion, Position, ReplicaId, Urgency};
+use std::collections::VecDeque;
+
+/// Oldest first.
+#[derive(Default)]
+pub(crate) struct Writes(VecDeque<Sequel>);
+
+enum Sequel {
+    Appended(ReplicaId, Option<Position>),
+    Restored(Box<Applied>),
+    Buried,
+    /// No write: it only waits for those before it.
+    Enforced(MapVersion),
+}
+
+impl Writes {
+    pub(crate) fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn start<T>(
+        &mut self,
+        record: LogRecord,
+        then_send: Vec<Envelope>,
+        urgency: Urgency,
+        turn: &mut Turn<'_, T>,
+    ) {
+        self.0.push_back(match &record {
+            LogRecord::Tombstone(_) => Sequel::Buried,
+            LogRecord::Tail(tail) => match &tail.restore {
+                Some(applied) => Sequel::Restored(applied.clone()),
+                None => {
+                    let index = tail.first_index + tail.entries.len() as u64 - 1;
+                    let last =
+                        tail.entries.last().map(|entry| Position { index, term: entry.term });
+                    Sequel::Appended(tail.replica, last)
+                }
+            },
+        });
+        turn.effects.writes.push(LogWrite { group: turn.group, record, urgency, then_send });
+    }
+
+    /// Reports `version` through the applier, behind every write and task so far.
+    pub(crate) fn enforce<T>(&mut self, version: MapVersion, turn: &mut Turn<'_, T>) {
+        if self.is_idle() {
+            turn.hand_to_applier(Task::Enforced(version));
+        } else {
+            self.0.push_back(Sequel::Enforced(version));
+        }
+    }
+
+    /// Ends the oldest write. If it held entries, returns their owner and the last of them.
+    pub(crate) fn finish<T>(&mut self, turn: &mut Turn<'_, T>) -> Option<(ReplicaId, Position)> {
+        let mut persisted = None;
+        match self.0.pop_front() {
+            Some(Sequel::Appended(replica, last)) => persisted = last.map(|last| (replica, last)),
+            Some(Sequel::Restored(applied)) => turn.hand_to_applier(Task::Install(applied)),
+            Some(Sequel::Buried) => turn.hand_to_applier(Task::Destroy),
+            Some(Sequel::Enforced(_)) | None => panic!("no write was outstanding"),
+        }
+        while let Some(&Sequel::Enforced(version)) = self.0.front() {
+            self.0.pop_front();
+            turn.hand_to_applier(Task::Enforced(version));
+        }
+        if self.is_idle() {
+            self.0 = VecDeque::new();
+        }
+        persisted
+    }
+}
