@@ -1,0 +1,212 @@
+//! Folds the log into the state store, so that the log can be cut.
+
+use crate::{
+    Options, Write,
+    error::OrFatal,
+    log::{Commit, Stream},
+    signal::Signal,
+    state::{Bulk, Key, State},
+};
+use bytes::Bytes;
+use quillmark_model::{Data, GroupId, LogRecord, NodeId, Witness};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+/// Replaying a commit costs about as much as this many bytes, however small it is.
+const COMMIT_COST: usize = 1024;
+/// The checkpointer is woken for this much at a time.
+const WAKE_BYTES: usize = 128 << 10;
+/// Beyond this much, the log waits for the checkpointer.
+const MOST_BACKLOG_BYTES: usize = 192 << 20;
+/// A group's record is pruned each time it has grown by this much.
+const PRUNE_BYTES: usize = 1024;
+/// How long a checkpoint waits for a flush that would happen anyway.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A group's record in the checkpoint.
+///
+/// A checkpoint takes many writes, and a crash may keep only the first few. Each record therefore
+/// says for itself which commits it includes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub(crate) through: u64,
+    pub(crate) record: LogRecord,
+}
+
+/// Synced commits on their way from the log's thread to the checkpointer.
+#[derive(Default)]
+pub(crate) struct Backlog(Signal<Commits>);
+
+#[derive(Default)]
+struct Commits {
+    encoded: Vec<(u64, Bytes)>,
+    bytes: usize,
+}
+
+impl Backlog {
+    /// `None` once closed.
+    pub(crate) fn push(&self, index: u64, commit: Bytes) -> Option<()> {
+        let mut commits = self.0.wait(|commits| commits.bytes < MOST_BACKLOG_BYTES)?;
+        commits.bytes += commit.len() + COMMIT_COST;
+        commits.encoded.push((index, commit));
+        if commits.bytes >= WAKE_BYTES {
+            self.0.notify();
+        }
+        Some(())
+    }
+
+    fn take(&self) -> Option<Commits> {
+        let commits = mem::take(&mut *self.0.wait(|commits| commits.bytes >= WAKE_BYTES)?);
+        self.0.notify();
+        Some(commits)
+    }
+
+    pub(crate) fn close(&self) {
+        self.0.close();
+    }
+}
+
+struct Folded {
+    record: LogRecord,
+    /// Its growth since it was last pruned.
+    growth: usize,
+}
+
+/// What the log adds to the last checkpoint.
+pub(crate) struct Checkpointer {
+    state: State,
+    stream: Arc<Stream>,
+    interval: u64,
+    /// The groups written to since, and those whose saved records still hold entries or a snapshot.
+    groups: FxHashMap<GroupId, Folded>,
+    values: BTreeMap<String, Option<Bytes>>,
+    witnesses: BTreeMap<NodeId, Witness>,
+    /// The last commit folded in.
+    index: u64,
+    bytes: u64,
+}
+
+impl Checkpointer {
+    pub(crate) fn new(state: State, stream: Arc<Stream>, options: &Options) -> Checkpointer {
+        let (groups, values, witnesses) = Default::default();
+        let interval = options.checkpoint_bytes;
+        Checkpointer { state, stream, interval, groups, values, witnesses, index: 0, bytes: 0 }
+    }
+
+    /// Takes up a saved record, if later records must be folded into it rather than replace it.
+    pub(crate) fn resume(&mut self, group: GroupId, record: &LogRecord) {
+        if !is_settled(record) {
+            self.groups.insert(group, Folded { record: record.clone(), growth: 0 });
+        }
+    }
+
+    /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
+    pub(crate) fn turn(&mut self, backlog: &Backlog) -> Option<()> {
+        for (index, encoded) in backlog.take()?.encoded {
+            let commit = Commit::decode(&encoded, self.stream.store, index);
+            self.fold(index, commit.expect("a commit decodes as it was encoded"));
+        }
+        if self.bytes >= self.interval {
+            self.save();
+        }
+        self.stream.purge();
+        Some(())
+    }
+
+    pub(crate) fn fold(&mut self, index: u64, commit: Commit) {
+        self.index = index;
+        self.bytes += COMMIT_COST as u64;
+        self.witnesses.extend(commit.witnesses.into_iter().map(|witness| (witness.node, witness)));
+        for write in commit.writes {
+            let cost = write.cost();
+            self.bytes += cost as u64;
+            match write {
+                Write::Record(group, record) => self.fold_record(group, record, cost),
+                Write::Values(values) => self.values.extend(values),
+            }
+        }
+    }
+
+    fn fold_record(&mut self, group: GroupId, record: LogRecord, cost: usize) {
+        let Some(folded) = self.groups.get_mut(&group) else {
+            self.groups.insert(group, Folded { record, growth: cost });
+            return;
+        };
+        folded.record.absorb(record);
+        folded.growth += cost;
+        if folded.growth >= PRUNE_BYTES {
+            folded.prune(group, &self.state);
+        }
+    }
+
+    /// The records that differ from the checkpoint's, or may.
+    pub(crate) fn records(&mut self) -> impl Iterator<Item = (GroupId, &mut LogRecord)> {
+        self.groups.iter_mut().map(|(&group, folded)| (group, &mut folded.record))
+    }
+
+    /// Pruning relies on applies that may not be durable yet. That is safe, because the state store
+    /// makes writes durable in order, and these come later.
+    fn save(&mut self) {
+        let (state, through) = (&self.state, self.index);
+        let mut bulk = Bulk::new(state);
+        // In order, so that each block of the state store is read once.
+        let mut groups: Vec<_> = mem::take(&mut self.groups).into_iter().collect();
+        groups.sort_unstable_by_key(|(group, _)| *group);
+        for (group, mut folded) in groups {
+            folded.prune(group, state);
+            let saved = state.read::<Saved>(Key::Record(group)).or_fatal("read the checkpoint");
+            if !saved.is_some_and(|saved| is_equivalent(&saved.record, &folded.record)) {
+                bulk.set(Key::Record(group), &Saved { through, record: folded.record.clone() });
+            }
+            if !is_settled(&folded.record) {
+                self.groups.insert(group, folded);
+            }
+        }
+        for (name, value) in mem::take(&mut self.values) {
+            match value {
+                Some(value) => bulk.set(Key::Value(&name), &value),
+                None => bulk.delete(&Key::Value(&name).encode()),
+            }
+        }
+        for (node, witness) in mem::take(&mut self.witnesses) {
+            bulk.set(Key::Witness(node), &witness);
+        }
+        bulk.set(Key::Checkpoint, &through);
+        bulk.finish();
+        self.bytes = 0;
+        let stream = Arc::clone(&self.stream);
+        state.after_flush(FLUSH_PATIENCE, move || stream.cut_before(through));
+    }
+}
+
+impl Folded {
+    fn prune(&mut self, group: GroupId, state: &State) {
+        self.growth = 0;
+        if !is_settled(&self.record)
+            && let Some(applied) = state.applied(group)
+        {
+            self.record.prune(&applied);
+        }
+    }
+}
+
+/// Whether nothing in `record` waits to be applied.
+fn is_settled(record: &LogRecord) -> bool {
+    match record {
+        LogRecord::Tail(tail) => tail.entries.is_empty() && tail.restore.is_none(),
+        LogRecord::Tombstone(_) => true,
+    }
+}
+
+/// Whether a replica would restart the same from either. With nothing left to apply, the applied
+/// index stands in for the commit index.
+fn is_equivalent(saved: &LogRecord, next: &LogRecord) -> bool {
+    match (saved, next) {
+        (LogRecord::Tail(old), LogRecord::Tail(new)) if is_settled(saved) && is_settled(next) => {
+            let (before, after) = (old.hard_state, new.hard_state);
+            (old.replica, before.term, before.vote) == (new.replica, after.term, after.vote)
+        }
+        _ => saved == next,
+    }
+}

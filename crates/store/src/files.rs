@@ -1,0 +1,47 @@
+//! File operations that go easy on a disk which logs are syncing to.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+    thread,
+    time::Duration,
+};
+
+/// Freeing a large file at once holds up every sync on its file system.
+const SHRINK_STEP: u64 = 4 << 20;
+const SHRINK_PAUSE: Duration = Duration::from_millis(20);
+
+/// Makes the names in `directory` durable.
+pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// The names in `directory`.
+pub(crate) fn names(directory: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(directory)?;
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Deletes a file or a tree a little at a time. Leaves the rest once `give_up` holds.
+pub(crate) fn remove_slowly(path: &Path, give_up: &dyn Fn() -> bool) -> io::Result<()> {
+    use std::os::unix::fs::MetadataExt;
+    let metadata = fs::symlink_metadata(path)?;
+    if metadata.is_dir() {
+        for name in names(path)? {
+            remove_slowly(&path.join(name), give_up)?;
+        }
+        return if give_up() { Ok(()) } else { fs::remove_dir(path) };
+    }
+    // Shrinking a file that has another name, in a backup say, would destroy that one too.
+    let mut left = if metadata.is_file() && metadata.nlink() == 1 { metadata.len() } else { 0 };
+    while left > 0 {
+        if give_up() {
+            return Ok(());
+        }
+        left = left.saturating_sub(SHRINK_STEP);
+        File::options().write(true).open(path)?.set_len(left)?;
+        thread::sleep(SHRINK_PAUSE);
+    }
+    fs::remove_file(path)
+}

@@ -1,0 +1,30 @@
+//! Everything a node keeps under its data directory.
+//!
+//! The [`Log`] is one stream for all groups, with one entry and one sync per group commit. It is
+//! read only at start-up. The [`State`] store holds what committed entries were applied to, and has
+//! no log of its own. In the background, a checkpointer folds the log into one record per group,
+//! drops what has been applied, and saves the rest in the state store. Once that is flushed, the
+//! log is cut. Starting up is reading the checkpoint and replaying the rest of the log.
+//!
+//! The two halves vouch for each other. Each log entry says how far the state store had been
+//! flushed, and each write to the state store says how far the log had been synced, so neither can
+//! go back in time without the other showing it.
+
+mod checkpoint;
+mod directory;
+mod error;
+mod files;
+mod log;
+mod options;
+mod recovery;
+mod signal;
+mod state;
+mod store;
+
+pub use directory::set_aside;
+pub use error::{BadChunk, FATAL_EXIT_CODE, OpenError};
+pub use log::{Health, Job, Log, Sink, Write};
+pub use options::Options;
+pub use recovery::Recovered;
+pub use state::{SnapshotReader, Staging, State};
+pub use store::Store;

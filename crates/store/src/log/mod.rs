@@ -1,0 +1,158 @@
+//! One log for all groups: a queue, a thread that syncs it, and the files underneath.
+
+mod commit;
+mod disk;
+mod queue;
+mod spares;
+mod stream;
+mod writer;
+
+pub(crate) use commit::Commit;
+pub(crate) use stream::Stream;
+pub(crate) use writer::Writer;
+
+use crate::signal::Signal;
+use bytes::Bytes;
+use disk::Faults;
+use queue::Queue;
+use quillmark_model::{GroupId, LogRecord, Urgency, Witness};
+use serde::{Deserialize, Serialize};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+/// Something to make durable.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    /// A group's next record.
+    Record(GroupId, LogRecord),
+    /// Sets or deletes some of the node's own values, atomically. With none, it only asks for a
+    /// sync, which stores the witnesses.
+    Values(Vec<(String, Option<Bytes>)>),
+}
+
+/// A write, and what to do once it is durable.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub struct Job<T> {
+    pub write: Write,
+    pub urgency: Urgency,
+    pub then: T,
+}
+
+/// The log's owner. It is called on the log's thread, so every microsecond here delays the next sync.
+pub trait Sink<T>: Send + 'static {
+    /// The witnesses that changed since the last call. It is called once the jobs of a sync are
+    /// fixed, and the answer is stored in that sync.
+    fn witnesses(&mut self) -> Vec<Witness>;
+
+    /// These jobs are durable. Those of one group, and all values, come in the order submitted.
+    fn synced(&mut self, done: Vec<T>);
+}
+
+/// How well the log's disk is doing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Health {
+    /// How long the oldest unfinished job has waited. Zero if there is none.
+    pub oldest_unsynced: Duration,
+    /// The median of the last few syncs.
+    pub recent_sync: Duration,
+}
+
+/// A handle on the running log.
+pub struct Log<T> {
+    shared: Arc<Shared<T>>,
+}
+
+struct Shared<T> {
+    queue: Signal<Queue<T>>,
+    faults: Arc<Faults>,
+    queued_bytes: AtomicUsize,
+    syncs: AtomicU64,
+    recent_sync_micros: AtomicU64,
+}
+
+impl<T> Log<T> {
+    /// Queues `jobs`, without blocking. Callers bound the queue by watching [`Log::queued_bytes`].
+    pub fn submit(&self, jobs: Vec<Job<T>>) {
+        let bytes = jobs.iter().map(|job| job.write.cost()).sum();
+        self.shared.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let must_wake = self.shared.queue.lock().push(jobs, Instant::now());
+        if must_wake {
+            self.shared.queue.notify();
+        }
+    }
+
+    /// How many syncs that held more than witnesses this store has ever completed.
+    pub fn syncs(&self) -> u64 {
+        self.shared.syncs.load(Ordering::Acquire)
+    }
+
+    /// Roughly the size of the jobs that are not yet durable.
+    pub fn queued_bytes(&self) -> usize {
+        self.shared.queued_bytes.load(Ordering::Relaxed)
+    }
+
+    /// How well the disk is doing.
+    pub fn health(&self) -> Health {
+        let oldest = self.shared.queue.lock().oldest_unsynced();
+        let micros = self.shared.recent_sync_micros.load(Ordering::Relaxed);
+        Health {
+            oldest_unsynced: oldest.map_or(Duration::ZERO, |submitted| submitted.elapsed()),
+            recent_sync: Duration::from_micros(micros),
+        }
+    }
+
+    /// Replaces the delay that is injected into every sync.
+    pub fn set_sync_delay(&self, delay: Duration) {
+        self.shared.faults.set_delay(delay);
+    }
+
+    /// Makes the next sync fail, which stops the process.
+    pub fn fail_next_sync(&self) {
+        self.shared.faults.fail_next_sync();
+    }
+
+    pub(crate) fn close(&self) {
+        self.shared.queue.close();
+    }
+}
+
+impl<T> Clone for Log<T> {
+    fn clone(&self) -> Log<T> {
+        Log { shared: Arc::clone(&self.shared) }
+    }
+}
+
+impl Write {
+    /// Roughly its size in bytes.
+    pub(crate) fn cost(&self) -> usize {
+        let payload = match self {
+            Write::Record(_, LogRecord::Tail(tail)) => {
+                tail.entries.iter().map(|entry| entry.data.len() + 16).sum()
+            }
+            Write::Record(_, LogRecord::Tombstone(_)) => 0,
+            Write::Values(values) => values
+                .iter()
+                .map(|(name, value)| name.len() + value.as_ref().map_or(0, Bytes::len))
+                .sum(),
+        };
+        48 + payload
+    }
+
+    fn is_empty(&self) -> bool {
+        matches!(self, Write::Values(values) if values.is_empty())
+    }
+
+    /// Writes with the same owner must stay in order.
+    fn owner(&self) -> Option<GroupId> {
+        match self {
+            Write::Record(group, _) => Some(*group),
+            Write::Values(_) => None,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Which of the waiting jobs go into the next sync.
+
+use super::Job;
+use quillmark_model::Urgency;
+use rustc_hash::FxHashSet;
+use std::time::Instant;
+
+/// Quiet jobs wait for every byte in their sync, so the others get only this much of one.
+const BACKLOG_BYTES_PER_SYNC: usize = 256 << 10;
+
+pub(super) struct Waiting<T> {
+    pub(super) job: Job<T>,
+    pub(super) submitted: Instant,
+}
+
+/// The jobs that are not yet durable.
+pub(super) struct Queue<T> {
+    waiting: Vec<Waiting<T>>,
+    /// Whether a sync should start at once, because not all of `waiting` is lazy.
+    urgent: bool,
+    /// When the oldest job of the sync under way was submitted.
+    syncing: Option<Instant>,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Queue<T> {
+        Queue { waiting: Vec::new(), urgent: false, syncing: None }
+    }
+}
+
+impl<T> Queue<T> {
+    /// Returns whether the writer may need waking.
+    pub(super) fn push(&mut self, jobs: Vec<Job<T>>, submitted: Instant) -> bool {
+        let before = (self.is_empty(), self.urgent);
+        self.urgent |= jobs.iter().any(|job| job.urgency != Urgency::Lazy);
+        self.waiting.extend(jobs.into_iter().map(|job| Waiting { job, submitted }));
+        before != (self.is_empty(), self.urgent)
+    }
+
+    /// Fixes the jobs of the next sync.
+    pub(super) fn begin_sync(&mut self) -> Vec<Waiting<T>> {
+        let mut room = BACKLOG_BYTES_PER_SYNC;
+        let mut held_back = FxHashSet::default();
+        let goes = |Waiting { job, .. }: &mut Waiting<T>| {
+            let is_quiet = job.urgency == Urgency::Quiet;
+            if held_back.contains(&job.write.owner()) || (!is_quiet && room == 0) {
+                held_back.insert(job.write.owner());
+                return false;
+            }
+            room = room.saturating_sub(if is_quiet { 0 } else { job.write.cost() });
+            true
+        };
+        let taken: Vec<_> = self.waiting.extract_if(.., goes).collect();
+        self.urgent = !self.waiting.is_empty();
+        self.syncing = taken.first().map(|waiting| waiting.submitted);
+        taken
+    }
+
+    pub(super) fn end_sync(&mut self) {
+        self.syncing = None;
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.urgent
+    }
+
+    pub(super) fn oldest_unsynced(&self) -> Option<Instant> {
+        self.syncing.or(self.waiting.first().map(|waiting| waiting.submitted))
+    }
+}

@@ -1,0 +1,113 @@
+//! Log files made ready ahead of need.
+//!
+//! Syncing an overwrite needs no commit of the file system's journal, and so never waits behind
+//! other files' writes. Spares are therefore written in full, or are log files that were cut off.
+
+use crate::{
+    error::OrFatal,
+    files::{names, remove_slowly},
+    signal::Signal,
+};
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+const EXTENSION: &str = "spare";
+/// Enough for all that one checkpoint frees.
+const MOST_SPARES: usize = 8;
+const FILL_STEP: usize = 256 << 10;
+const FILL_PAUSE: Duration = Duration::from_millis(2);
+
+pub(crate) struct Spares {
+    directory: PathBuf,
+    file_bytes: u64,
+    pool: Signal<Pool>,
+}
+
+#[derive(Default)]
+struct Pool {
+    ready: Vec<PathBuf>,
+    /// Whether the present log file is filling up.
+    wanted: bool,
+}
+
+impl Spares {
+    /// Adopts the spares in `directory`, and deletes those that were never finished.
+    pub(super) fn open(directory: &Path, file_bytes: u64) -> io::Result<Spares> {
+        let spares = Spares { directory: directory.into(), file_bytes, pool: Signal::default() };
+        for name in names(directory)?.iter().filter(|name| name.ends_with(EXTENSION)) {
+            let path = directory.join(name);
+            if path.metadata()?.len() == file_bytes {
+                spares.pool.lock().ready.push(path);
+            } else {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(spares)
+    }
+
+    /// Says that a spare will soon be taken.
+    pub(super) fn expect_need(&self) {
+        self.pool.lock().wanted = true;
+        self.pool.notify();
+    }
+
+    /// Moves a spare to `path`, if there is one.
+    pub(super) fn take(&self, path: &Path) -> io::Result<()> {
+        let mut pool = self.pool.lock();
+        pool.wanted = false;
+        pool.ready.pop().map_or(Ok(()), |spare| fs::rename(spare, path))
+    }
+
+    /// Keeps a log file that was cut off as a spare, or deletes it.
+    pub(super) fn give_back(&self, path: &Path) -> io::Result<()> {
+        // The new name must be durable first: under its old one, a shortened file is damage.
+        let spare = self.new_path();
+        fs::rename(path, &spare)?;
+        crate::files::sync_directory(&self.directory)?;
+        if self.pool.lock().ready.len() >= MOST_SPARES {
+            return remove_slowly(&spare, &|| self.pool.is_closed());
+        }
+        // The next use then overwrites all of it, and leaves no stale end.
+        let file = File::options().write(true).open(&spare)?;
+        file.set_len(self.file_bytes)?;
+        file.sync_all()?;
+        self.pool.lock().ready.push(spare);
+        Ok(())
+    }
+
+    /// Waits until a spare is lacking, and makes it. `None` once closed.
+    pub(crate) fn replenish(&self) -> Option<()> {
+        drop(self.pool.wait(|pool| pool.wanted && pool.ready.is_empty())?);
+        self.make(true).or_fatal("prepare a log file");
+        Some(())
+    }
+
+    /// Makes a spare: `gently` if a log is being synced meanwhile.
+    pub(super) fn make(&self, gently: bool) -> io::Result<()> {
+        let path = self.new_path();
+        let mut file = File::create(&path)?;
+        let zeros = vec![0; FILL_STEP];
+        for start in (0..self.file_bytes as usize).step_by(FILL_STEP) {
+            file.write_all(&zeros[..FILL_STEP.min(self.file_bytes as usize - start)])?;
+            if gently {
+                file.sync_data()?;
+                self.pool.pause(FILL_PAUSE);
+            }
+        }
+        file.sync_all()?;
+        self.pool.lock().ready.push(path);
+        Ok(())
+    }
+
+    pub(crate) fn close(&self) {
+        self.pool.close();
+    }
+
+    fn new_path(&self) -> PathBuf {
+        self.directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()))
+    }
+}

@@ -1,0 +1,162 @@
+//! The log engine, used as one stream of commits numbered from 1.
+
+use super::{
+    Commit,
+    disk::{self, Disk, Faults, UnreadEnd},
+    spares::Spares,
+};
+use crate::{
+    OpenError, Options,
+    directory::{Directory, StoreId},
+    error::OrFatal,
+    files::{names, sync_directory},
+};
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+/// The engine's name for the stream.
+const REGION: u64 = 1;
+
+/// The engine takes protobuf messages. Raft's entry serves, as an index with some bytes.
+struct Envelope;
+
+impl MessageExt for Envelope {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub(crate) struct Stream {
+    engine: Engine<Disk>,
+    pub(crate) store: StoreId,
+    pub(crate) spares: Arc<Spares>,
+    pub(super) faults: Arc<Faults>,
+    /// Commits before this index are to be dropped with the next append. 0 if none are.
+    cut_wanted: AtomicU64,
+    /// Commits before this index have been dropped since the last purge. 0 if none have.
+    cut_made: AtomicU64,
+}
+
+impl Stream {
+    pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
+        let path = directory.log();
+        let spares = Arc::new(Spares::open(&path, options.log_file_bytes)?);
+        let newest = newest_file(&path)?;
+        match &newest {
+            // What a killed process wrote may not be on the disk yet, and is about to be relied on.
+            Some(newest) => File::open(newest)?.sync_data()?,
+            None if directory.is_new => spares.make(false)?,
+            None => return Err(OpenError::damaged("the log's files are missing")),
+        }
+        let (faults, unread_end) = (Arc::new(Faults::default()), UnreadEnd::default());
+        let disk = Disk {
+            spares: Arc::clone(&spares),
+            faults: Arc::clone(&faults),
+            file_bytes: options.log_file_bytes,
+            newest,
+            unread_end: Arc::clone(&unread_end),
+        };
+        let engine = Engine::open_with_file_system(config(&path, options), Arc::new(disk))?;
+        let (cut_wanted, cut_made) = Default::default();
+        let stream =
+            Stream { engine, store: directory.store, spares, faults, cut_wanted, cut_made };
+        if directory.is_new {
+            stream.append(1, Commit::default().encode(stream.store, 1));
+        }
+        if let Some((file, offset)) = unread_end.lock().take() {
+            stream.check_unread_end(&file, offset, options.log_file_bytes)?;
+        }
+        sync_directory(&path)?;
+        stream.faults.set_delay(options.sync_delay);
+        Ok(stream)
+    }
+
+    /// A commit is written only once the one before it is synced. So the commit after the last
+    /// readable one was merely torn, unless there is a trace of yet another.
+    fn check_unread_end(&self, file: &Path, offset: u64, file_bytes: u64) -> Result<(), OpenError> {
+        let contents = fs::read(file)?;
+        let unread = contents.get(offset as usize..).unwrap_or_default();
+        let unreadable = self.last() + 1;
+        if Commit::highest_index_in(unread, self.store).is_some_and(|index| index > unreadable) {
+            return Err(OpenError::damaged(format_args!(
+                "acknowledged entries of {} are unreadable from byte {offset}",
+                file.display()
+            )));
+        }
+        // Appends are sure to overwrite only this much of the file.
+        let covered = file_bytes.max(offset);
+        if contents.len() as u64 > covered {
+            let file = File::options().write(true).open(file)?;
+            file.set_len(covered)?;
+            file.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// The index of the last commit.
+    pub(crate) fn last(&self) -> u64 {
+        self.engine.last_index(REGION).unwrap_or(0)
+    }
+
+    pub(crate) fn read(&self, index: u64) -> Result<Commit, OpenError> {
+        let Some(entry) = self.engine.get_entry::<Envelope>(REGION, index)? else {
+            return Err(OpenError::damaged("the log starts later than the state store ends"));
+        };
+        let commit = Commit::decode(&entry.data, self.store, index);
+        commit.ok_or_else(|| OpenError::damaged("the log comes from another disk"))
+    }
+
+    /// Writes and syncs an encoded commit. Only one thread may append.
+    pub(crate) fn append(&self, index: u64, commit: Bytes) {
+        let mut batch = LogBatch::default();
+        let entry = Entry { index, data: commit, ..Entry::default() };
+        batch.add_entries::<Envelope>(REGION, &[entry]).or_fatal("write the log");
+        let cut = self.cut_wanted.swap(0, Relaxed);
+        if cut != 0 {
+            batch.add_command(REGION, Command::Compact { index: cut });
+        }
+        self.engine.write(&mut batch, true).or_fatal("write the log");
+        self.cut_made.fetch_max(cut, Relaxed);
+    }
+
+    /// Lets the commits before `index` go. It rides on the next append, and costs no sync.
+    pub(crate) fn cut_before(&self, index: u64) {
+        self.cut_wanted.fetch_max(index, Relaxed);
+    }
+
+    /// Frees the files that hold only commits which have been cut.
+    pub(crate) fn purge(&self) {
+        if self.cut_made.swap(0, Relaxed) != 0 {
+            self.engine.purge_expired_files().or_fatal("free old log files");
+        }
+    }
+}
+
+fn newest_file(directory: &Path) -> io::Result<Option<PathBuf>> {
+    let files = names(directory)?.into_iter().filter(|name| name.ends_with(disk::EXTENSION));
+    Ok(files.max().map(|name| directory.join(name)))
+}
+
+fn config(directory: &Path, options: &Options) -> Config {
+    Config {
+        dir: directory.to_string_lossy().into_owned(),
+        target_file_size: ReadableSize(options.log_file_bytes),
+        purge_threshold: ReadableSize(options.log_file_bytes),
+        batch_compression_threshold: ReadableSize(0),
+        // The engine would prefill all its files at start-up. `Spares` makes them as needed.
+        enable_log_recycle: false,
+        ..Config::default()
+    }
+}

@@ -1,0 +1,146 @@
+//! Start-up: the checkpoint, plus the rest of the log, checked against each other.
+
+use crate::{
+    OpenError, Write,
+    checkpoint::{Checkpointer, Saved},
+    log::Stream,
+    state::{Current, Key, State, Table},
+};
+use bytes::Bytes;
+use quillmark_model::{CopyId, Data, GroupId, LogRecord, NodeId, Stored, Witness};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// All that a starting node finds in its directory.
+#[derive(Debug, Default)]
+pub struct Recovered {
+    /// Every group with a copy or a record. Records are pruned, and the commit index of one with no
+    /// entries left may be below the applied index. A tombstoned replica's copy is already destroyed.
+    pub groups: FxHashMap<GroupId, Stored>,
+    /// The node's own values.
+    pub values: BTreeMap<String, Bytes>,
+    /// The last witness stored for each peer.
+    pub witnesses: Vec<Witness>,
+    /// How many syncs that held more than witnesses this store has ever completed.
+    pub syncs: u64,
+}
+
+#[derive(Default)]
+struct Recovery {
+    found: Recovered,
+    witnesses: BTreeMap<NodeId, Witness>,
+    /// The last commit that the checkpoint as a whole includes.
+    checkpoint: u64,
+    /// Groups that an unfinished checkpoint took further than that.
+    ahead: FxHashMap<GroupId, u64>,
+    /// The last commit that the state store knows to have been synced.
+    synced: u64,
+}
+
+/// Reads everything, and brings `checkpointer` up to the end of the log.
+pub(crate) fn recover(
+    state: &State,
+    stream: &Stream,
+    checkpointer: &mut Checkpointer,
+) -> Result<Recovered, OpenError> {
+    let mut recovery = Recovery::default();
+    recovery.read_checkpoint(state, checkpointer)?;
+    if stream.last() < recovery.synced {
+        return Err(OpenError::damaged("the log is older than the state store"));
+    }
+    let last = stream.read(stream.last())?;
+    if state.flushed() < last.flushed {
+        return Err(OpenError::damaged("the state store is older than the log"));
+    }
+    recovery.replay(stream, checkpointer)?;
+    let mut found = recovery.found;
+    (found.syncs, found.witnesses) = (last.syncs, recovery.witnesses.into_values().collect());
+
+    state.note_synced(stream.last());
+    state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
+    destroy_tombstoned(state, &mut found);
+    Ok(found)
+}
+
+impl Recovery {
+    fn read_checkpoint(
+        &mut self,
+        state: &State,
+        checkpointer: &mut Checkpointer,
+    ) -> Result<(), OpenError> {
+        self.checkpoint = state.read(Key::Checkpoint)?.unwrap_or(1);
+        self.synced = self.checkpoint;
+        state.read_table(Table::Current, |key, current: Current| {
+            self.synced = self.synced.max(current.synced);
+            self.found.groups.entry(Key::group(key)).or_default().applied = Some(current.applied);
+        })?;
+        state.read_table(Table::Record, |key, Saved { through, record }| {
+            let group = Key::group(key);
+            self.synced = self.synced.max(through);
+            if through > self.checkpoint {
+                self.ahead.insert(group, through);
+            }
+            checkpointer.resume(group, &record);
+            self.found.groups.entry(group).or_default().record = Some(record);
+        })?;
+        state.read_table(Table::Value, |key, value| {
+            self.found.values.insert(Key::name(key), value);
+        })?;
+        state.read_table(Table::Witness, |_, witness: Witness| {
+            self.witnesses.insert(witness.node, witness);
+        })
+    }
+
+    fn replay(
+        &mut self,
+        stream: &Stream,
+        checkpointer: &mut Checkpointer,
+    ) -> Result<(), OpenError> {
+        for index in self.checkpoint + 1..=stream.last() {
+            let mut commit = stream.read(index)?;
+            commit.writes.retain(|write| self.replay_write(index, write));
+            self.witnesses.extend(commit.witnesses.iter().map(|witness| (witness.node, *witness)));
+            checkpointer.fold(index, commit);
+        }
+        for (group, record) in checkpointer.records() {
+            let stored = self.found.groups.entry(group).or_default();
+            if let Some(applied) = &stored.applied {
+                record.prune(applied);
+            }
+            stored.record = Some(record.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns whether the checkpoint may still lack `write`.
+    fn replay_write(&mut self, index: u64, write: &Write) -> bool {
+        match write {
+            Write::Record(group, _) => self.ahead.get(group).is_none_or(|&through| through < index),
+            Write::Values(values) => {
+                for (name, value) in values {
+                    match value {
+                        Some(value) => self.found.values.insert(name.clone(), value.clone()),
+                        None => self.found.values.remove(name),
+                    };
+                }
+                true
+            }
+        }
+    }
+}
+
+fn awaits_install(stored: Option<&Stored>, copy: CopyId) -> bool {
+    let Some(Stored { record: Some(LogRecord::Tail(tail)), .. }) = stored else { return false };
+    tail.restore.as_ref().is_some_and(|restore| restore.copy == copy)
+}
+
+/// A tombstone is durable before the destruction that follows it, so a crash can part them.
+fn destroy_tombstoned(state: &State, found: &mut Recovered) {
+    for (&group, stored) in &mut found.groups {
+        if let Some(LogRecord::Tombstone(gone)) = stored.record
+            && stored.applied.take_if(|applied| applied.replica <= gone).is_some()
+        {
+            state.destroy(group);
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! The state store: RocksDB without its own log.
+//!
+//! Everything is in one column family, so a flush keeps a prefix of the writes.
+
+mod bulk;
+mod chunk;
+mod cleanup;
+mod flusher;
+mod keys;
+mod snapshot;
+mod tuning;
+
+pub(crate) use bulk::Bulk;
+pub(crate) use keys::{Key, Table};
+pub use snapshot::{SnapshotReader, Staging};
+
+use crate::{OpenError, Options, directory::Directory, error::OrFatal, signal};
+use bytes::Bytes;
+use cleanup::{Cleanup, Garbage, Reason};
+use flusher::Flusher;
+use keys::COPY_PREFIX_BYTES;
+use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+use quillmark_telemetry::Telemetry;
+use rocksdb::{DB, ReadOptions, WriteBatch};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread::JoinHandle,
+};
+
+const READ: &str = "read the state store";
+
+/// A handle on the state store. The calls that change one group must not overlap.
+#[derive(Clone)]
+pub struct State(Arc<Inner>);
+
+struct Inner {
+    database: DB,
+    flusher: Flusher,
+    cleanup: Cleanup,
+    /// The index of the log's last synced commit.
+    synced: AtomicU64,
+}
+
+/// A group's current copy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Current<A = Applied> {
+    /// How far the log had been synced when this was written.
+    pub(crate) synced: u64,
+    pub(crate) applied: A,
+}
+
+impl State {
+    pub(crate) fn open(directory: &Directory, options: &Options) -> Result<State, OpenError> {
+        let tuning = tuning::options(options.cache_bytes, directory.is_new)?;
+        let state = State(Arc::new(Inner {
+            database: DB::open(&tuning, directory.state())?,
+            flusher: Flusher::default(),
+            cleanup: Cleanup::new(options.delete_delay),
+            synced: AtomicU64::new(0),
+        }));
+        if directory.is_new {
+            state.set(Key::Store, &directory.store);
+            state.0.database.flush()?;
+        }
+        if state.read(Key::Store)? != Some(directory.store) {
+            return Err(OpenError::damaged("the state store comes from another disk"));
+        }
+        state.note_flushed(state.read(Key::Generation)?.unwrap_or(0));
+        Ok(state)
+    }
+
+    pub(crate) fn start_threads(&self) -> Vec<JoinHandle<()>> {
+        let mut threads = vec![self.start_flusher()];
+        for _ in 0..cleanup::THREADS {
+            let state = self.clone();
+            threads.push(signal::repeat("cleanup", move || state.clean_next()));
+        }
+        threads
+    }
+
+    pub(crate) fn close(&self) {
+        self.0.flusher.close();
+        self.0.cleanup.close();
+    }
+
+    pub(crate) fn report_to(&self, telemetry: &Telemetry) {
+        let gauges = [
+            ("state_file_bytes", "Size of the state store's files.", "live-sst-files-size"),
+            (
+                "state_memtable_bytes",
+                "Memory in the state store's memtables.",
+                "size-all-mem-tables",
+            ),
+            (
+                "state_compaction_debt_bytes",
+                "Bytes that compaction has yet to rewrite.",
+                "estimate-pending-compaction-bytes",
+            ),
+        ];
+        for (name, help, property) in gauges {
+            let (inner, property) = (Arc::downgrade(&self.0), format!("rocksdb.{property}"));
+            let read = move || inner.upgrade().map_or(0, |inner| State(inner).property(&property));
+            telemetry.gauge_with(name, help, read);
+        }
+    }
+
+    pub(crate) fn note_synced(&self, index: u64) {
+        self.0.synced.store(index, Ordering::Release);
+    }
+
+    pub(crate) fn read<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, OpenError> {
+        let value = self.0.database.get_pinned(key.encode())?;
+        Ok(value.map(|value| postcard::from_bytes(&value)).transpose()?)
+    }
+
+    pub(crate) fn read_table<T: DeserializeOwned>(
+        &self,
+        table: Table,
+        mut visit: impl FnMut(&[u8], T),
+    ) -> Result<(), OpenError> {
+        let mut outcome = Ok(());
+        self.walk(uncached(), vec![table as u8], vec![table as u8 + 1], |key, value| {
+            outcome = postcard::from_bytes(value).map(|value| visit(key, value));
+            outcome.is_ok()
+        })?;
+        Ok(outcome?)
+    }
+
+    /// Shows `visit` the keys in `[start, end)`, until it returns false.
+    fn walk(
+        &self,
+        mut options: ReadOptions,
+        start: Vec<u8>,
+        end: Vec<u8>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), rocksdb::Error> {
+        options.set_iterate_upper_bound(end);
+        let mut cursor = self.0.database.raw_iterator_opt(options);
+        cursor.seek(start);
+        while cursor.item().is_some_and(|(key, value)| visit(key, value)) {
+            cursor.next();
+        }
+        cursor.status()
+    }
+
+    fn set(&self, key: Key, value: &impl Serialize) {
+        let mut batch = WriteBatch::default();
+        batch.put(key.encode(), encode(value));
+        self.commit(batch);
+    }
+
+    fn commit(&self, batch: WriteBatch) {
+        self.0.database.write_without_wal(batch).or_fatal("write the state store");
+    }
+
+    fn property(&self, name: &str) -> u64 {
+        self.0.database.property_int_value(name).or_fatal(READ).unwrap_or(0)
+    }
+
+    fn make_current(&self, batch: &mut WriteBatch, group: GroupId, applied: &Applied) {
+        let synced = self.0.synced.load(Ordering::Acquire);
+        batch.put(Key::Current(group).encode(), encode(&Current { synced, applied }));
+    }
+}
+
+impl Data for State {
+    fn applied(&self, group: GroupId) -> Option<Applied> {
+        self.read::<Current>(Key::Current(group)).or_fatal(READ).map(|current| current.applied)
+    }
+
+    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        let value = self.0.database.get_pinned(Key::Data(group, copy, key).encode());
+        value.or_fatal(READ).map(|value| Bytes::copy_from_slice(&value))
+    }
+
+    fn scan(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        if start < end {
+            let [start, end] = [start, end].map(|key| Key::Data(group, copy, key).encode());
+            let visit = |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
+            self.walk(ReadOptions::default(), start, end, visit).or_fatal(READ);
+        }
+    }
+
+    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+        let mut batch = WriteBatch::with_capacity_bytes(128 * (changes.len() + 1));
+        for (key, value) in changes {
+            let key = Key::Data(group, applied.copy, key).encode();
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        self.make_current(&mut batch, group, applied);
+        self.commit(batch);
+    }
+
+    fn install(&self, group: GroupId, applied: &Applied) {
+        let mut batch = WriteBatch::default();
+        self.make_current(&mut batch, group, applied);
+        batch.delete(Key::Garbage(group, applied.copy).encode());
+        match self.applied(group).filter(|old| old.copy != applied.copy) {
+            Some(old) => {
+                let is_removed = old.replica != applied.replica;
+                let reason = if is_removed { Reason::Removed } else { Reason::Unused };
+                self.commit_with_garbage(batch, Garbage { group, copy: old.copy, reason });
+            }
+            None => self.commit(batch),
+        }
+    }
+
+    /// A replica that has no copy is cleaned up like any other, so call this once per replica.
+    fn destroy(&self, group: GroupId) {
+        let copy = self.applied(group).map_or_else(fresh_copy, |applied| applied.copy);
+        let mut batch = WriteBatch::default();
+        batch.delete(Key::Current(group).encode());
+        self.commit_with_garbage(batch, Garbage { group, copy, reason: Reason::Removed });
+    }
+}
+
+/// Random rather than counted, since a counter could be lost with a crash and start over.
+fn fresh_copy() -> CopyId {
+    CopyId(rand::random_range(1..u64::MAX))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector takes any value")
+}
+
+/// For reads that would only push useful blocks out of the cache.
+fn uncached() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    options
+}

@@ -1,0 +1,69 @@
+//! RocksDB's settings. What they serve is the log's sync time on a disk that both share.
+
+use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, Error, LogLevel, Options};
+
+const MEBIBYTE: usize = 1 << 20;
+
+pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error> {
+    // Closing is a crash, so that the one way of starting up is always exercised.
+    let mut options =
+        Options::default().get_options_from_string("avoid_flush_during_shutdown=true")?;
+    options.create_if_missing(create);
+    options.set_atomic_flush(true);
+    options.set_block_based_table_factory(&tables(cache_bytes));
+    options.set_compression_type(DBCompressionType::Lz4);
+    memtables(&mut options);
+    background_work(&mut options)?;
+    // An idle node stays idle.
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(MEBIBYTE);
+    options.set_keep_log_file_num(2);
+    options.set_max_manifest_file_size(16 * MEBIBYTE);
+    Ok(options)
+}
+
+fn tables(cache_bytes: usize) -> BlockBasedOptions {
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+    tables.set_bloom_filter(10.0, false);
+    // Indexes and filters count against the cache, or memory would grow with the data. They are
+    // partitioned so that a miss reads one small block.
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_index_type(rocksdb::BlockBasedIndexType::TwoLevelIndexSearch);
+    tables.set_partition_filters(true);
+    tables.set_pin_top_level_index_and_filter(true);
+    tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    tables
+}
+
+fn memtables(options: &mut Options) {
+    options.set_write_buffer_size(64 * MEBIBYTE);
+    options.set_max_write_buffer_number(5);
+    // Every posting looks up a key that is not there.
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    // Waiting writers would spin on cores that the workers need.
+    options.set_enable_write_thread_adaptive_yield(false);
+}
+
+fn background_work(options: &mut Options) -> Result<(), Error> {
+    // Bursts of writeback and large unlinks hold up every sync on the disk.
+    options.set_bytes_per_sync(MEBIBYTE as u64 / 2);
+    options.set_ratelimiter(100 * MEBIBYTE as i64, 5_000, 10);
+    options.set_target_file_size_base(16 * MEBIBYTE as u64);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_max_background_jobs(3);
+    // Forced flushes make many small files, which are no reason to stall writes.
+    options.set_level_zero_file_num_compaction_trigger(4);
+    options.set_level_zero_slowdown_writes_trigger(64);
+    options.set_level_zero_stop_writes_trigger(128);
+    // Carries cleanup's deletions down to the data, which is what gives the space back.
+    options.add_compact_on_deletion_collector_factory(1024, 1000, 0.5);
+    let mut environment = Env::new()?;
+    environment.lower_thread_pool_cpu_priority();
+    environment.lower_high_priority_thread_pool_cpu_priority();
+    options.set_env(&environment);
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! Puts the parts together, and owns their threads.
+
+use crate::{
+    Log, OpenError, Options, Recovered, Sink, State,
+    checkpoint::{Backlog, Checkpointer},
+    directory::{self, Directory},
+    log::{Stream, Writer},
+    recovery::recover,
+    signal::{self, Signal},
+};
+use parking_lot::Mutex;
+use quillmark_telemetry::Telemetry;
+use std::{path::Path, sync::Arc, thread::JoinHandle};
+
+/// An open data directory. Keep it for as long as its log and state are in use.
+///
+/// Dropping it stops its threads and saves nothing: every start is a recovery from a crash.
+pub struct Store {
+    state: State,
+    stream: Arc<Stream>,
+    backlog: Arc<Backlog>,
+    /// Until the log is started.
+    writer: Mutex<Option<Writer>>,
+    /// Once it is.
+    close_log: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+    /// Closed to stop the deletion of what was set aside.
+    deleting: Arc<Signal<()>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+    directory: Directory,
+}
+
+impl Store {
+    /// Locks `directory`, and recovers the store in it or makes a new one.
+    pub fn open(
+        directory: impl AsRef<Path>,
+        options: Options,
+        telemetry: Arc<Telemetry>,
+    ) -> Result<(Store, Recovered), OpenError> {
+        let directory = Directory::open(directory.as_ref(), options.node)?;
+        let state = State::open(&directory, &options)?;
+        let stream = Arc::new(Stream::open(&directory, &options)?);
+        if directory.is_new {
+            directory.complete()?;
+        }
+        let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
+        let recovered = recover(&state, &stream, &mut checkpointer)?;
+
+        let backlog = Arc::new(Backlog::default());
+        let mut threads = state.start_threads();
+        let (commits, spares) = (Arc::clone(&backlog), Arc::clone(&stream.spares));
+        threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits)));
+        threads.push(signal::repeat("log-spares", move || spares.replenish()));
+
+        state.report_to(&telemetry);
+        let writer = Writer::new(
+            Arc::clone(&stream),
+            state.clone(),
+            Arc::clone(&backlog),
+            telemetry,
+            recovered.syncs,
+        );
+        let store = Store {
+            state,
+            stream,
+            backlog,
+            writer: Mutex::new(Some(writer)),
+            close_log: Mutex::default(),
+            deleting: Arc::default(),
+            threads: Mutex::new(threads),
+            directory,
+        };
+        Ok((store, recovered))
+    }
+
+    /// The state store.
+    pub fn state(&self) -> State {
+        self.state.clone()
+    }
+
+    /// Starts the log's thread. Panics if called twice.
+    pub fn start_log<T: Send + 'static>(&self, sink: impl Sink<T>) -> Log<T> {
+        let writer = self.writer.lock().take().expect("the log is started only once");
+        let (log, thread) = writer.start(sink);
+        let handle = log.clone();
+        *self.close_log.lock() = Some(Box::new(move || handle.close()));
+        self.threads.lock().push(thread);
+        log
+    }
+
+    /// Deletes whatever was [set aside](crate::set_aside), slowly and in the background.
+    pub fn drop_set_aside(&self) {
+        let (path, deleting) = (self.directory.path().to_owned(), Arc::clone(&self.deleting));
+        let mut threads = self.threads.lock();
+        if threads.iter().any(|thread| is_deleting(thread) && !thread.is_finished()) {
+            return;
+        }
+        threads.retain(|thread| !is_deleting(thread));
+        threads.push(signal::spawn(DELETING_THREAD, move || {
+            if let Err(error) = directory::drop_set_aside(&path, &|| deleting.is_closed()) {
+                tracing::warn!(%error, "could not delete the data that was set aside");
+            }
+        }));
+    }
+}
+
+const DELETING_THREAD: &str = "drop-set-aside";
+
+fn is_deleting(thread: &JoinHandle<()>) -> bool {
+    thread.thread().name() == Some(DELETING_THREAD)
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        if let Some(close_log) = self.close_log.get_mut().take() {
+            close_log();
+        }
+        self.backlog.close();
+        self.stream.spares.close();
+        self.deleting.close();
+        self.state.close();
+        // The last owner may be the sink, on the log's own thread.
+        let this_thread = std::thread::current().id();
+        for thread in self.threads.get_mut().drain(..) {
+            if thread.thread().id() != this_thread {
+                let _ = thread.join();
+            }
+        }
+        self.state.abandon_waiters();
+    }
+}
