@@ -86,11 +86,14 @@ impl Outbox {
         self.change(|contents| contents.end = Some(end));
     }
 
-    /// Waits until the client has read enough of its replies to be heard again.
-    pub(crate) async fn room(&self) {
-        while self.contents.lock().bytes > PAUSE_BYTES {
-            self.drained.notified().await;
-        }
+    /// Whether the client must read some replies before it is heard again.
+    pub(crate) fn is_full(&self) -> bool {
+        self.contents.lock().bytes > PAUSE_BYTES
+    }
+
+    /// Waits until replies have left a full outbox.
+    pub(crate) async fn drained(&self) {
+        self.drained.notified().await;
     }
 
     /// Whatever is ready, quiet replies first. It never waits for a batch to fill.

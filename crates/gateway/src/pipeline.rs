@@ -32,7 +32,7 @@ pub(crate) fn open<B: Backend>(
     };
     let outbox = Arc::new(Outbox::new(ledger.door.clone()));
     let reader = Reader {
-        connection: Caller::of(&call).connection,
+        arrival: Arrival { connection: Caller::of(&call).connection, at: Instant::now() },
         deadline: CallDeadline::new(call.metadata(), unix_micros()),
         outbox: outbox.clone(),
         ledger,
@@ -48,7 +48,8 @@ pub(crate) fn open<B: Backend>(
 struct Reader<B> {
     ledger: Arc<Ledger<B>>,
     outbox: Arc<Outbox>,
-    connection: u64,
+    /// Of the batch being read.
+    arrival: Arrival,
     deadline: CallDeadline,
     work: usize,
 }
@@ -63,13 +64,13 @@ impl<B: Backend> Reader<B> {
     /// An error here is no refusal: it says nothing about the requests of the stream.
     async fn read(&mut self, mut batches: Streaming<Bytes>) -> Result<(), Status> {
         while let Some(mut batch) = batches.message().await? {
-            let arrival = Arrival { connection: self.connection, at: Instant::now() };
+            self.arrival.at = Instant::now();
             while !batch.is_empty() {
                 let before = batch.len();
                 let field = wire::take_field(&mut batch)
                     .map_err(|error| Status::invalid_argument(error.to_string()))?;
                 if let Some(encoded) = field {
-                    self.submit(&encoded, arrival);
+                    self.submit(&encoded);
                 }
                 self.pace(before - batch.len()).await;
             }
@@ -78,7 +79,7 @@ impl<B: Backend> Reader<B> {
         Ok(())
     }
 
-    fn submit(&self, encoded: &Encoded, arrival: Arrival) {
+    fn submit(&self, encoded: &Encoded) {
         let checked = match Checked::new(encoded, self.deadline, unix_micros()) {
             Ok(checked) => checked,
             Err(refusal) => return self.outbox.refuse(encoded.tag(), refusal),
@@ -89,7 +90,7 @@ impl<B: Backend> Reader<B> {
             Destination::Pipeline(self.outbox.clone())
         };
         let Ledger { door, backend, .. } = &*self.ledger;
-        if let Err(limit) = door.enter(&**backend, checked, arrival, destination) {
+        if let Err(limit) = door.enter(&**backend, checked, self.arrival, destination) {
             self.outbox.refuse(tag, Refusal::busy(limit.retry_after_micros()));
         }
     }
@@ -99,7 +100,11 @@ impl<B: Backend> Reader<B> {
         if self.work >= SLICE_BYTES {
             self.work = 0;
             tokio::task::yield_now().await;
-            self.outbox.room().await;
+            while self.outbox.is_full() {
+                self.outbox.drained().await;
+                // This wait was the client's doing, and must not pass for the node's own delay.
+                self.arrival.at = Instant::now();
+            }
         }
     }
 }

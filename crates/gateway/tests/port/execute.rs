@@ -1,0 +1,111 @@
+use crate::harness::*;
+use quillmark_proto::{
+    Refusal, Reply, Request, ledger_client::LedgerClient, refusal::Reason::*, unix_micros,
+};
+use std::time::Duration;
+use tokio::{net::TcpListener, task::JoinHandle};
+use tonic::{Status, transport::Channel};
+
+pub(crate) fn execute(channel: Channel, request: Request) -> JoinHandle<Result<Reply, Status>> {
+    tokio::spawn(async { Ok(LedgerClient::new(channel).execute(request).await?.into_inner()) })
+}
+
+/// A write that can outlast any slowness of the test.
+fn patient() -> Request {
+    Request { deadline_unix_micros: unix_micros() + 50_000_000, ..write(7, "a") }
+}
+
+fn with_id() -> Request {
+    Request { request_id: vec![1; 16].into(), ..patient() }
+}
+
+async fn cluster() -> [Port; 3] {
+    let ports = [Port::open().await, Port::open().await, Port::open().await];
+    for port in &ports {
+        *port.node.peers.lock() = ports.iter().map(|port| port.address).collect();
+    }
+    ports
+}
+
+async fn redirect(port: &mut Port, leader: u32) {
+    port.take().await.1.reply(Refusal::not_leader(leader).into());
+}
+
+#[tokio::test]
+async fn the_first_node_follows_hints_to_the_leader() {
+    let [mut first, mut second, mut third] = cluster().await;
+    let request = patient();
+    let call = execute(first.channel(), request.clone());
+    redirect(&mut first, 0).await;
+    redirect(&mut first, 2).await;
+    redirect(&mut second, 3).await;
+    let (forwarded, ticket) = third.take().await;
+    assert_eq!(forwarded, request);
+    ticket.reply(done());
+    assert_eq!(call.await.unwrap().unwrap(), Reply { tag: 7, ..done() });
+    assert_eq!(second.counter("requests_forwarded_total"), 0);
+}
+
+#[tokio::test]
+async fn a_request_without_a_deadline_takes_the_calls() {
+    let mut port = Port::open().await;
+    let mut call = tonic::Request::new(write(1, "a"));
+    call.set_timeout(Duration::from_secs(30));
+    let (sent, channel) = (unix_micros(), port.channel());
+    tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
+    let deadline = port.take().await.0.deadline_unix_micros;
+    assert!((sent..=unix_micros()).contains(&(deadline - 30_000_000)));
+}
+
+#[tokio::test]
+async fn refusals_are_statuses_that_name_their_reason() {
+    let [mut first, mut second, _] = cluster().await;
+    assert_eq!(refusal(execute(first.channel(), write(1, "")).await.unwrap()), Some(Invalid));
+
+    let call = execute(first.channel(), patient());
+    redirect(&mut first, 2).await;
+    second.take().await.1.reply(Refusal::busy(1).into());
+    assert_eq!(refusal(call.await.unwrap()), Some(Busy));
+}
+
+#[tokio::test]
+async fn a_write_without_an_id_is_not_resent_after_an_unknown_outcome() {
+    let [mut first, mut second, _] = cluster().await;
+    let call = execute(first.channel(), patient());
+    redirect(&mut first, 2).await;
+    drop(second.take().await);
+    assert_eq!(refusal(call.await.unwrap()), Some(OutcomeUnknown));
+    assert!(first.submitted.is_empty() && second.submitted.is_empty());
+}
+
+#[tokio::test]
+async fn a_write_with_an_id_leaves_a_silent_leader_and_stays_in_doubt() {
+    let [mut first, mut second, _] = cluster().await;
+    let call = execute(first.channel(), with_id());
+    redirect(&mut first, 2).await;
+    let _never_answered = second.take().await;
+    first.take().await.1.reply(Refusal::new(Expired, "").into());
+    assert_eq!(refusal(call.await.unwrap()), Some(OutcomeUnknown));
+}
+
+#[tokio::test]
+async fn a_write_is_not_risked_on_a_paused_or_dead_node() {
+    let mut port = Port::open().await;
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dead = "127.0.0.1:1".parse().unwrap();
+    *port.node.peers.lock() = vec![paused.local_addr().unwrap(), dead];
+    let call = execute(port.channel(), patient());
+    for leader in [1, 2, 99] {
+        redirect(&mut port, leader).await;
+    }
+    port.take().await.1.reply(done());
+    assert!(call.await.unwrap().is_ok());
+}
+
+#[tokio::test]
+async fn a_node_that_never_answers_costs_only_the_deadline() {
+    let port = Port::open().await;
+    let request = Request { deadline_unix_micros: unix_micros() + 500_000, ..write(1, "a") };
+    let reason = refusal(soon(execute(port.channel(), request)).await.unwrap());
+    assert_eq!(reason, Some(if port.submitted.is_empty() { Expired } else { OutcomeUnknown }));
+}

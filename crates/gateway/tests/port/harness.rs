@@ -1,0 +1,187 @@
+//! A gateway on a loopback port, whose node is played by the test.
+
+use futures::{StreamExt, channel::mpsc as outgoing, stream};
+use parking_lot::Mutex;
+use quillmark_gateway::{Backend, Options, Removals, Ticket};
+use quillmark_proto::{ledger_client::LedgerClient, refusal::Reason, reply::Outcome, *};
+use quillmark_telemetry::Telemetry;
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+use tonic::{
+    Status, Streaming,
+    transport::{Channel, Endpoint},
+};
+
+pub(crate) const GROUPS: u64 = 1 << 20;
+
+pub(crate) struct FakeNode {
+    submitted: mpsc::UnboundedSender<(Request, Ticket)>,
+    /// The addresses of nodes 1, 2 and so on.
+    pub(crate) peers: Mutex<Vec<SocketAddr>>,
+    pub(crate) ready: AtomicBool,
+}
+
+impl Backend for FakeNode {
+    fn submit(&self, group: u64, request: Request, ticket: Ticket) {
+        assert_eq!(group, group_of(&request.account, GROUPS));
+        _ = self.submitted.send((request, ticket));
+    }
+
+    fn groups(&self) -> u64 {
+        GROUPS
+    }
+
+    fn client_address(&self, node: u32) -> Option<String> {
+        self.peers.lock().get(node as usize - 1).map(SocketAddr::to_string)
+    }
+
+    fn map(&self) -> Option<ClusterMap> {
+        Some(ClusterMap { groups: GROUPS, ..ClusterMap::default() })
+    }
+
+    fn status(&self, _: &[u64]) -> NodeStatus {
+        NodeStatus { id: 1, ready: self.ready.load(Relaxed), ..NodeStatus::default() }
+    }
+
+    fn inspect(&self) -> Inspection {
+        let node = NodeView { id: 1, health: "healthy".into(), ..NodeView::default() };
+        Inspection { id: 1, nodes: vec![node], ..Inspection::default() }
+    }
+
+    async fn start_move(&self, request: MoveRequest) -> Result<Removals, Status> {
+        Ok(stream::iter([Ok(Removed { groups: request.groups })]).boxed())
+    }
+
+    async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {
+        Ok(ChangeReply::default())
+    }
+
+    fn release(&self) {}
+
+    fn inject_fault(&self, _: InjectFaultRequest) -> Result<(), Status> {
+        Ok(())
+    }
+}
+
+pub(crate) struct Port {
+    pub(crate) address: SocketAddr,
+    pub(crate) node: Arc<FakeNode>,
+    pub(crate) submitted: mpsc::UnboundedReceiver<(Request, Ticket)>,
+    /// The gateway stops when this is dropped.
+    pub(crate) running: Option<oneshot::Sender<()>>,
+    telemetry: Arc<Telemetry>,
+}
+
+impl Port {
+    pub(crate) async fn open() -> Port {
+        Port::with(Options::default()).await
+    }
+
+    pub(crate) async fn with(options: Options) -> Port {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let (sender, submitted) = mpsc::unbounded_channel();
+        let node = FakeNode { submitted: sender, peers: Mutex::default(), ready: true.into() };
+        let (node, telemetry) = (Arc::new(node), Arc::new(Telemetry::new()));
+        let (running, stopped) = oneshot::channel();
+        let stop = async { _ = stopped.await };
+        let (backend, figures) = (node.clone(), telemetry.clone());
+        tokio::spawn(quillmark_gateway::serve(listener, backend, figures, options, stop));
+        Port { address, node, submitted, running: Some(running), telemetry }
+    }
+
+    /// A new connection.
+    pub(crate) fn channel(&self) -> Channel {
+        Endpoint::from_shared(format!("http://{}", self.address)).unwrap().connect_lazy()
+    }
+
+    pub(crate) async fn pipeline(&self) -> Pipeline {
+        let (batches, outgoing) = outgoing::unbounded();
+        let mut client =
+            LedgerClient::new(self.channel()).max_decoding_message_size(limits::BATCH_BYTES);
+        let replies = client.pipeline(outgoing).await.unwrap().into_inner();
+        Pipeline { batches, replies, received: VecDeque::new() }
+    }
+
+    /// The next request to reach the node.
+    pub(crate) async fn take(&mut self) -> (Request, Ticket) {
+        soon(self.submitted.recv()).await.unwrap()
+    }
+
+    pub(crate) fn counter(&self, name: &str) -> u64 {
+        self.telemetry.counters()[name]
+    }
+}
+
+pub(crate) struct Pipeline {
+    pub(crate) batches: outgoing::UnboundedSender<RequestBatch>,
+    replies: Streaming<ReplyBatch>,
+    received: VecDeque<Reply>,
+}
+
+impl Pipeline {
+    pub(crate) fn send(&self, requests: impl IntoIterator<Item = Request>) {
+        let batch = RequestBatch { requests: requests.into_iter().collect() };
+        self.batches.unbounded_send(batch).unwrap();
+    }
+
+    pub(crate) async fn next(&mut self) -> Result<Option<Reply>, Status> {
+        if self.received.is_empty() {
+            let batch = soon(self.replies.message()).await?;
+            self.received.extend(batch.into_iter().flat_map(|batch| batch.replies));
+        }
+        Ok(self.received.pop_front())
+    }
+
+    /// The next reply's tag, and its reason if it is a refusal.
+    pub(crate) async fn verdict(&mut self) -> (u64, Option<Reason>) {
+        let reply = self.next().await.unwrap().expect("the stream is open");
+        (reply.tag, reply.refusal().map(Refusal::reason))
+    }
+}
+
+pub(crate) fn write(tag: u64, account: impl ToString) -> Request {
+    let ops = vec![Op::put("key", "value")];
+    Request { tag, account: account.to_string().into(), ops, ..Request::default() }
+}
+
+pub(crate) fn done() -> Reply {
+    done_with(0)
+}
+
+pub(crate) fn done_with(bytes: usize) -> Reply {
+    let result = OpResult { value: Some(vec![0; bytes].into()), ..OpResult::default() };
+    Reply { outcome: Some(Outcome::Done(Done { results: vec![result] })), ..Reply::default() }
+}
+
+/// The refusal that a failed call names in its trailer.
+pub(crate) fn refusal<T>(result: Result<T, Status>) -> Option<Reason> {
+    Reason::from_str_name(result.err()?.metadata().get(REFUSAL_TRAILER)?.to_str().ok()?)
+}
+
+/// Turns a hang into a failure.
+pub(crate) async fn soon<T>(work: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), work).await.expect("it hung")
+}
+
+pub(crate) async fn until(holds: impl Fn() -> bool) {
+    let mut ticks = tokio::time::interval(Duration::from_millis(2));
+    soon(async {
+        while !holds() {
+            ticks.tick().await;
+        }
+    })
+    .await;
+}

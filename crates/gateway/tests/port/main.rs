@@ -1,0 +1,6 @@
+//! The client port over real sockets, in front of a scripted node.
+
+mod execute;
+mod harness;
+mod operators;
+mod pipeline;

@@ -1,0 +1,157 @@
+//! Health, metrics, reflection and roles.
+
+use crate::{execute::execute, harness::*};
+use quillmark_gateway::Options;
+use quillmark_proto::{
+    admin_client::AdminClient, cluster_client::ClusterClient, refusal::Reason::Denied, *,
+};
+use quillmark_tls::{Authority, Identity, Role};
+use std::{path::Path, sync::atomic::Ordering::Relaxed};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic_health::pb::{
+    HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
+};
+use tonic_reflection::pb::v1 as reflection;
+
+async fn get(port: &Port, path: &str) -> (u16, String) {
+    let mut socket = TcpStream::connect(port.address).await.unwrap();
+    let request = format!("GET {path} HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    soon(socket.read_to_string(&mut response)).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), body.to_owned())
+}
+
+#[tokio::test]
+async fn health_follows_the_node() {
+    let port = Port::open().await;
+    let mut health = HealthClient::new(port.channel());
+    let mut changes = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
+    for (ready, code, status) in
+        [(true, 200, ServingStatus::Serving), (false, 503, ServingStatus::NotServing)]
+    {
+        port.node.ready.store(ready, Relaxed);
+        assert_eq!(get(&port, "/healthz").await.0, code);
+        assert_eq!(soon(changes.message()).await.unwrap().unwrap().status(), status);
+    }
+}
+
+#[tokio::test]
+async fn what_was_served_shows_in_metrics_and_status() {
+    let mut port = Port::open().await;
+    let mut pipeline = port.pipeline().await;
+    pipeline.send((0..100).map(|tag| write(tag, "merchant")));
+    for _ in 0..100 {
+        port.take().await.1.reply(done());
+        pipeline.verdict().await;
+    }
+    let status: serde_json::Value = get(&port, "/status.json").await.1.parse().unwrap();
+    assert_eq!(status["hottest"][0]["account"], "merchant");
+    assert_eq!(status["nodes"][0]["health"], "healthy");
+    assert!(status["resident_bytes"].as_u64() > Some(0));
+
+    let metrics = get(&port, "/metrics").await.1;
+    assert!(metrics.contains("quillmark_requests_admitted_total 100\n"));
+    assert!(metrics.contains(r#"_count{stage="total",class="quiet"} 100"#));
+    let page = get(&port, "/").await.1;
+    assert!(page.contains("Quiet p99") && !page.contains("http"), "it needs nothing from outside");
+    assert_eq!(get(&port, "/elsewhere").await.0, 404);
+}
+
+#[tokio::test]
+async fn reflection_lists_the_services() {
+    use reflection::{
+        server_reflection_client::ServerReflectionClient, server_reflection_request::MessageRequest,
+    };
+    let port = Port::open().await;
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let request = reflection::ServerReflectionRequest { message_request, host: String::new() };
+    let mut client = ServerReflectionClient::new(port.channel());
+    let answers = client.server_reflection_info(futures::stream::iter([request])).await;
+    let listed = format!("{:?}", answers.unwrap().into_inner().message().await);
+    for service in ["v1.Ledger", "v1.Cluster", "v1.Admin", "v1.Health"] {
+        assert!(listed.contains(service), "{listed}");
+    }
+}
+
+async fn secure_port(certificates: &Path, node: u32) -> Port {
+    quillmark_tls::generate(certificates, [node]).unwrap();
+    let tls = Some(Identity::load(certificates, Role::Node(node)).unwrap());
+    Port::with(Options { tls, ..Options::default() }).await
+}
+
+fn dial(port: &Port, tls: ClientTlsConfig) -> Channel {
+    let endpoint = Endpoint::from_shared(format!("https://{}", port.address)).unwrap();
+    endpoint.tls_config(tls).unwrap().connect_lazy()
+}
+
+fn dial_as(port: &Port, certificates: &Path, role: Role) -> Channel {
+    dial(port, Identity::load(certificates, role).unwrap().tonic_client_config())
+}
+
+#[tokio::test]
+async fn only_admins_and_nodes_may_change_the_cluster() {
+    let certificates = tempfile::tempdir().unwrap();
+    let port = secure_port(certificates.path(), 1).await;
+    for role in [Role::Client, Role::Admin, Role::Node(1)] {
+        let channel = dial_as(&port, certificates.path(), role);
+        let (mut cluster, mut admin) =
+            (ClusterClient::new(channel.clone()), AdminClient::new(channel));
+        cluster.get_map(GetMapRequest {}).await.unwrap();
+        cluster.get_status(GetStatusRequest::default()).await.unwrap();
+        admin.inspect(InspectRequest {}).await.unwrap();
+        for result in [
+            cluster.r#move(MoveRequest::default()).await.map(drop),
+            admin.change(ChangeRequest::default()).await.map(drop),
+            admin.release(ReleaseRequest {}).await.map(drop),
+            admin.inject_fault(InjectFaultRequest::default()).await.map(drop),
+        ] {
+            assert_eq!(result.is_err(), role == Role::Client);
+            assert_eq!(refusal(result), (role == Role::Client).then_some(Denied));
+        }
+    }
+}
+
+#[tokio::test]
+async fn strangers_are_not_served() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let port = secure_port(ours.path(), 1).await;
+    let authority = std::fs::read(ours.path().join("authority.crt")).unwrap();
+    quillmark_tls::generate(theirs.path(), []).unwrap();
+    std::fs::write(theirs.path().join("authority.crt"), &authority).unwrap();
+    Authority::open(ours.path()).unwrap().issue_expired(Role::Client).unwrap();
+    let anonymous = ClientTlsConfig::new()
+        .domain_name(quillmark_tls::SERVER_NAME)
+        .ca_certificate(Certificate::from_pem(authority));
+
+    for (stranger, channel) in [
+        ("plain", port.channel()),
+        ("anonymous", dial(&port, anonymous)),
+        ("foreign", dial_as(&port, theirs.path(), Role::Admin)),
+        ("expired", dial_as(&port, ours.path(), Role::Client)),
+    ] {
+        let served = soon(ClusterClient::new(channel).get_map(GetMapRequest {})).await;
+        assert!(served.is_err(), "served a {stranger} client");
+    }
+}
+
+#[tokio::test]
+async fn forwarding_works_under_tls() {
+    let certificates = tempfile::tempdir().unwrap();
+    let mut leader = secure_port(certificates.path(), 1).await;
+    let mut follower = secure_port(certificates.path(), 2).await;
+    follower.node.peers.lock().push(leader.address);
+    let call = execute(dial_as(&follower, certificates.path(), Role::Client), write(1, "a"));
+    tokio::spawn(async move {
+        loop {
+            follower.take().await.1.reply(Refusal::not_leader(1).into());
+        }
+    });
+    leader.take().await.1.reply(done());
+    assert!(call.await.unwrap().is_ok());
+}
