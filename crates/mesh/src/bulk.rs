@@ -1,0 +1,65 @@
+//! A connection of its own for a snapshot, which would otherwise crowd a link.
+
+use crate::{
+    connection::{Stream, read_more},
+    wire::frame::{Deframer, Framer},
+};
+use bytes::{Buf, Bytes};
+use std::{fmt, io, time::Duration};
+use tokio::{io::AsyncWriteExt, sync::OwnedSemaphorePermit, time::timeout};
+
+/// Checksummed frames in both directions. After an error, or a cancelled send, drop it.
+pub struct Bulk {
+    stream: Stream,
+    framer: Framer,
+    deframer: Deframer,
+    patience: Duration,
+    /// An incoming stream counts against the node's limit for as long as it lives.
+    _slot: Option<OwnedSemaphorePermit>,
+}
+
+impl Bulk {
+    /// The most bytes in one frame.
+    pub const FRAME_LIMIT: usize = 2 << 20;
+
+    pub(crate) fn new(
+        stream: Stream,
+        patience: Duration,
+        slot: Option<OwnedSemaphorePermit>,
+    ) -> Bulk {
+        let deframer = Deframer::new(Bulk::FRAME_LIMIT);
+        Bulk { stream, framer: Framer::default(), deframer, patience, _slot: slot }
+    }
+
+    /// Sends one frame, waiting for as long as the other end keeps reading.
+    pub async fn send(&mut self, frame: Bytes) -> io::Result<()> {
+        if frame.len() > Bulk::FRAME_LIMIT {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the frame is too large"));
+        }
+        let header = self.framer.header(&frame);
+        let mut unsent = Buf::chain(&header[..], frame);
+        while unsent.has_remaining() {
+            if timeout(self.patience, self.stream.write_buf(&mut unsent)).await?? == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+        }
+        timeout(self.patience, self.stream.flush()).await?
+    }
+
+    /// The next frame. Fails with `UnexpectedEof` once the other end has dropped the stream, and
+    /// with `TimedOut` if it falls silent.
+    pub async fn receive(&mut self) -> io::Result<Bytes> {
+        loop {
+            if let Some(frame) = self.deframer.pop()? {
+                return Ok(frame.freeze());
+            }
+            read_more(&mut self.stream, &mut self.deframer, self.patience).await?;
+        }
+    }
+}
+
+impl fmt::Debug for Bulk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Bulk").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,118 @@
+//! Opens connections, from either end, and establishes who is at the other.
+
+use crate::{
+    Options,
+    wire::{
+        Violation,
+        frame::Deframer,
+        hello::{Hello, Purpose},
+    },
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use quillmark_model::NodeId;
+use quillmark_tls::{Role, role_of};
+use socket2::SockRef;
+use std::{io, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpStream, lookup_host},
+    time::{MissedTickBehavior, interval, timeout},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// TCP repeats a lost SYN only after a second. Overlapping attempts find a healed network sooner,
+/// and unlike a short timeout they still work over a long round trip.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
+/// The most unsent bytes that a link leaves in its socket, where nothing can overtake them.
+const UNSENT_LIMIT: u32 = 16 << 10;
+
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Duplex for T {}
+
+/// A connection, plain or encrypted.
+pub(crate) type Stream = Box<dyn Duplex>;
+
+/// Connects to `address`, and succeeds once the node that `hello` names has accepted.
+pub(crate) async fn dial(address: &str, hello: Hello, options: &Options) -> io::Result<Stream> {
+    let socket = timeout(options.stall_timeout, connect(address)).await??;
+    socket.set_nodelay(true)?;
+    if hello.purpose == Purpose::Link {
+        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_LIMIT)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(options.stall_timeout))?;
+    }
+    timeout(options.handshake_timeout, introduce(socket, hello, options)).await?
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    let mut attempts = FuturesUnordered::from_iter([TcpStream::connect(&addresses[..])]);
+    let mut pace = interval(ATTEMPT_INTERVAL);
+    pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    pace.reset();
+    loop {
+        tokio::select! {
+            Some(outcome) = attempts.next() => return outcome,
+            _ = pace.tick() => attempts.push(TcpStream::connect(&addresses[..])),
+        }
+    }
+}
+
+async fn introduce(socket: TcpStream, hello: Hello, options: &Options) -> io::Result<Stream> {
+    let mut stream: Stream = match &options.tls {
+        None => Box::new(socket),
+        Some(identity) => {
+            let connector = TlsConnector::from(identity.client_config());
+            Box::new(connector.connect(Role::Node(hello.to).server_name(), socket).await?)
+        }
+    };
+    say(&mut stream, hello).await?;
+    if hear(&mut stream).await? != hello.answer() {
+        return Err(Violation::Identity.into());
+    }
+    Ok(stream)
+}
+
+/// Learns who has dialed `node`. The caller accepts them by saying [`Hello::answer`].
+pub(crate) async fn identify(
+    socket: TcpStream,
+    node: NodeId,
+    options: &Options,
+) -> io::Result<(Stream, Hello)> {
+    socket.set_nodelay(true)?;
+    let (mut stream, proven): (Stream, _) = match &options.tls {
+        None => (Box::new(socket), None),
+        Some(identity) => {
+            let stream = TlsAcceptor::from(identity.server_config()).accept(socket).await?;
+            let role = stream.get_ref().1.peer_certificates().and_then(role_of);
+            (Box::new(stream), role)
+        }
+    };
+    let hello = hear(&mut stream).await?;
+    if hello.to != node || (options.tls.is_some() && proven != Some(Role::Node(hello.from))) {
+        return Err(Violation::Identity.into());
+    }
+    Ok((stream, hello))
+}
+
+pub(crate) async fn say(stream: &mut Stream, hello: Hello) -> io::Result<()> {
+    stream.write_all(&hello.encode()).await?;
+    stream.flush().await
+}
+
+async fn hear(stream: &mut Stream) -> io::Result<Hello> {
+    let mut bytes = [0; Hello::SIZE];
+    stream.read_exact(&mut bytes).await?;
+    Ok(Hello::decode(&bytes)?)
+}
+
+/// Reads at least one more byte into `deframer`, and returns how many.
+pub(crate) async fn read_more(
+    stream: &mut Stream,
+    deframer: &mut Deframer,
+    patience: Duration,
+) -> io::Result<usize> {
+    match timeout(patience, stream.read_buf(deframer.room())).await?? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        count => Ok(count),
+    }
+}

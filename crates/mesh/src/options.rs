@@ -1,0 +1,42 @@
+//! The settings of a node's links.
+
+use quillmark_tls::Identity;
+use std::time::Duration;
+
+/// The settings of a node's links.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// This node's credentials. Without them, connections are plain and peers are believed.
+    pub tls: Option<Identity>,
+    /// The least time between two frames to a peer, unless the second is full. It trades latency
+    /// for fewer packets. [`Mesh::set_linger`](crate::Mesh::set_linger) changes it later.
+    pub linger: Duration,
+    /// A link is closed after this long without traffic.
+    pub idle_timeout: Duration,
+    /// A link whose data gets nowhere for this long is dialed afresh, rather than left to TCP's
+    /// ever longer pauses.
+    pub stall_timeout: Duration,
+    /// How long either end waits for the other to prove who it is.
+    pub handshake_timeout: Duration,
+    /// A bulk stream fails when a send or a receive makes no progress for this long.
+    pub bulk_timeout: Duration,
+    /// The most incoming connections at once. Any more are closed unread.
+    pub connection_limit: usize,
+    /// Whether a caller that finds a link idle writes to its socket itself.
+    pub write_through: bool,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            tls: None,
+            linger: Duration::ZERO,
+            idle_timeout: Duration::from_secs(10),
+            stall_timeout: Duration::from_millis(1500),
+            handshake_timeout: Duration::from_secs(3),
+            bulk_timeout: Duration::from_secs(15),
+            connection_limit: 4096,
+            write_through: true,
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The bytes on the peer port. Nothing here does I/O.
+//!
+//! ```text
+//! connection = hello frame*                   the acceptor answers the hello with its own
+//! frame      = length:u32 crc:u32 payload
+//! payload    = (length:u16 piece){5} stamp    on a link; on a bulk stream it is opaque
+//! lane       = (length:u32 item)*             one lane's pieces, joined
+//! ```
+//!
+//! Integers are little-endian. An item is a note or an envelope; envelopes and stamps are postcard.
+
+pub(crate) mod frame;
+pub(crate) mod hello;
+pub(crate) mod lane;
+pub(crate) mod outbox;
+pub(crate) mod reassembly;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+
+/// The size in bytes of the largest note or encoded message. A larger one is dropped.
+pub const ITEM_LIMIT: usize = 20 << 20;
+
+/// Why a connection's bytes were not accepted.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Violation {
+    #[error("the other end does not speak the peer protocol")]
+    Magic,
+    #[error("the other end speaks version {0} of the peer protocol")]
+    Version(u16),
+    #[error("the other end is not the node expected, or expects another node")]
+    Identity,
+    #[error("a length of {0} bytes is over the limit")]
+    TooLong(usize),
+    #[error("a frame's checksum is wrong")]
+    Checksum,
+    #[error("a frame or a message is malformed")]
+    Malformed,
+    #[error("too much memory is held by unfinished messages")]
+    OverBudget,
+}
+
+impl From<Violation> for io::Error {
+    fn from(violation: Violation) -> io::Error {
+        io::Error::new(io::ErrorKind::InvalidData, violation)
+    }
+}

@@ -1,0 +1,7 @@
+//! The mesh over real sockets.
+
+mod bulk;
+mod delivery;
+mod failures;
+mod harness;
+mod refusals;
