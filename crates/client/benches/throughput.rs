@@ -13,10 +13,14 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 
+/// As in the `quillmark` binary. Requests are freed on other threads than made them.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const SECONDS: u32 = 3;
 
 fn main() {
-    let (servers, clients) = (runtime(), runtime());
+    let (servers, clients) = (runtime("server"), runtime("client"));
     let cluster = servers.block_on(async { FakeCluster::start(|_, _| Act::Commit) });
     for connections_per_node in [1, 2] {
         let options = Options { connections_per_node, ..Options::default() };
@@ -32,8 +36,8 @@ fn main() {
     }
 }
 
-fn runtime() -> Runtime {
-    Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap()
+fn runtime(name: &str) -> Runtime {
+    Builder::new_multi_thread().thread_name(name).worker_threads(4).enable_all().build().unwrap()
 }
 
 /// Returns the latencies from each intended send, and how many requests were refused.

@@ -1,0 +1,91 @@
+//! The commands that a person types.
+
+use crate::harness::{Cluster, GROUPS, PATIENCE, quillmark, run, scratch, until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use quillmark_config::ClusterFile;
+use serde_json::Value;
+use std::{fs, net::TcpListener, process::Stdio};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+#[tokio::test]
+async fn reads_and_writes() {
+    let cluster = Cluster::start(3).await;
+    cluster.shell("put alice name Alice").await.succeeds();
+    assert_eq!(cluster.shell("get alice name").await.succeeds(), "Alice\n");
+    assert_eq!(cluster.shell("add alice balance 10").await.succeeds(), "10\n");
+    assert_eq!(cluster.shell("add alice balance -3 --floor 0").await.succeeds(), "7\n");
+    assert_eq!(cluster.shell("scan alice").await.succeeds(), "balance\t7\nname\tAlice\n");
+    assert_eq!(cluster.shell("scan alice --limit 1").await.succeeds(), "balance\t7\n");
+    assert_eq!(cluster.shell("scan alice --start c").await.succeeds(), "name\tAlice\n");
+
+    cluster.shell("get alice age").await.fails_with("has no key `age`");
+    cluster.shell("add alice balance -8 --floor 0").await.fails_with("below the floor");
+    cluster.shell("add alice name 1").await.fails_with("does not hold a number");
+    run(&mut quillmark("get alice name --address 127.0.0.1:1")).await.fails_with("quillmark up");
+}
+
+#[tokio::test]
+async fn status_shows_every_node_and_a_moved_group() {
+    let mut cluster = Cluster::start(4).await;
+    let group = cluster.group_led_by(1);
+    cluster.shell(&format!("move {group} --from 1 --to 2")).await.fails_with("node 2");
+    cluster.shell(&format!("move 0-{GROUPS} --from 1")).await.fails_with("no group 60");
+    cluster.shell(&format!("move {group} --from 1 --to 4")).await.succeeds();
+    let replicas = cluster.shell(&format!("status --group {group}")).await.succeeds();
+    assert!(replicas.contains("removed") && replicas.contains("leader"), "{replicas}");
+
+    cluster.kill(3).await;
+    until("the status shows node 3 down", async || {
+        let json = cluster.shell("status --json").await.succeeds();
+        let nodes = &serde_json::from_str::<Value>(&json).unwrap()["nodes"];
+        assert_eq!(nodes[3]["replicas"], GROUPS * 3 / 4 + 1, "{json}");
+        assert!(nodes[3]["worker_use"].is_number(), "{json}");
+        nodes[0]["health"] == "healthy" && nodes[2]["health"] == "down"
+    })
+    .await;
+    assert!(cluster.shell("status").await.succeeds().contains(&cluster.address(4)));
+}
+
+#[tokio::test]
+async fn cluster_add_lists_the_node_and_keeps_the_comments() {
+    let directory = scratch();
+    let path = directory.path().join("cluster.toml");
+    let node = |id| format!("[[nodes]]\nid = {id}\nclient = \"a:{id}\"\npeer = \"b:{id}\"\n");
+    fs::write(&path, format!("# Ours\ngroups = 9\n{}", [1, 2, 5].map(node).concat())).unwrap();
+    let add = async |flags| {
+        run(quillmark(&format!("cluster add --no-wait {flags} --cluster")).arg(&path)).await
+    };
+    for _ in 0..2 {
+        assert!(add("--client a:9 --peer b:9 --zone east").await.succeeds().contains("--id 6"));
+    }
+    add("--client a:10 --peer b:9").await.fails_with("listed twice");
+    assert_eq!(ClusterFile::load(&path).unwrap().nodes.len(), 4);
+    assert!(fs::read_to_string(&path).unwrap().starts_with("# Ours"));
+}
+
+#[tokio::test]
+async fn up_serves_until_a_signal_and_keeps_its_data() {
+    let (directory, port) = (scratch(), free_base_port());
+    let client = async |line| run(&mut quillmark(&format!("{line} --address 127.0.0.1:{port}"))).await;
+    for (signal, sum) in [(Signal::SIGINT, "1\n"), (Signal::SIGTERM, "2\n")] {
+        let flags = "--workers 2 --inject-fsync-delay 0.5ms";
+        let mut up = quillmark(&format!("up --nodes 3 --groups 9 --port {port} {flags} --data"));
+        let mut up = up.arg(directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().expect("it ended").starts_with("Ready") {}
+        assert_eq!(client("add alice starts 1 --timeout 30s").await.succeeds(), sum);
+
+        kill(Pid::from_raw(up.id().unwrap() as i32), signal).unwrap();
+        assert!(tokio::time::timeout(PATIENCE, up.wait()).await.unwrap().unwrap().success());
+        client("get alice starts").await.fails_with("cannot reach");
+    }
+    run(quillmark("up --groups 10 --data").arg(directory.path())).await.fails_with("--groups 9");
+}
+
+/// Below the ports that the launcher gives to the other tests.
+fn free_base_port() -> u16 {
+    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(2000..7000));
+    candidates.find(|base| [0, 1, 2, 100, 101, 102].iter().all(|it| is_free(base + it))).unwrap()
+}

@@ -1,0 +1,162 @@
+//! A cluster for one test, and ways to wait on it.
+
+mod load;
+mod probes;
+mod shell;
+
+pub(crate) use load::{Filling, Load};
+pub(crate) use probes::{Move, pipeline};
+pub(crate) use shell::{Output, QUILLMARK, quillmark, run};
+
+use quillmark_client::{Client, Op};
+use quillmark_launcher::{LocalCluster, Options};
+use quillmark_proto::{Request, group_of, unix_micros};
+use quillmark_tls::{Identity, Role};
+use std::{path::PathBuf, sync::LazyLock, time::Duration};
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tonic::transport::ClientTlsConfig;
+
+/// A multiple of the ways to choose three nodes of four or five, and a leader among them.
+pub(crate) const GROUPS: u64 = 60;
+/// Not a bar on speed: it only turns a hang into a failure.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(55);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Tests run in parallel, and each cluster is several processes with many threads.
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4)))
+});
+
+pub(crate) struct Cluster {
+    pub(crate) nodes: LocalCluster,
+    /// An admin, if the cluster uses TLS.
+    pub(crate) client: Client,
+    tls: Option<ClientTlsConfig>,
+    directory: TempDir,
+    _room: SemaphorePermit<'static>,
+}
+
+impl Cluster {
+    pub(crate) async fn start(nodes: u32) -> Cluster {
+        Cluster::start_with(nodes, &[]).await
+    }
+
+    pub(crate) async fn start_with(nodes: u32, flags: &[&str]) -> Cluster {
+        let flags = flags.iter().map(ToString::to_string).collect();
+        Cluster::launch(nodes, |options| options.node_arguments = flags).await
+    }
+
+    /// Three nodes, with their certificates in `path("certs")`.
+    pub(crate) async fn start_secure() -> Cluster {
+        Cluster::launch(3, |options| {
+            let certificates = options.directory.join("certs");
+            quillmark_tls::generate(&certificates, 1..=3).unwrap();
+            let admin = Identity::load(&certificates, Role::Admin).unwrap();
+            options.tls = Some(admin.tonic_client_config());
+            options.node_arguments = vec![format!("--tls={}", certificates.display())];
+        })
+        .await
+    }
+
+    pub(crate) async fn launch(nodes: u32, adjust: impl FnOnce(&mut Options)) -> Cluster {
+        let room = ROOM.acquire().await.unwrap();
+        let directory = scratch();
+        let mut options = Options::new(QUILLMARK, directory.path(), nodes, GROUPS);
+        adjust(&mut options);
+        let tls = options.tls.clone();
+        let mut nodes = LocalCluster::start(options).await.unwrap();
+        nodes.wait_ready(PATIENCE).await.unwrap_or_else(|error| panic!("{error}"));
+        let options =
+            quillmark_client::Options { timeout: PATIENCE, tls: tls.clone(), ..<_>::default() };
+        let client = Client::connect(nodes.client_addresses(), options).await.unwrap();
+        Cluster { nodes, client, tls, directory, _room: room }
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub(crate) fn address(&self, node: u32) -> String {
+        self.nodes.file().node(node).unwrap().client.clone()
+    }
+
+    pub(crate) async fn kill(&mut self, node: u32) {
+        self.assert_alive();
+        self.nodes.kill(node).await.unwrap();
+    }
+
+    /// Kills the node if it is running, starts it, and waits until it is ready.
+    pub(crate) async fn restart(&mut self, node: u32) {
+        self.assert_alive();
+        self.nodes.restart(node).await.unwrap();
+        let ready = self.nodes.wait_node_ready(node, PATIENCE).await;
+        ready.unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    pub(crate) async fn restart_all(&mut self) {
+        self.assert_alive();
+        self.nodes.kill_all().await.unwrap();
+        for node in self.nodes.ids() {
+            self.nodes.restart(node).await.unwrap();
+        }
+        self.nodes.wait_ready(PATIENCE).await.unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    fn assert_alive(&mut self) {
+        self.nodes.check_alive().unwrap_or_else(|error| panic!("{error}"));
+    }
+}
+
+impl Drop for Cluster {
+    /// A cluster can hide a crashed node from its clients, but must not hide it from the test.
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return self.assert_alive();
+        }
+        for node in self.nodes.ids() {
+            eprintln!("--- node {node}\n{}", self.nodes.log_tail(node));
+        }
+    }
+}
+
+/// On the build's disk, since `/tmp` may be small or in memory.
+pub(crate) fn scratch() -> TempDir {
+    TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+/// Polls until `probe` finds something.
+pub(crate) async fn find<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            if let Some(found) = probe().await {
+                return found;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    let found = tokio::time::timeout(PATIENCE, poll).await;
+    found.unwrap_or_else(|_| panic!("gave up waiting until {what}"))
+}
+
+/// Polls until `condition` holds.
+pub(crate) async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    find(what, async || condition().await.then_some(())).await;
+}
+
+/// An account in `group`, one of a family that share `prefix`.
+pub(crate) fn account_in(group: u64, prefix: &str) -> String {
+    let mut names = (0..).map(|number| format!("{prefix}-{number}"));
+    names.find(|name| group_of(name.as_bytes(), GROUPS) == group).unwrap()
+}
+
+/// A request with an id and a deadline, so that it can be sent more than once.
+pub(crate) fn request(account: &str, ops: impl Into<Vec<Op>>) -> Request {
+    Request {
+        account: account.to_owned().into(),
+        ops: ops.into(),
+        request_id: rand::random::<[u8; 16]>().to_vec().into(),
+        deadline_unix_micros: unix_micros() + PATIENCE.as_micros() as u64,
+        ..Request::default()
+    }
+}

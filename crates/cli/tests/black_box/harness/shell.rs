@@ -1,0 +1,57 @@
+//! Running programs as a person at a shell would.
+
+use super::{Cluster, PATIENCE};
+use tokio::process::Command;
+
+pub(crate) const QUILLMARK: &str = env!("CARGO_BIN_EXE_quillmark");
+
+#[derive(Debug)]
+pub(crate) struct Output {
+    code: Option<i32>,
+    stdout: String,
+    stderr: String,
+}
+
+impl Output {
+    /// Returns what it printed.
+    #[track_caller]
+    pub(crate) fn succeeds(self) -> String {
+        assert_eq!(self.code, Some(0), "{}{}", self.stdout, self.stderr);
+        self.stdout
+    }
+
+    /// It must have exited by itself, not by a panic or a signal, and named the problem.
+    #[track_caller]
+    pub(crate) fn fails_with(self, words: &str) {
+        assert_eq!(self.code, Some(1), "{self:?}");
+        assert!(self.stderr.contains(words), "no `{words}` in {self:?}");
+    }
+}
+
+pub(crate) async fn run(command: &mut Command) -> Output {
+    let output = tokio::time::timeout(PATIENCE, command.kill_on_drop(true).output()).await;
+    let output = output.unwrap_or_else(|_| panic!("{command:?} did not end"));
+    let output = output.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    Output { code: output.status.code(), stdout: text(&output.stdout), stderr: text(&output.stderr) }
+}
+
+/// `quillmark` with the words of `line` as its arguments.
+pub(crate) fn quillmark(line: &str) -> Command {
+    let mut command = Command::new(QUILLMARK);
+    command.args(line.split_whitespace()).kill_on_drop(true);
+    command
+}
+
+impl Cluster {
+    /// A subcommand aimed at this cluster.
+    pub(crate) fn command(&self, line: &str) -> Command {
+        let mut command = quillmark(line);
+        command.args(["--timeout", "30s", "--cluster"]).arg(self.nodes.cluster_file_path());
+        command
+    }
+
+    pub(crate) async fn shell(&self, line: &str) -> Output {
+        run(&mut self.command(line)).await
+    }
+}

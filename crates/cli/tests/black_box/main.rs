@@ -1,0 +1,13 @@
+//! Quillmark as seen from outside: real processes, sockets and disks, driven only through the
+//! command line and the gRPC API.
+
+mod commands;
+mod harness;
+mod ledger;
+mod membership;
+mod moves;
+mod python;
+mod recovery;
+mod removal;
+mod security;
+mod startup;

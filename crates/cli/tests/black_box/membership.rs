@@ -1,0 +1,117 @@
+//! The cluster grows, shrinks, is repaired and is restarted, under a load that never fails.
+
+use crate::harness::{Cluster, GROUPS, Load, Move, PATIENCE, quillmark, run, until};
+
+const REPLICAS: u64 = 3 * GROUPS;
+
+async fn standing(cluster: &Cluster, witness: u32, node: u32) -> String {
+    let views = cluster.inspect(witness).await.nodes;
+    views.into_iter().find(|view| view.id == node).map_or("unknown".into(), |view| view.standing)
+}
+
+async fn await_even_share(cluster: &Cluster, nodes: &[u32]) {
+    let is_even = |count: u64, total: u64| {
+        let share = total as f64 / nodes.len() as f64;
+        (count as f64 - share).abs() <= (share / 10.0).ceil()
+    };
+    for &node in nodes {
+        until(&format!("node {node} has its share"), async || {
+            let status = cluster.status(node, &[]).await;
+            is_even(status.replicas, REPLICAS) && is_even(status.leaders, GROUPS)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn an_added_node_takes_its_share_and_a_retired_one_gives_it_up() {
+    let mut cluster = Cluster::start(3).await;
+    let load = Load::everywhere(&cluster);
+    load.advance().await;
+    let node = cluster.nodes.add_node().await.unwrap();
+    let entry = cluster.nodes.file().node(node).unwrap();
+    let add = format!("cluster add --client {} --peer {}", entry.client, entry.peer);
+    assert!(cluster.shell(&add).await.succeeds().contains("--id 4"));
+    await_even_share(&cluster, &[1, 2, 3, 4]).await;
+
+    cluster.shell("cluster retire 1").await.succeeds();
+    cluster.nodes.kill(1).await.unwrap();
+    for node in 2..=4 {
+        cluster.await_votes(node, GROUPS).await;
+    }
+    // What remains can afford to lose a node, the directory included.
+    cluster.kill(2).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_paused_rebalancer_moves_nothing_but_what_it_is_told() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let node = cluster.nodes.add_node().await.unwrap();
+    cluster.nodes.wait_ready(PATIENCE).await.unwrap();
+    Move::new(&[0], 1, node).finish(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert_eq!(cluster.status(node, &[]).await.replicas, 1);
+
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    await_even_share(&cluster, &[1, 2, 3, 4]).await;
+    assert!(!cluster.map(1).await.spans[0].nodes.contains(&1), "an operator's move was undone");
+}
+
+#[tokio::test]
+async fn a_drained_node_leads_nothing_until_it_is_resumed() {
+    let cluster = Cluster::start(3).await;
+    let load = Load::everywhere(&cluster);
+    load.advance().await;
+    cluster.shell("cluster drain 2").await.succeeds();
+    load.advance().await;
+    let status = cluster.status(2, &[]).await;
+    assert_eq!((status.leaders, status.replicas), (0, GROUPS));
+
+    cluster.shell("cluster resume 2").await.succeeds();
+    await_even_share(&cluster, &[1, 2, 3]).await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_change_that_cannot_be_made_is_refused_with_a_reason() {
+    let cluster = Cluster::start(3).await;
+    cluster.shell("cluster retire 1").await.fails_with("node");
+    cluster.shell("cluster drain 9").await.fails_with("node 9");
+    assert_eq!(standing(&cluster, 2, 1).await, "active");
+}
+
+#[tokio::test]
+async fn a_node_that_stays_down_is_replaced_and_cannot_return_as_itself() {
+    let mut cluster = Cluster::start_with(4, &["--repair-after=3s"]).await;
+    let load = Load::everywhere(&cluster);
+    load.advance().await;
+    cluster.kill(1).await;
+    for node in 2..=4 {
+        cluster.await_votes(node, GROUPS).await;
+    }
+    cluster.shell("cluster wait").await.succeeds();
+    assert_ne!(standing(&cluster, 2, 1).await, "active");
+
+    let data = cluster.nodes.data_directory(1);
+    let mut ghost = quillmark("node --id 1 --cluster");
+    ghost.arg(cluster.nodes.cluster_file_path()).arg("--data").arg(data);
+    run(&mut ghost).await.fails_with("retired");
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_rolling_restart_fails_no_request() {
+    let mut cluster = Cluster::start(3).await;
+    let load = Load::everywhere(&cluster);
+    for node in 1..=3 {
+        load.advance().await;
+        assert!(cluster.nodes.terminate(node, PATIENCE).await.unwrap().success());
+        load.advance().await;
+        cluster.restart(node).await;
+        cluster.await_votes(node, GROUPS).await;
+    }
+    load.finish().await;
+}

@@ -1,0 +1,92 @@
+//! A node that cannot start says why, and harms nothing.
+
+use crate::harness::{Cluster, Filling, Output, quillmark, run, scratch};
+use quillmark_config::ClusterFile;
+use std::{fs, net::TcpListener, path::Path};
+
+async fn node(file: &Path, id: u32, data: &Path) -> Output {
+    run(quillmark(&format!("node --id {id} --cluster")).arg(file).arg("--data").arg(data)).await
+}
+
+/// Three nodes whose ports on `host` are privileged, so that nobody else listens there.
+fn file_on(host: &str) -> String {
+    let node = |id| {
+        format!("[[nodes]]\nid = {id}\nclient = \"{host}:{id}1\"\npeer = \"{host}:{id}2\"\n")
+    };
+    format!("groups = 9\n{}", [1, 7, 9].map(node).concat())
+}
+
+#[tokio::test]
+async fn a_bad_cluster_file_is_explained() {
+    let directory = scratch();
+    let (path, data) = (directory.path().join("cluster.toml"), directory.path().join("data"));
+    node(&path, 1, &data).await.fails_with("cannot read");
+    let good = file_on("127.0.0.1");
+    let cases = [
+        ("groups = ".to_owned(), 1, "cluster.toml"),
+        (good.replace("groups = 9", "groups = 0"), 1, "`groups` must be at least 1"),
+        (good.replace("id = 9", "id = 7"), 1, "listed twice"),
+        (good.replace(":92", ""), 1, "host:port"),
+        (good, 4, "node 4"),
+        (file_on("0.0.0.0"), 1, "--insecure"),
+    ];
+    for (text, id, words) in cases {
+        fs::write(&path, text).unwrap();
+        node(&path, id, &data).await.fails_with(words);
+    }
+}
+
+#[tokio::test]
+async fn a_port_in_use_is_named() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(1).await;
+    let entry = cluster.nodes.file().node(1).unwrap().clone();
+    let (file, data) = (cluster.nodes.cluster_file_path(), cluster.nodes.data_directory(1));
+    for address in [entry.client, entry.peer] {
+        let _squatter = TcpListener::bind(&address).unwrap();
+        node(&file, 1, &data).await.fails_with(&address);
+    }
+    cluster.restart(1).await;
+}
+
+#[tokio::test]
+async fn a_directory_in_use_or_of_another_node_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    let group = cluster.group_led_by(2);
+    let filling = Filling::write(&cluster, group, 1).await;
+    let (file, others) = (cluster.nodes.cluster_file_path(), cluster.nodes.data_directory(2));
+    cluster.kill(1).await;
+    node(&file, 1, &others).await.fails_with("in use");
+    cluster.kill(2).await;
+    node(&file, 1, &others).await.fails_with("node 2");
+
+    cluster.restart_all().await;
+    cluster.await_leader(2, group).await;
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_directory_of_another_cluster_is_refused() {
+    let foreign = scratch();
+    let mut other = Cluster::start(3).await;
+    other.kill(1).await;
+    other.nodes.copy_data(1, foreign.path()).await.unwrap();
+    drop(other);
+
+    let mut cluster = Cluster::start(3).await;
+    let filling = Filling::write(&cluster, cluster.group_led_by(1), 1).await;
+    cluster.kill(1).await;
+    node(&cluster.nodes.cluster_file_path(), 1, foreign.path()).await.fails_with("cluster");
+    filling.verify(&cluster).await;
+    cluster.restart(1).await;
+}
+
+#[tokio::test]
+async fn a_changed_number_of_groups_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(1).await;
+    let path = cluster.path("changed.toml");
+    fs::write(&path, ClusterFile { groups: 7, ..cluster.nodes.file().clone() }.to_toml()).unwrap();
+    node(&path, 1, &cluster.nodes.data_directory(1)).await.fails_with("groups");
+    cluster.restart(1).await;
+}
