@@ -67,7 +67,8 @@ async fn cluster_add_lists_the_node_and_keeps_the_comments() {
 #[tokio::test]
 async fn up_serves_until_a_signal_and_keeps_its_data() {
     let (directory, port) = (scratch(), free_base_port());
-    let client = async |line| run(&mut quillmark(&format!("{line} --address 127.0.0.1:{port}"))).await;
+    let client =
+        async |line| run(&mut quillmark(&format!("{line} --address 127.0.0.1:{port}"))).await;
     for (signal, sum) in [(Signal::SIGINT, "1\n"), (Signal::SIGTERM, "2\n")] {
         let flags = "--workers 2 --inject-fsync-delay 0.5ms";
         let mut up = quillmark(&format!("up --nodes 3 --groups 9 --port {port} {flags} --data"));

@@ -96,7 +96,9 @@ async fn a_large_group_moves_and_its_disk_space_comes_back() {
 fn table_bytes(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().map(|entry| table_bytes(&entry.path())).sum(),
-        Err(_) if path.to_string_lossy().contains(".sst") => path.metadata().map_or(0, |it| it.len()),
+        Err(_) if path.to_string_lossy().contains(".sst") => {
+            path.metadata().map_or(0, |it| it.len())
+        }
         Err(_) => 0,
     }
 }

@@ -10,9 +10,8 @@ async fn node(file: &Path, id: u32, data: &Path) -> Output {
 
 /// Three nodes whose ports on `host` are privileged, so that nobody else listens there.
 fn file_on(host: &str) -> String {
-    let node = |id| {
-        format!("[[nodes]]\nid = {id}\nclient = \"{host}:{id}1\"\npeer = \"{host}:{id}2\"\n")
-    };
+    let node =
+        |id| format!("[[nodes]]\nid = {id}\nclient = \"{host}:{id}1\"\npeer = \"{host}:{id}2\"\n");
     format!("groups = 9\n{}", [1, 7, 9].map(node).concat())
 }
 

@@ -33,7 +33,11 @@ pub(crate) async fn run(command: &mut Command) -> Output {
     let output = output.unwrap_or_else(|_| panic!("{command:?} did not end"));
     let output = output.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-    Output { code: output.status.code(), stdout: text(&output.stdout), stderr: text(&output.stderr) }
+    Output {
+        code: output.status.code(),
+        stdout: text(&output.stdout),
+        stderr: text(&output.stderr),
+    }
 }
 
 /// `quillmark` with the words of `line` as its arguments.
