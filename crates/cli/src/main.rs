@@ -1,6 +1,7 @@
 //! The `quillmark` command. Each subcommand has a file of its own.
 
 mod add;
+mod bench;
 mod certs;
 mod chaos;
 mod cluster;
@@ -46,6 +47,8 @@ enum Command {
     Certs(certs::Arguments),
     /// Load and hurt a cluster, and check that it keeps its promises
     Chaos(chaos::Arguments),
+    /// Load a cluster, check its answers, and judge its latency
+    Bench(Box<bench::Arguments>),
 }
 
 fn main() -> ExitCode {
@@ -60,6 +63,7 @@ fn main() -> ExitCode {
         Command::Cluster(arguments) => block_on(cluster::run(arguments)),
         Command::Certs(arguments) => certs::run(arguments),
         Command::Chaos(arguments) => chaos::run(arguments),
+        Command::Bench(arguments) => bench::run(*arguments),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,30 @@
+//! Benchmarks that load a cluster, check every answer, and judge what they saw against bars.
+//!
+//! A [`Scenario`] says what to do. [`run`] gives each group its part (`plan`), writes to them all
+//! (`ledger`), then sends the loads (`load`) while it steps through the windows and their events.
+//! What it observes is a [`Record`]. Records from several load machines can be merged, and a
+//! [`Report`] is computed from a record alone.
+
+mod etcd;
+mod events;
+mod histogram;
+mod ledger;
+mod load;
+mod machine;
+mod monitor;
+mod plan;
+mod record;
+mod report;
+mod run;
+mod scenario;
+mod subject;
+mod target;
+mod timeline;
+
+pub use machine::fitting_scale;
+pub use plan::Share;
+pub use record::Record;
+pub use report::Report;
+pub use run::{Setup, run};
+pub use scenario::{Overrides, Scenario, built_in_names};
+pub use subject::Against;

@@ -1,0 +1,163 @@
+//! Counts what became of each request, by series and by the slot of its intended send.
+
+use crate::{
+    histogram::Histogram,
+    plan::{Relation, Seat},
+    record::Slot,
+    scenario::QUIET,
+    timeline::Timeline,
+};
+use parking_lot::Mutex;
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// The quiet load's series, by what the stressed node is to their groups.
+pub(crate) const STRESSED: &str = "quiet/stressed";
+pub(crate) const FOLLOWED: &str = "quiet/followed";
+pub(crate) const STRANGE: &str = "quiet/elsewhere";
+
+/// A load on at most this many groups has a series for each.
+const FEW_GROUPS: usize = 16;
+/// How many of each leader's longest gaps are kept.
+const GAPS_KEPT: usize = 8;
+
+type Series = Arc<Mutex<Vec<Slot>>>;
+
+pub(crate) struct Recorder {
+    pub timeline: Timeline,
+    series: Mutex<BTreeMap<String, Series>>,
+    lag: Mutex<Histogram>,
+    gaps: Mutex<BTreeMap<u32, Gaps>>,
+}
+
+/// Where one sender's requests are counted.
+pub(super) enum SeriesChoice {
+    ByRelation([Series; 3]),
+    ByGroup(Vec<Series>),
+    Together(Series),
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Fate {
+    Served(Duration),
+    Busy,
+    Failed,
+}
+
+#[derive(Default)]
+struct Gaps {
+    last_success_ms: u64,
+    longest: Vec<Range<u64>>,
+}
+
+impl Recorder {
+    pub(crate) fn new(timeline: Timeline, leaders: &[u32]) -> Recorder {
+        let gaps = leaders.iter().map(|&leader| (leader, Gaps::default())).collect();
+        Recorder {
+            timeline,
+            series: Mutex::default(),
+            lag: Mutex::default(),
+            gaps: Mutex::new(gaps),
+        }
+    }
+
+    pub(super) fn series_for(&self, load: &str, sender: usize, groups: usize) -> SeriesChoice {
+        let series = |name: String| self.series.lock().entry(name).or_default().clone();
+        if load == QUIET {
+            SeriesChoice::ByRelation([STRESSED, FOLLOWED, STRANGE].map(|name| series(name.into())))
+        } else if groups <= FEW_GROUPS {
+            SeriesChoice::ByGroup(
+                (0..groups).map(|n| series(format!("{load}/group-{n}"))).collect(),
+            )
+        } else {
+            SeriesChoice::Together(series(format!("{load}/sender-{sender}")))
+        }
+    }
+
+    pub(super) fn note_lag(&self, lag: Duration) {
+        self.lag.lock().record(lag.as_micros() as u64);
+    }
+
+    pub(super) fn note(
+        &self,
+        to: &SeriesChoice,
+        rank: usize,
+        seat: &Seat,
+        due: Instant,
+        fate: Fate,
+    ) {
+        let series = match to {
+            SeriesChoice::ByRelation([led, followed, strange]) => {
+                if let Fate::Served(latency) = fate {
+                    let at_ms = self.timeline.ms(due + latency);
+                    self.gaps.lock().entry(seat.leader).or_default().close(at_ms);
+                }
+                match seat.relation {
+                    Relation::Leader => led,
+                    Relation::Follower => followed,
+                    Relation::Stranger => strange,
+                }
+            }
+            SeriesChoice::ByGroup(series) => &series[rank],
+            SeriesChoice::Together(series) => series,
+        };
+        let index = (self.timeline.ms(due) / self.timeline.slot_ms) as usize;
+        let mut slots = series.lock();
+        if slots.len() <= index {
+            slots.resize_with(index + 1, Slot::default);
+        }
+        match fate {
+            Fate::Served(latency) => slots[index].served.record(latency.as_micros() as u64),
+            Fate::Busy => slots[index].busy += 1,
+            Fate::Failed => slots[index].failed += 1,
+        }
+    }
+
+    /// Counts the time since each leader's last success as a gap, now that the load ends.
+    pub(super) fn close_gaps(&self) {
+        let now_ms = self.timeline.now_ms();
+        self.gaps.lock().values_mut().for_each(|gaps| gaps.close(now_ms));
+    }
+
+    /// The sum so far of the series whose names pass `wanted`.
+    pub(crate) fn sum(&self, wanted: impl Fn(&str) -> bool, span: &Range<u64>) -> Slot {
+        let index = |ms: u64| (ms / self.timeline.slot_ms) as usize;
+        let all = self.series.lock();
+        let parts = all.iter().filter(|(name, _)| wanted(name)).map(|(_, series)| {
+            Slot::sum(series.lock().iter().take(index(span.end)).skip(index(span.start)))
+        });
+        Slot::sum(&parts.collect::<Vec<_>>())
+    }
+
+    pub(crate) fn series(&self) -> BTreeMap<String, Vec<Slot>> {
+        self.series
+            .lock()
+            .iter()
+            .map(|(name, slots)| (name.clone(), slots.lock().clone()))
+            .collect()
+    }
+
+    pub(crate) fn lag(&self) -> Histogram {
+        self.lag.lock().clone()
+    }
+
+    pub(crate) fn gaps(&self) -> BTreeMap<u32, Vec<Range<u64>>> {
+        self.gaps.lock().iter().map(|(&leader, gaps)| (leader, gaps.longest.clone())).collect()
+    }
+}
+
+impl Gaps {
+    fn close(&mut self, at_ms: u64) {
+        if at_ms > self.last_success_ms {
+            self.longest.push(self.last_success_ms..at_ms);
+            self.longest.sort_by_key(|gap| Reverse(gap.end - gap.start));
+            self.longest.truncate(GAPS_KEPT);
+            self.last_success_ms = at_ms;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The machine under a run: its size, its disk's own limits, and limits on memory.
+
+use crate::histogram::Histogram;
+use anyhow::{Context, Result};
+use nix::{fcntl::OFlag, sys::statfs};
+use rand::RngCore;
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// What the scenarios are written for.
+const FULL_CORES: f64 = 32.0;
+const FULL_MEMORY_KIB: f64 = (16 << 20) as f64;
+const PAGE: usize = 4096;
+
+/// The part of a scenario's size that suits this machine, 1 at most.
+pub fn fitting_scale() -> f64 {
+    let cores = thread::available_parallelism().map_or(1, usize::from) as f64;
+    let memory = field_kib("/proc/meminfo", "MemTotal:").map_or(FULL_MEMORY_KIB, |kib| kib as f64);
+    (cores / FULL_CORES).min(memory / FULL_MEMORY_KIB).min(1.0)
+}
+
+/// A line such as `VmRSS: 1024 kB` in a file under `/proc`.
+pub(crate) fn field_kib(path: &str, name: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+}
+
+pub(crate) fn is_in_memory(directory: &Path) -> bool {
+    statfs::statfs(directory).is_ok_and(|found| found.filesystem_type() == statfs::TMPFS_MAGIC)
+}
+
+/// Times small overwrites, each with its sync: the floor under every commit.
+pub(crate) fn bare_sync(directory: &Path) -> io::Result<Histogram> {
+    let file = tempfile::tempfile_in(directory)?;
+    let mut times = Histogram::default();
+    for round in 0..=200 {
+        let began = Instant::now();
+        file.write_all_at(&[round; PAGE], 0)?;
+        file.sync_data()?;
+        // The first round also allocates.
+        if round > 0 {
+            times.record(began.elapsed().as_micros() as u64);
+        }
+    }
+    Ok(times)
+}
+
+/// Describes how fast the disk serves random pages, past the page cache.
+pub(crate) fn random_read_limit(directory: &Path) -> io::Result<String> {
+    const FILE_MIB: usize = 1024;
+    const READERS: usize = 32;
+    const LENGTH: Duration = Duration::from_secs(2);
+
+    let mut scratch = tempfile::NamedTempFile::new_in(directory)?;
+    let mut block = vec![0; 1 << 20];
+    for _ in 0..FILE_MIB {
+        rand::rng().fill_bytes(&mut block);
+        scratch.write_all(&block)?;
+    }
+    scratch.as_file().sync_all()?;
+    let file = File::options().read(true).custom_flags(OFlag::O_DIRECT.bits()).open(&scratch)?;
+    let mut times = Histogram::default();
+    thread::scope(|scope| {
+        let read = || read_randomly(&file, (FILE_MIB << 20) / PAGE, LENGTH);
+        let readers: Vec<_> = (0..READERS).map(|_| scope.spawn(read)).collect();
+        for reader in readers {
+            times.merge(&reader.join().expect("a reader does not panic")?);
+        }
+        io::Result::Ok(())
+    })?;
+    let rate = times.count() / LENGTH.as_secs();
+    let p99 = times.quantile_ms(0.99, 0).unwrap_or_default();
+    Ok(format!("the disk alone: {rate} random 4 KiB reads/s, {READERS} at once, p99 {p99:.2} ms"))
+}
+
+fn read_randomly(file: &File, pages: usize, length: Duration) -> io::Result<Histogram> {
+    let mut buffer = vec![0; 2 * PAGE];
+    let aligned = buffer.as_ptr().align_offset(PAGE);
+    let (end, mut times) = (Instant::now() + length, Histogram::default());
+    while Instant::now() < end {
+        let (began, offset) = (Instant::now(), rand::random_range(0..pages) * PAGE);
+        file.read_exact_at(&mut buffer[aligned..][..PAGE], offset as u64)?;
+        times.record(began.elapsed().as_micros() as u64);
+    }
+    Ok(times)
+}
+
+/// A control group beneath this process's own, which limits one process's memory and page cache.
+pub(crate) struct MemoryLimit(PathBuf);
+
+impl MemoryLimit {
+    pub(crate) fn impose(pid: u32, mib: u64) -> Result<MemoryLimit> {
+        let membership = fs::read_to_string("/proc/self/cgroup")?;
+        let own = |marker| membership.lines().find_map(|line| Some(line.split_once(marker)?.1));
+        let (parent, setting) = match own(":memory:") {
+            Some(path) => (format!("/sys/fs/cgroup/memory{path}"), "memory.limit_in_bytes"),
+            None => (format!("/sys/fs/cgroup{}", own("0::").context("no cgroups")?), "memory.max"),
+        };
+        let directory = Path::new(&parent).join(format!("quillmark-{pid}"));
+        fs::create_dir(&directory).with_context(|| format!("cannot make a cgroup in {parent}"))?;
+        let limit = MemoryLimit(directory);
+        fs::write(limit.0.join(setting), (mib << 20).to_string())?;
+        fs::write(limit.0.join("cgroup.procs"), pid.to_string())?;
+        Ok(limit)
+    }
+}
+
+impl Drop for MemoryLimit {
+    fn drop(&mut self) {
+        // This fails only while the process lives, and then leaves an empty group behind.
+        let _ = fs::remove_dir(&self.0);
+    }
+}

@@ -1,0 +1,136 @@
+//! Judges a record against its scenario's bars, and presents it as text, JSON or HTML.
+
+mod figures;
+mod html;
+mod plot;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use crate::{record::Record, scenario::Bar};
+use anyhow::Result;
+use figures::{Figures, NodeFigures};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, ops::Range};
+
+/// A record and its verdict. Displaying it gives the text report.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    passed: bool,
+    /// The headline. In JSON, a figure that misses have made infinite is `null`.
+    quiet_p99_ms: Option<f64>,
+    /// The windows in the order they ran, and last the whole run.
+    windows: Vec<Judged>,
+    nodes: BTreeMap<u32, NodeFigures>,
+    record: Record,
+}
+
+#[derive(Debug, Serialize)]
+struct Judged {
+    name: String,
+    span: Range<u64>,
+    /// Whether the window ended before its event was over.
+    cut_short: bool,
+    figures: Figures,
+    verdicts: Vec<Verdict>,
+}
+
+#[derive(Debug, Serialize)]
+struct Verdict {
+    bar: Bar,
+    value: Option<f64>,
+    limit: Option<f64>,
+    /// `None` if the run was sized down or cut short in a way that leaves the bar unjudged.
+    met: Option<bool>,
+}
+
+impl Report {
+    /// Computes every figure, and holds it against the bars.
+    pub fn new(mut record: Record) -> Report {
+        let scenario = &record.scenario;
+        let mut windows = Vec::new();
+        for (position, ran) in record.windows.iter().enumerate() {
+            let window = &scenario.windows[ran.index];
+            let mut judged = Judged::new(&record, &window.name, &ran.span);
+            judged.cut_short = window.event.is_some() && ran.event_over_ms.is_none();
+            judged.figures.extend(figures::of_event(&record, position));
+            judged.judge(&window.bars, &windows, scenario.sized_down);
+            windows.push(judged);
+        }
+        let mut whole = Judged::new(&record, "whole run", &record.measured());
+        whole.judge(&scenario.bars, &windows, scenario.sized_down);
+        windows.push(whole);
+
+        let unreached = scenario.windows.iter().skip(record.windows.len());
+        let unreached = unreached.filter(|window| window.event.is_some());
+        let unreached: Vec<_> =
+            unreached.map(|it| format!("window {} never began", it.name)).collect();
+        record.failures.extend(unreached);
+        let mut verdicts = windows.iter().flat_map(|window| &window.verdicts);
+        let is_sound = record.checks.wrong == 0 && record.failures.is_empty();
+        Report {
+            passed: is_sound && verdicts.all(|verdict| verdict.met != Some(false)),
+            quiet_p99_ms: headline(&windows),
+            nodes: figures::of_nodes(&record, &record.measured()),
+            windows,
+            record,
+        }
+    }
+
+    /// Whether every answer was right and every bar was met.
+    pub fn passed(&self) -> bool {
+        self.passed
+    }
+
+    /// The figures and the verdicts, with the record they came from.
+    pub fn to_json(&self) -> Result<String> {
+        Ok(serde_json::to_string(self)?)
+    }
+}
+
+impl Record {
+    /// Reads the record out of [`Report::to_json`].
+    pub fn from_json(report: &str) -> Result<Record> {
+        #[derive(Deserialize)]
+        struct Saved {
+            record: Record,
+        }
+        Ok(serde_json::from_str::<Saved>(report)?.record)
+    }
+}
+
+impl Judged {
+    fn new(record: &Record, name: &str, span: &Range<u64>) -> Judged {
+        let (name, figures) = (name.into(), figures::of_span(record, span));
+        Judged { name, span: span.clone(), cut_short: false, figures, verdicts: Vec::new() }
+    }
+
+    fn figure(&self, name: &str) -> Option<f64> {
+        self.figures.get(name).copied()
+    }
+
+    fn judge(&mut self, bars: &[Bar], earlier: &[Judged], sized_down: bool) {
+        for bar in bars {
+            let unit = bar.relative_to.as_ref().map_or(Some(1.0), |(window, figure)| {
+                earlier.iter().find(|it| it.name == *window)?.figure(figure)
+            });
+            let (value, limit) = (self.figure(&bar.figure), unit.map(|unit| unit * bar.limit));
+            let is_unjudged = (sized_down && bar.needs_full_size())
+                || (self.cut_short && bar.figure.starts_with("event."));
+            let holds = value.zip(limit).is_some_and(|(value, limit)| bar.holds(value, limit));
+            let met = (!is_unjudged).then_some(holds);
+            self.verdicts.push(Verdict { bar: bar.clone(), value, limit, met });
+        }
+    }
+}
+
+/// The worst p99 that a bar asks about: on the stressed node, if any bar does.
+fn headline(windows: &[Judged]) -> Option<f64> {
+    let worst = |suffix: &str| {
+        let verdicts = windows.iter().flat_map(|window| &window.verdicts);
+        let asked = verdicts.filter(|verdict| verdict.bar.figure.ends_with(suffix));
+        asked.filter_map(|verdict| verdict.value).reduce(f64::max)
+    };
+    worst("stressed.p99_ms").or(worst(".p99_ms")).or(windows.last()?.figure("quiet.p99_ms"))
+}

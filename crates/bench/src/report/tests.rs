@@ -1,0 +1,85 @@
+//! Reports of made-up records, whose verdicts are known.
+
+use crate::{
+    Record, Report, Scenario, built_in_names,
+    histogram::Histogram,
+    load::{FOLLOWED, STRESSED},
+    record::{Checks, Inside, NodeSample, Slot, WindowRecord},
+};
+
+const WINDOW_SECONDS: u64 = 10;
+
+/// A run in which every series serves 1,000 requests a second, each in 2 ms.
+fn steady(name: &str) -> Record {
+    let scenario = Scenario::load(name).unwrap();
+    let seconds = WINDOW_SECONDS * scenario.windows.len() as u64;
+    let slot = Slot { served: Histogram::from_buckets(&[2_000], &[1_000]), ..Slot::default() };
+    let loads = scenario.loads.keys().filter(|load| *load != "quiet");
+    let names =
+        loads.map(|load| format!("{load}/group-0")).chain([STRESSED, FOLLOWED].map(String::from));
+    let sample =
+        |second| NodeSample { at_ms: second * 1_000, resident_bytes: 1 << 30, ..<_>::default() };
+    let window = |index| {
+        let start = index as u64 * WINDOW_SECONDS * 1_000;
+        let span = start..start + WINDOW_SECONDS * 1_000;
+        WindowRecord { index, event_over_ms: Some(span.end), span, inside: Inside::default() }
+    };
+    Record {
+        started_unix_micros: 0,
+        shares: vec![0],
+        share_count: 1,
+        stressed: 1,
+        slot_ms: 1_000,
+        series: names.map(|name| (name, vec![slot.clone(); seconds as usize])).collect(),
+        lag: Histogram::default(),
+        gaps: [(1, Vec::new()), (2, Vec::new())].into(),
+        nodes: [(1, (0..=seconds).map(sample).collect())].into(),
+        windows: (0..scenario.windows.len()).map(window).collect(),
+        checks: Checks::default(),
+        bare_sync: Histogram::default(),
+        failures: Vec::new(),
+        scenario,
+    }
+}
+
+fn calm_passes_with(change: impl FnOnce(&mut Record)) -> bool {
+    let mut record = steady("calm");
+    change(&mut record);
+    Report::new(record).passed()
+}
+
+#[test]
+fn every_built_in_bar_names_a_figure_and_every_summary_is_short() {
+    for name in built_in_names() {
+        let report = Report::new(steady(name));
+        for (window, verdict) in report.verdicts() {
+            let is_known = verdict.value.is_some() && verdict.limit.is_some();
+            assert!(is_known, "{name}, {window}: {}", verdict.bar.text);
+        }
+        assert!(report.summary().concat().len() < 1_500, "{name}");
+        assert!(report.to_string().ends_with("quiet p99: 2.00 ms\n"), "{name}");
+        assert!(report.to_html().contains("<polyline"), "{name}");
+    }
+}
+
+#[test]
+fn refusals_elections_and_wrong_answers_each_fail_a_run() {
+    assert!(calm_passes_with(|_| {}));
+    assert!(!calm_passes_with(|record| record.series.get_mut(STRESSED).unwrap()[3].busy = 300));
+    assert!(!calm_passes_with(|record| record.nodes.get_mut(&1).unwrap()[4].elections = 1));
+    assert!(!calm_passes_with(|record| record.checks.note_wrong("lost".into())));
+    assert!(!calm_passes_with(|record| record.series.clear()));
+}
+
+#[test]
+fn shares_merge_through_json_and_a_missing_one_fails_the_run() {
+    let share = |index| {
+        let record = Record { shares: vec![index], share_count: 2, ..steady("calm") };
+        Record::from_json(&Report::new(record).to_json().unwrap()).unwrap()
+    };
+    let merged = Report::new(Record::merge(vec![share(1), share(0)]).unwrap());
+    assert!(merged.passed());
+    assert_eq!(merged.windows[0].figure("quiet.served_per_second"), Some(4_000.0));
+    assert!(!Report::new(Record::merge(vec![share(0)]).unwrap()).passed());
+    assert!(Record::merge(vec![share(0), share(0)]).is_err());
+}

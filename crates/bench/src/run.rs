@@ -1,0 +1,238 @@
+//! One run from end to end: start, preload, the windows in turn, and reading back.
+
+use crate::{
+    Against, Record, Scenario, Share,
+    events::Director,
+    ledger::{Books, audit, preload},
+    load::{Loads, Recorder},
+    monitor::{Monitor, Probe},
+    plan::Plan,
+    record::{Inside, WindowRecord},
+    scenario::{QUIET, Window},
+    subject::Subject,
+    target::Target,
+    timeline::Timeline,
+};
+use anyhow::{Result, anyhow, ensure};
+use quillmark_proto::unix_micros;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+use tokio::{task::JoinHandle, time::timeout};
+
+/// An event that takes longer than this has failed, whatever the bars say.
+const EVENT_LIMIT: Duration = Duration::from_secs(15 * 60);
+const PROGRESS_MS: u64 = 2_000;
+
+/// Where and how to run a scenario.
+#[derive(Debug, Clone)]
+pub struct Setup {
+    /// What to drive.
+    pub against: Against,
+    /// A cluster that the run starts gets a new directory inside this one.
+    pub data: PathBuf,
+    /// Leaves that directory, with the nodes' logs, in place afterwards.
+    pub keep_data: bool,
+    /// How to connect.
+    pub client: quillmark_client::Options,
+    /// This machine's part of the load.
+    pub share: Share,
+    /// When the warm-up begins, in Unix seconds. By default, right after the preload.
+    pub start_at: Option<u64>,
+}
+
+/// Runs `scenario`, showing progress on standard error.
+///
+/// A failed event ends up in the record. A node that exits unasked is an error.
+pub async fn run(mut scenario: Scenario, setup: &Setup) -> Result<Record> {
+    let is_timed = setup.start_at.is_some() && scenario.duration.is_some();
+    ensure!(setup.share.count == 1 || is_timed, "shares need a common start and duration");
+    if setup.share.index > 0 {
+        scenario.keep_quiet_load_only();
+    }
+    let subject = Subject::start(&mut scenario, setup).await?;
+    let record = tokio::select! {
+        record = drive(&scenario, setup, &subject) => record,
+        crash = subject.crash() => Err(crash),
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+    };
+    subject.stop().await?;
+    record
+}
+
+async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<Record> {
+    let plan = Plan::new(scenario, &subject.map, setup.share)?;
+    let books = Arc::new(Books::open(&plan.seats, subject.map.groups));
+    let target = Target::connect(&subject.address).await?;
+    preload(&books, &target).await?;
+
+    let director = Director { scenario, subject, plan: &plan };
+    let mut conductor = Conductor::prepare(director, setup, &books).await?;
+    let mut failures = Vec::from_iter(conductor.await_start().await);
+    let recorder = conductor.recorder.clone();
+    let outcome = tokio::select! {
+        outcome = conductor.conduct() => outcome,
+        never = show_progress(&recorder) => never,
+    };
+    let drained = conductor.loads.drain().await;
+    failures.extend([outcome, drained].into_iter().filter_map(|r| Some(format!("{:#}", r.err()?))));
+    let windows = with_insides(conductor.windows, conductor.insides).await?;
+    let nodes = conductor.monitor.finish().await;
+
+    eprintln!("reading back");
+    let is_special =
+        |index: usize| index >= plan.quiet || plan.wave.contains(&plan.seats[index].group);
+    Ok(Record {
+        checks: audit(&books, &target, is_special).await,
+        scenario: scenario.clone(),
+        started_unix_micros: recorder.timeline.start_unix_micros,
+        shares: vec![setup.share.index],
+        share_count: setup.share.count,
+        stressed: plan.stressed,
+        slot_ms: recorder.timeline.slot_ms,
+        series: recorder.series(),
+        lag: recorder.lag(),
+        gaps: recorder.gaps(),
+        nodes,
+        windows,
+        bare_sync: subject.bare_sync.clone(),
+        failures,
+    })
+}
+
+/// Steps through the windows.
+struct Conductor<'a> {
+    director: Director<'a>,
+    timeline: Timeline,
+    recorder: Arc<Recorder>,
+    loads: Loads,
+    monitor: Monitor,
+    /// The stressed node, if this share watches it.
+    stressed: Option<Probe>,
+    windows: Vec<WindowRecord>,
+    /// Its account of itself at each boundary between windows. It may be slow to give one.
+    insides: Vec<JoinHandle<Option<Inside>>>,
+}
+
+impl<'a> Conductor<'a> {
+    async fn prepare(director: Director<'a>, setup: &Setup, books: &Arc<Books>) -> Result<Self> {
+        let Director { scenario, subject, plan } = director;
+        // Long runs and runs with many shares are recorded more coarsely, to keep them small.
+        let is_large = scenario.repeat || setup.share.count > 1;
+        let (slot_ms, sample_ms) = if is_large { (1_000, 2_000) } else { (100, 500) };
+        let start = setup.start_at.map_or_else(unix_micros, |seconds| seconds * 1_000_000);
+        let timeline = Timeline::new(start, slot_ms);
+        let recorder = Arc::new(Recorder::new(timeline, &plan.nodes));
+        let loads =
+            Loads::connect(scenario, plan, &subject.address, books.clone(), recorder.clone())
+                .await?;
+
+        let mut monitor = Monitor::new(timeline, Duration::from_millis(sample_ms));
+        let mut stressed = None;
+        for node in subject.nodes_to_watch(plan, setup.share) {
+            let probe = subject.probe(node).await?;
+            stressed = stressed.or((node == plan.stressed).then(|| probe.clone()));
+            monitor.watch(node, probe);
+        }
+        let (windows, insides) = (Vec::new(), Vec::new());
+        Ok(Conductor { director, timeline, recorder, loads, monitor, stressed, windows, insides })
+    }
+
+    /// Describes the delay if the preload ran so long that the warm-up is already over.
+    async fn await_start(&self) -> Option<String> {
+        self.timeline.reach(0).await;
+        let late = self.timeline.now_ms().checked_sub(millis(self.director.scenario.warm_up))?;
+        Some(format!("the load began {late} ms after the measurement did"))
+    }
+
+    async fn conduct(&mut self) -> Result<()> {
+        let scenario = self.director.scenario;
+        eprintln!("warming up");
+        self.loads.run_only(&scenario.windows[0].loads, 0.0)?;
+        let mut now_ms = self.timeline.reach(millis(scenario.warm_up)).await;
+        let end_ms = scenario.duration.map_or(u64::MAX, |duration| now_ms + millis(duration));
+        self.look_inside();
+
+        let count = if scenario.repeat { usize::MAX } else { scenario.windows.len() };
+        for (index, window) in scenario.windows.iter().enumerate().cycle().take(count) {
+            if now_ms >= end_ms {
+                break;
+            }
+            eprintln!("window: {}", window.name);
+            self.loads.run_only(&window.loads, self.first_window_rate())?;
+            let event = self.await_event(window, Duration::from_millis(end_ms - now_ms)).await;
+            let least_ms = (now_ms + millis(window.lasts)).max(self.timeline.now_ms());
+            let span = now_ms..self.timeline.reach(least_ms.clamp(now_ms + 1, end_ms)).await;
+            now_ms = span.end;
+            let event_over_ms = event.as_ref().ok().copied().flatten();
+            self.windows.push(WindowRecord {
+                index,
+                span,
+                event_over_ms,
+                inside: Inside::default(),
+            });
+            self.look_inside();
+            event?;
+        }
+        Ok(())
+    }
+
+    /// Returns when the window's event was over, unless it has none or the wait was cut short.
+    async fn await_event(&mut self, window: &Window, time_left: Duration) -> Result<Option<u64>> {
+        let Some(event) = window.event else { return Ok(None) };
+        let cut = window.cut_after.map_or(time_left, |cut| cut.min(time_left));
+        let carried_out = self.director.carry_out(event, &mut self.monitor);
+        match timeout(cut.min(EVENT_LIMIT), carried_out).await {
+            Ok(Ok(())) => Ok(Some(self.timeline.now_ms())),
+            Ok(Err(error)) => Err(error.context(format!("{event:?} failed"))),
+            Err(_) if cut < EVENT_LIMIT => Ok(None),
+            Err(_) => Err(anyhow!("{event:?} was not over after {EVENT_LIMIT:?}")),
+        }
+    }
+
+    fn first_window_rate(&self) -> f64 {
+        let Some(WindowRecord { span, .. }) = self.windows.first() else { return 0.0 };
+        self.recorder.sum(|_| true, span).served.count() as f64 * 1e3
+            / (span.end - span.start) as f64
+    }
+
+    fn look_inside(&mut self) {
+        self.insides.extend(self.stressed.clone().map(|probe| tokio::spawn(probe.inside())));
+    }
+}
+
+async fn with_insides(
+    mut windows: Vec<WindowRecord>,
+    insides: Vec<JoinHandle<Option<Inside>>>,
+) -> Result<Vec<WindowRecord>> {
+    let insides = futures::future::try_join_all(insides).await?;
+    for (window, ends) in windows.iter_mut().zip(insides.windows(2)) {
+        if let [Some(before), Some(after)] = ends {
+            window.inside = after.since(before);
+        }
+    }
+    Ok(windows)
+}
+
+async fn show_progress(recorder: &Recorder) -> Result<()> {
+    let timeline = recorder.timeline;
+    loop {
+        let end = timeline.reach(timeline.now_ms().next_multiple_of(PROGRESS_MS) + 1).await
+            - timeline.slot_ms;
+        let span = end.saturating_sub(PROGRESS_MS)..end;
+        let quiet = recorder.sum(|name| name.starts_with(QUIET), &span);
+        let other = recorder.sum(|name| !name.starts_with(QUIET), &span);
+        let rate = |count: u64| count * 1_000 / PROGRESS_MS;
+        eprintln!(
+            "{:5} s  quiet {:6}/s, p99 {:6.2} ms, {} missed;  other {:6}/s served, {}/s busy",
+            end / 1_000,
+            rate(quiet.served.count()),
+            quiet.quantile_ms(0.99).unwrap_or_default(),
+            quiet.missed(),
+            rate(other.served.count()),
+            rate(other.busy),
+        );
+    }
+}
+
+fn millis(duration: Duration) -> u64 {
+    duration.as_millis() as u64
+}

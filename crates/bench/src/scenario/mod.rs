@@ -1,0 +1,213 @@
+//! What a benchmark does, as read from TOML: a cluster, loads, and a sequence of judged windows.
+
+mod bar;
+mod catalog;
+mod sizing;
+
+pub(crate) use bar::Bar;
+pub use catalog::built_in_names;
+pub use sizing::Overrides;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, time::Duration};
+
+/// The load whose latency is the headline. It covers every group that no set claims.
+pub(crate) const QUIET: &str = "quiet";
+/// The size of a ledger entry.
+pub(crate) const ENTRY_BYTES: usize = 200;
+
+/// One benchmark. The stressed node, on which hot spots and faults land, is the first in the map.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(default)]
+    pub(crate) name: String,
+    pub(crate) about: String,
+    pub(crate) cluster: ClusterShape,
+    #[serde(default)]
+    pub(crate) sets: BTreeMap<String, GroupSet>,
+    pub(crate) loads: BTreeMap<String, Load>,
+    pub(crate) wave: Option<Wave>,
+    /// How long the first window's loads run before anything counts.
+    #[serde(with = "humantime_serde")]
+    pub(crate) warm_up: Duration,
+    pub(crate) windows: Vec<Window>,
+    /// The length of the whole measurement, if the windows are to be fitted to one.
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) duration: Option<Duration>,
+    /// Runs the windows again and again until `duration` has passed.
+    #[serde(default)]
+    pub(crate) repeat: bool,
+    /// Judged over all windows together.
+    #[serde(default)]
+    pub(crate) bars: Vec<Bar>,
+    /// Every way in which this run differs from the scenario as written.
+    #[serde(default)]
+    pub(crate) notes: Vec<String>,
+    /// Whether less than the full load is offered, so that bars on throughput mean nothing.
+    #[serde(default)]
+    pub(crate) sized_down: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ClusterShape {
+    pub nodes: u32,
+    pub groups: u64,
+    pub node_args: Vec<String>,
+    /// Limits each node's memory, page cache included.
+    pub memory_mib: Option<u64>,
+    /// Old entries written beforehand, as a multiple of `memory_mib` on each node.
+    #[serde(default)]
+    pub data_times_memory: u64,
+}
+
+/// Groups set aside from the quiet load.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct GroupSet {
+    pub count: usize,
+    #[serde(default)]
+    pub led_by_stressed: bool,
+    /// Old entries written to each beforehand.
+    #[serde(default)]
+    pub fill_bytes: usize,
+}
+
+/// One stream of requests.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Load {
+    /// The set it goes to. Only the quiet load has none.
+    pub set: Option<String>,
+    pub pace: Pace,
+    /// The group at rank `n * u^skew` is picked, for a uniform `u`; 1 is uniform.
+    #[serde(default = "uniform")]
+    pub skew: f64,
+    #[serde(default = "entry_bytes")]
+    pub value_bytes: usize,
+    /// The part of the requests that read the balance and scan old entries instead of posting.
+    #[serde(default)]
+    pub read_share: f64,
+    /// Each posting deletes the entry this many before it, so that a long run fits the disk.
+    pub keep_entries: Option<u32>,
+    pub bursts: Option<Bursts>,
+    /// Threads that send it, each on connections of its own.
+    #[serde(default = "one")]
+    pub senders: usize,
+    /// Uses that load's connections instead of its own.
+    pub connections_of: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Pace {
+    /// Open loop, over all its groups together.
+    PerSecond(f64),
+    /// Open loop, at a multiple of what the first window served.
+    TimesFirstWindow(f64),
+    /// Closed loop, to find out what the cluster can take.
+    InFlight(usize),
+}
+
+/// Every `length`, the load moves to another `groups` of its set, or falls silent.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Bursts {
+    pub groups: usize,
+    #[serde(with = "humantime_serde")]
+    pub length: Duration,
+}
+
+/// Replicas that move at once, scattered over the groups.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Wave {
+    pub groups: usize,
+    /// How many of them are filled to 2 MiB beforehand.
+    pub full: usize,
+    /// Moves them onto the stressed node instead of off it.
+    #[serde(default)]
+    pub inward: bool,
+}
+
+/// A stretch of the run. It begins with its event, and ends once that is over and `lasts` is up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Window {
+    pub name: String,
+    pub loads: Vec<String>,
+    pub event: Option<Event>,
+    #[serde(default, with = "humantime_serde")]
+    pub lasts: Duration,
+    /// Stops waiting for the event after this long, which leaves its time unjudged.
+    #[serde(default, with = "humantime_serde")]
+    pub cut_after: Option<Duration>,
+    #[serde(default)]
+    pub bars: Vec<Bar>,
+}
+
+/// Something done to the stressed node or the cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Event {
+    /// Over at the last acknowledged removal.
+    Wave,
+    /// Puts the wave's replicas back, so that it can be repeated.
+    UndoWave,
+    AwaitCleanup,
+    Kill,
+    /// Over once the node is ready.
+    Restart,
+    Pause,
+    Resume,
+    CutOff,
+    Heal,
+    /// Over once the node leads nearly all that it led at first.
+    AwaitLeaderships,
+    SlowSyncs(#[serde(with = "humantime_serde")] Duration),
+    /// Over once replicas and leaders are even to within 10%.
+    AddNodes(u32),
+    /// Over once the added nodes hold nothing.
+    RetireAdded,
+    /// Over once the stressed node's replicas all exist elsewhere.
+    AwaitRebuild,
+}
+
+impl Scenario {
+    pub(crate) fn has_event(&self, event: Event) -> bool {
+        self.windows.iter().any(|window| window.event == Some(event))
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(!self.windows.is_empty(), "a scenario needs a window");
+        ensure!(self.loads.contains_key(QUIET), "a scenario needs a load named `{QUIET}`");
+        ensure!(!self.repeat || self.duration.is_some(), "`repeat` needs a `duration`");
+        ensure!(self.wave.is_some() || !self.has_event(Event::Wave), "[wave] is missing");
+        for name in self.windows.iter().flat_map(|window| &window.loads) {
+            ensure!(self.loads.contains_key(name), "there is no load named `{name}`");
+        }
+        for (name, load) in &self.loads {
+            let set = load.set.as_ref().and_then(|set| self.sets.get(set));
+            let has_groups = set.is_some_and(|set| set.count > 0);
+            ensure!(has_groups != (name == QUIET), "every load but `{QUIET}` must name a set");
+            let is_filled = set.is_some_and(|set| set.fill_bytes > 0);
+            ensure!(load.read_share == 0.0 || is_filled, "`{name}` reads a set that is not filled");
+            ensure!(load.senders > 0, "`{name}` needs a sender");
+        }
+        Ok(())
+    }
+}
+
+fn uniform() -> f64 {
+    1.0
+}
+
+fn entry_bytes() -> usize {
+    ENTRY_BYTES
+}
+
+fn one() -> usize {
+    1
+}

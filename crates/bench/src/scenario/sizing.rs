@@ -1,0 +1,108 @@
+//! Fits a scenario to the command line and the machine, noting every change for the report.
+
+use super::{Event, Pace, QUIET, Scenario, Window};
+use std::time::Duration;
+
+/// How long `short` lets a window wait for cleanup.
+const SHORT_CLEANUP: Duration = Duration::from_secs(15);
+/// Fewer groups than this would make the busiest quiet ones hot.
+const LEAST_GROUPS: u64 = 2_000;
+
+/// Changes to a scenario.
+#[derive(Debug, Clone, Default)]
+pub struct Overrides {
+    /// Multiplies the groups, the rates and the wave, before the other changes.
+    pub scale: Option<f64>,
+    /// The number of nodes.
+    pub nodes: Option<u32>,
+    /// The number of groups.
+    pub groups: Option<u64>,
+    /// Quiet writes a second, over the whole cluster.
+    pub rate: Option<f64>,
+    /// The length of the whole measurement.
+    pub duration: Option<Duration>,
+    /// Does not wait for the end of cleanup.
+    pub short: bool,
+    /// Flags for every node, which replace the scenario's flags of the same name.
+    pub node_args: Vec<String>,
+}
+
+impl Scenario {
+    /// Applies `overrides`.
+    pub fn adjust(&mut self, overrides: &Overrides) {
+        if let Some(scale) = overrides.scale.filter(|&scale| scale != 1.0) {
+            self.scale(scale);
+        }
+        self.cluster.nodes = overrides.nodes.unwrap_or(self.cluster.nodes);
+        self.cluster.groups = overrides.groups.unwrap_or(self.cluster.groups);
+        if let (Some(rate), Some(quiet)) = (overrides.rate, self.loads.get_mut(QUIET)) {
+            quiet.pace = Pace::PerSecond(rate);
+        }
+        if let Some(duration) = overrides.duration {
+            self.fit_to(duration);
+        }
+        if overrides.short {
+            let cleanups = self.windows.iter_mut().filter(|w| w.event == Some(Event::AwaitCleanup));
+            cleanups.for_each(|window| window.cut_after = Some(SHORT_CLEANUP));
+        }
+        let replaced: Vec<_> = overrides.node_args.iter().map(|arg| flag_name(arg)).collect();
+        self.cluster.node_args.retain(|arg| !replaced.contains(&flag_name(arg)));
+        self.cluster.node_args.extend(overrides.node_args.iter().cloned());
+    }
+
+    /// What the load machines other than the first run: one window, judged after the merge.
+    pub(crate) fn keep_quiet_load_only(&mut self) {
+        self.windows =
+            vec![Window::plain("share", vec![QUIET.into()], self.duration.unwrap_or_default())];
+        self.bars.clear();
+    }
+
+    fn scale(&mut self, scale: f64) {
+        let scaled = |count: usize| (count as f64 * scale).ceil() as usize;
+        self.cluster.groups = (scaled(self.cluster.groups as usize) as u64).max(LEAST_GROUPS);
+        self.cluster.data_times_memory = scaled(self.cluster.data_times_memory as usize) as u64;
+        for set in self.sets.values_mut().filter(|set| !set.led_by_stressed) {
+            set.count = scaled(set.count);
+        }
+        for load in self.loads.values_mut() {
+            match &mut load.pace {
+                Pace::PerSecond(rate) => *rate *= scale,
+                Pace::InFlight(requests) => *requests = scaled(*requests),
+                Pace::TimesFirstWindow(_) => {}
+            }
+            load.senders = scaled(load.senders);
+        }
+        if let Some(wave) = &mut self.wave {
+            (wave.groups, wave.full) = (scaled(wave.groups), scaled(wave.full));
+        }
+        self.sized_down = scale < 1.0;
+        self.notes.push(format!("sized to {scale:.3} of the groups, rates and moves"));
+    }
+
+    /// Lets the last window run to the end. One that waits for an event keeps its meaning, and
+    /// gets a successor for the remaining time.
+    fn fit_to(&mut self, duration: Duration) {
+        self.duration = Some(duration);
+        let Some(last) = self.windows.last_mut().filter(|_| !self.repeat) else { return };
+        if last.event.is_none() {
+            last.lasts = duration;
+        } else {
+            let bars = last.bars.iter().filter(|bar| !bar.figure.starts_with("event.")).cloned();
+            let rest = Window {
+                bars: bars.collect(),
+                ..Window::plain("after", last.loads.clone(), duration)
+            };
+            self.windows.push(rest);
+        }
+    }
+}
+
+impl Window {
+    fn plain(name: &str, loads: Vec<String>, lasts: Duration) -> Window {
+        Window { name: name.into(), loads, event: None, lasts, cut_after: None, bars: Vec::new() }
+    }
+}
+
+fn flag_name(argument: &str) -> &str {
+    argument.split_once('=').map_or(argument, |(name, _)| name)
+}

@@ -1,0 +1,205 @@
+//! The system under test: starting it, reaching it, and stopping it.
+
+use crate::{
+    Setup, etcd,
+    histogram::Histogram,
+    machine::{self, MemoryLimit},
+    monitor::Probe,
+    plan::{Plan, Share},
+    scenario::{Event, Scenario},
+    target::Address,
+};
+use anyhow::{Context, Result, bail, ensure};
+use quillmark_client::{Client, NodeConnection};
+use quillmark_launcher::{LocalCluster, Options};
+use quillmark_proto::{ClusterMap, GetMapRequest};
+use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
+use tempfile::TempDir;
+use tokio::sync::Mutex;
+
+const START_LIMIT: Duration = Duration::from_secs(120);
+
+/// What a run drives.
+#[derive(Debug, Clone)]
+pub enum Against {
+    /// A cluster that the run starts, from this `quillmark` binary.
+    LocalCluster(PathBuf),
+    /// A cluster that is already running, given by some of its client addresses.
+    RunningCluster(Vec<String>),
+    /// Three members of the `etcd` on the `PATH`, which the run starts.
+    Etcd,
+}
+
+pub(crate) struct Subject {
+    pub system: System,
+    pub address: Address,
+    /// The placement at the start.
+    pub map: ClusterMap,
+    pub bare_sync: Histogram,
+    _limits: Vec<MemoryLimit>,
+    /// Last, so that it is deleted once nothing writes to it.
+    _directory: Option<TempDir>,
+}
+
+pub(crate) enum System {
+    Quillmark { client: Client, local: Option<Box<Mutex<LocalCluster>>> },
+    Etcd(etcd::Cluster),
+}
+
+impl Subject {
+    /// Starts or finds the system, and brings `scenario` into line with what it found.
+    pub(crate) async fn start(scenario: &mut Scenario, setup: &Setup) -> Result<Subject> {
+        let binary = match &setup.against {
+            Against::RunningCluster(seeds) => return Subject::find(scenario, seeds, setup).await,
+            Against::LocalCluster(binary) => Some(binary),
+            Against::Etcd => None,
+        };
+        fs::create_dir_all(&setup.data)?;
+        let mut directory = TempDir::with_prefix_in("quillmark-bench-", &setup.data)?;
+        directory.disable_cleanup(setup.keep_data);
+        let path = directory.path();
+        eprintln!("starting a cluster in {}", path.display());
+        if machine::is_in_memory(path) {
+            scenario.notes.push("the data directory is in memory, so syncs are not real".into());
+        }
+        let bare_sync = machine::bare_sync(path)?;
+        if scenario.cluster.memory_mib.is_some() {
+            scenario.notes.push(machine::random_read_limit(path)?);
+        }
+        let subject = match binary {
+            Some(binary) => {
+                let shape = &scenario.cluster;
+                let options = Options::new(binary, path, shape.nodes, shape.groups);
+                Subject::launch(scenario, options, setup).await?
+            }
+            None => Subject::launch_etcd(scenario, &directory).await?,
+        };
+        Ok(Subject { bare_sync, _directory: Some(directory), ..subject })
+    }
+
+    fn new(system: System, address: Address, map: ClusterMap) -> Subject {
+        let bare_sync = Histogram::default();
+        Subject { system, address, map, bare_sync, _limits: Vec::new(), _directory: None }
+    }
+
+    async fn find(scenario: &mut Scenario, seeds: &[String], setup: &Setup) -> Result<Subject> {
+        let subject = Subject::connect(seeds.to_vec(), None, setup).await?;
+        scenario.cluster.nodes = subject.map.nodes.len() as u32;
+        scenario.cluster.groups = subject.map.groups;
+        scenario.cluster.node_args.clear();
+        scenario.notes.push("the cluster was already running, with flags of its own".into());
+        Ok(subject)
+    }
+
+    async fn launch(scenario: &mut Scenario, options: Options, setup: &Setup) -> Result<Subject> {
+        let mut cluster = LocalCluster::start(Options {
+            node_arguments: scenario.cluster.node_args.clone(),
+            proxied: scenario.has_event(Event::CutOff),
+            tls: setup.client.tls.clone(),
+            ..options
+        })
+        .await?;
+        let limits = limit_memory(scenario, &cluster)?;
+        cluster.wait_ready(START_LIMIT).await?;
+        let subject = Subject::connect(cluster.client_addresses(), Some(cluster), setup).await?;
+        Ok(Subject { _limits: limits, ..subject })
+    }
+
+    async fn connect(
+        seeds: Vec<String>,
+        local: Option<LocalCluster>,
+        setup: &Setup,
+    ) -> Result<Subject> {
+        let client = Client::connect(&seeds, setup.client.clone()).await?;
+        let known = client.map();
+        let (nodes, spans) = (known.nodes().to_vec(), known.spans().to_vec());
+        let map = ClusterMap { version: known.version(), groups: known.groups(), nodes, spans };
+        let local = local.map(|cluster| Box::new(Mutex::new(cluster)));
+        let address = Address::Quillmark { seeds, options: Box::new(setup.client.clone()) };
+        Ok(Subject::new(System::Quillmark { client, local }, address, map))
+    }
+
+    async fn launch_etcd(scenario: &mut Scenario, directory: &TempDir) -> Result<Subject> {
+        let has_events = scenario.windows.iter().any(|window| window.event.is_some());
+        let scans = scenario.sets.values().any(|set| set.fill_bytes > 0);
+        ensure!(!has_events && !scans, "etcd is driven with postings only; try `versus`");
+        let cluster = etcd::Cluster::start(directory.path()).await?;
+        scenario.cluster.nodes = cluster.members.len() as u32;
+        scenario.cluster.node_args.clear();
+        scenario.name += " against etcd";
+        scenario.notes.push(etcd::note());
+        let (address, map) =
+            (Address::Etcd(cluster.leader()), cluster.map(scenario.cluster.groups));
+        Ok(Subject::new(System::Etcd(cluster), address, map))
+    }
+
+    /// A lone load machine watches every node; one of many, the leaders that it loads.
+    pub(crate) fn nodes_to_watch(&self, plan: &Plan, share: Share) -> Vec<u32> {
+        match &self.system {
+            System::Etcd(cluster) => (1..=cluster.members.len() as u32).collect(),
+            System::Quillmark { .. } if share.count > 1 => plan.nodes.clone(),
+            System::Quillmark { .. } => {
+                let hosts = self.map.spans.iter().flat_map(|span| span.nodes.iter().copied());
+                hosts.collect::<BTreeSet<u32>>().into_iter().collect()
+            }
+        }
+    }
+
+    pub(crate) async fn probe(&self, node: u32) -> Result<Probe> {
+        Ok(match &self.system {
+            System::Quillmark { .. } => Probe::Quillmark(self.node(node).await?),
+            System::Etcd(cluster) => Probe::Etcd(cluster.members[node as usize - 1].clone()),
+        })
+    }
+
+    pub(crate) async fn node(&self, id: u32) -> Result<NodeConnection> {
+        let (System::Quillmark { client, local }, Address::Quillmark { options, .. }) =
+            (&self.system, &self.address)
+        else {
+            bail!("this needs a Quillmark cluster")
+        };
+        let Some(local) = local else { return Ok(client.node(id).await?) };
+        // The client's map does not know the nodes that were added since.
+        let address = local.lock().await.file().node(id).context("no such node")?.client.clone();
+        Ok(NodeConnection::open(&address, options.tls.as_ref()).await?)
+    }
+
+    pub(crate) async fn current_map(&self, node: u32) -> Result<ClusterMap> {
+        Ok(self.node(node).await?.cluster().get_map(GetMapRequest {}).await?.into_inner())
+    }
+
+    pub(crate) fn local(&self) -> Result<&Mutex<LocalCluster>> {
+        match &self.system {
+            System::Quillmark { local: Some(local), .. } => Ok(local),
+            _ => bail!("this event needs a cluster that the benchmark started itself"),
+        }
+    }
+
+    /// Returns only once a local node exits unasked.
+    pub(crate) async fn crash(&self) -> anyhow::Error {
+        loop {
+            if let Ok(local) = self.local()
+                && let Err(error) = local.lock().await.check_alive()
+            {
+                return error.into();
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    pub(crate) async fn stop(self) -> Result<()> {
+        match self.system {
+            System::Quillmark { local: Some(local), .. } => local.into_inner().kill_all().await?,
+            System::Quillmark { local: None, .. } => {}
+            System::Etcd(cluster) => cluster.stop().await?,
+        }
+        Ok(())
+    }
+}
+
+fn limit_memory(scenario: &Scenario, cluster: &LocalCluster) -> Result<Vec<MemoryLimit>> {
+    let Some(mib) = scenario.cluster.memory_mib else { return Ok(Vec::new()) };
+    let pids = cluster.ids().into_iter().filter_map(|id| cluster.pid(id));
+    let limits: Result<_> = pids.map(|pid| MemoryLimit::impose(pid, mib)).collect();
+    limits.context("this scenario must limit the nodes' memory, which this machine does not allow")
+}

@@ -1,0 +1,107 @@
+//! One set of connections to the system under test, served by a thread of its own.
+//!
+//! With a thread each, a flood of replies to one load cannot delay the timing of another.
+
+use crate::etcd;
+use anyhow::Result;
+use quillmark_client::{Client, Options};
+use quillmark_proto::{OpResult, Reply, Request, refusal::Reason, reply::Outcome, unix_micros};
+use std::{sync::Arc, thread};
+use tokio::{runtime, sync::oneshot};
+
+/// The time allowed to a request that is not timed.
+const UNTIMED_DEADLINE_MICROS: u64 = 10_000_000;
+
+/// How a request ended.
+#[derive(Debug)]
+pub(crate) enum Answer {
+    Done {
+        results: Vec<OpResult>,
+        version: u64,
+    },
+    Busy,
+    /// It had no effect and never will.
+    Refused,
+    Unknown,
+    /// No correct system answers this workload so.
+    Unexpected(String),
+}
+
+/// How to reach the system under test.
+#[derive(Clone)]
+pub(crate) enum Address {
+    Quillmark { seeds: Vec<String>, options: Box<Options> },
+    Etcd(etcd::Leader),
+}
+
+#[derive(Clone)]
+pub(crate) struct Target {
+    connections: Connections,
+    /// The thread ends when the last clone drops this.
+    _thread: Arc<oneshot::Sender<()>>,
+}
+
+#[derive(Clone)]
+enum Connections {
+    Quillmark(Client),
+    Etcd(etcd::Client),
+}
+
+impl Target {
+    pub(crate) async fn connect(address: &Address) -> Result<Target> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let connecting = runtime.spawn(Connections::open(address.clone()));
+        let (keep, dropped) = oneshot::channel();
+        thread::Builder::new()
+            .name("bench-client".into())
+            .spawn(move || runtime.block_on(dropped))?;
+        Ok(Target { connections: connecting.await??, _thread: Arc::new(keep) })
+    }
+
+    /// Sends `request` without blocking, and calls `done` once, soon after its deadline at most.
+    pub(crate) fn submit(&self, request: Request, done: impl FnOnce(Answer) + Send + 'static) {
+        match &self.connections {
+            Connections::Quillmark(client) => client.submit(request, |reply| done(reply.into())),
+            Connections::Etcd(client) => client.submit(request, done),
+        }
+    }
+
+    /// Runs a request that is not timed.
+    pub(crate) async fn call(&self, request: Request) -> Answer {
+        let deadline_unix_micros = unix_micros() + UNTIMED_DEADLINE_MICROS;
+        let (sender, answer) = oneshot::channel();
+        self.submit(Request { deadline_unix_micros, ..request }, |answer| {
+            drop(sender.send(answer))
+        });
+        answer.await.unwrap_or(Answer::Unknown)
+    }
+}
+
+impl Connections {
+    async fn open(address: Address) -> Result<Connections> {
+        Ok(match address {
+            Address::Quillmark { seeds, options } => {
+                // Every BUSY must be the node's own, and must be seen. Deadlines bound what waits.
+                let options = Options { retry_busy: false, max_in_flight: 1 << 24, ..*options };
+                Connections::Quillmark(Client::connect(seeds, options).await?)
+            }
+            Address::Etcd(leader) => Connections::Etcd(etcd::Client::connect(leader).await?),
+        })
+    }
+}
+
+impl From<Reply> for Answer {
+    fn from(Reply { outcome, version, .. }: Reply) -> Answer {
+        match outcome {
+            Some(Outcome::Done(done)) => Answer::Done { results: done.results, version },
+            Some(Outcome::Refusal(refusal)) => match refusal.reason() {
+                Reason::Busy => Answer::Busy,
+                Reason::Expired | Reason::NotLeader => Answer::Refused,
+                Reason::OutcomeUnknown => Answer::Unknown,
+                _ => Answer::Unexpected(format!("{refusal:?}")),
+            },
+            // A new entry can only exist already if a posting ran twice, or ran though refused.
+            other => Answer::Unexpected(format!("{other:?}")),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! `quillmark bench`
+
+use crate::target::credentials;
+use anyhow::{Context, Result, ensure};
+use quillmark_bench::{Against, Overrides, Record, Report, Scenario, Setup, Share};
+use quillmark_client::Options;
+use std::{env, fs, path::PathBuf, time::Duration};
+
+/// Enough for the proxies of the `cut-off` scenario. The load has threads of its own.
+const RUNTIME_THREADS: usize = 4;
+/// Certificates for this many nodes beyond the founders, for scenarios that add some.
+const SPARE_NODES: u32 = 16;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    merge: Option<Merge>,
+    #[arg(default_value = "storm", help = scenario_help())]
+    scenario: String,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    size: Size,
+    #[command(flatten)]
+    system: System,
+}
+
+#[derive(clap::Subcommand)]
+enum Merge {
+    /// Join the --json files of all the shares of a run into one report
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(clap::Args)]
+struct Output {
+    /// Also write the figures, the verdicts and the raw record here
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Also write a page with a plot of latency over time
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Changing the scenario")]
+struct Size {
+    /// Multiply the groups, rates and moves by this [default: what fits this machine, 1 at most]
+    #[arg(long)]
+    scale: Option<f64>,
+    /// How many nodes to start
+    #[arg(long, conflicts_with = "cluster")]
+    nodes: Option<u32>,
+    /// How many groups they hold
+    #[arg(long, conflicts_with = "cluster")]
+    groups: Option<u64>,
+    /// Quiet writes a second, over the whole cluster
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Measure for this long in all, by stretching or cutting the last window
+    #[arg(long, value_parser = humantime::parse_duration)]
+    duration: Option<Duration>,
+    /// Do not wait for the end of cleanup
+    #[arg(long)]
+    short: bool,
+    /// Pass a flag to every node, as in --node-arg=--workers=4; it replaces the scenario's
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, conflicts_with = "cluster")]
+    node_arg: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Choosing the cluster")]
+struct System {
+    /// Keep the cluster's data in a new directory under this one [default: the temporary one]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Leave that directory, with the nodes' logs, in place afterwards
+    #[arg(long)]
+    keep_data: bool,
+    /// Start the nodes from another build
+    #[arg(long, value_name = "FILE", group = "subject")]
+    node_binary: Option<PathBuf>,
+    /// Start three members of another system instead
+    #[arg(long, value_name = "SYSTEM", value_parser = ["etcd"], group = "subject")]
+    against: Option<String>,
+    /// Drive a cluster that is already running, and that nothing else writes to
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', group = "subject")]
+    cluster: Vec<String>,
+    /// Use mutual TLS. For a cluster that the benchmark starts, missing certificates are made
+    #[arg(long, value_name = "CERTDIR", conflicts_with = "against")]
+    tls: Option<PathBuf>,
+    /// Be one of COUNT load machines, numbered from 0, all given the same other flags
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["cluster", "start_at", "duration"])]
+    share: Option<Share>,
+    /// Begin the warm-up then. Leave time for writing to every group first
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start_at: Option<u64>,
+    /// Let each batch of requests wait this long to grow, where packets are scarce
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    linger: Duration,
+}
+
+pub(crate) fn run(Arguments { merge, scenario, output, size, system }: Arguments) -> Result<()> {
+    if let Some(Merge::Merge { files, output }) = merge {
+        let read = |path: &PathBuf| {
+            let record = fs::read_to_string(path).map_err(Into::into);
+            let record = record.and_then(|text| Record::from_json(&text));
+            record.with_context(|| format!("cannot read {}", path.display()))
+        };
+        return output.publish(Record::merge(files.iter().map(read).collect::<Result<_>>()?)?);
+    }
+    let mut scenario = Scenario::load(&scenario)?;
+    let mut overrides = size.into_overrides()?;
+    if system.cluster.is_empty() {
+        overrides.scale.get_or_insert_with(quillmark_bench::fitting_scale);
+        if let Some(directory) = &system.tls {
+            quillmark_tls::generate(directory, 1..=overrides.nodes.unwrap_or(0) + SPARE_NODES)?;
+            overrides.node_args.push(format!("--tls={}", directory.display()));
+        }
+    }
+    scenario.adjust(&overrides);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(RUNTIME_THREADS).enable_all().build()?;
+    output.publish(runtime.block_on(quillmark_bench::run(scenario, &system.into_setup()?))?)
+}
+
+fn scenario_help() -> String {
+    format!("A TOML file, or one of: {}", quillmark_bench::built_in_names().join(", "))
+}
+
+impl Size {
+    fn into_overrides(self) -> Result<Overrides> {
+        let Size { scale, nodes, groups, rate, duration, short, node_arg } = self;
+        let is_positive = scale.into_iter().chain(rate).all(|it| it > 0.0 && it.is_finite());
+        ensure!(is_positive, "--scale and --rate must be above 0");
+        Ok(Overrides { scale, nodes, groups, rate, duration, short, node_args: node_arg })
+    }
+}
+
+impl System {
+    fn into_setup(self) -> Result<Setup> {
+        let against = match (self.against, self.node_binary) {
+            (Some(_), _) => Against::Etcd,
+            (_, Some(binary)) => Against::LocalCluster(binary),
+            _ if self.cluster.is_empty() => Against::LocalCluster(env::current_exe()?),
+            _ => Against::RunningCluster(self.cluster),
+        };
+        let tls = self.tls.as_deref().map(credentials).transpose()?;
+        Ok(Setup {
+            against,
+            data: self.data.unwrap_or_else(env::temp_dir),
+            keep_data: self.keep_data,
+            client: Options { tls, linger: self.linger, ..Options::default() },
+            share: self.share.unwrap_or(Share::WHOLE),
+            start_at: self.start_at,
+        })
+    }
+}
+
+impl Output {
+    fn publish(self, record: Record) -> Result<()> {
+        let report = Report::new(record);
+        print!("{report}");
+        let write = |path: PathBuf, contents: String| {
+            fs::write(&path, contents).with_context(|| format!("cannot write {}", path.display()))
+        };
+        if let Some(path) = self.json {
+            write(path, report.to_json()?)?;
+        }
+        if let Some(path) = self.html {
+            write(path, report.to_html())?;
+        }
+        if !report.passed() {
+            // The report has said why, and its headline is to stay the last line.
+            std::process::exit(1);
+        }
+        Ok(())
+    }
+}
