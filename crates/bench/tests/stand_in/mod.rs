@@ -1,0 +1,156 @@
+//! One process in memory that answers for a whole cluster, and can be told to misbehave.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
+use quillmark_proto::{
+    cluster_server::{Cluster, ClusterServer},
+    ledger_server::{Ledger, LedgerServer},
+    op::Kind,
+    refusal::Reason,
+    reply::Outcome,
+    *,
+};
+use std::{collections::HashMap, sync::Arc};
+use tonic::{Response, Status, Streaming, transport::server::TcpIncoming};
+
+const NODES: u32 = 3;
+const GROUPS_EACH: u64 = 20;
+/// A fault strikes every so many postings: often, since entries are read back only by sample.
+const FAULT_PERIOD: u64 = 5;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Fault {
+    None,
+    /// Allowed.
+    Refuses,
+    ForgetsPosting,
+    ForgetsEntries,
+    AppliesRefused,
+    AddsTwice,
+}
+
+#[derive(Clone)]
+struct StandIn {
+    address: String,
+    fault: Fault,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    postings: u64,
+    accounts: HashMap<Bytes, Account>,
+}
+
+#[derive(Default, Clone)]
+struct Account {
+    balance: u64,
+    entries: HashMap<Bytes, Bytes>,
+}
+
+/// Serves until the runtime ends, and returns its address.
+pub(crate) fn serve(fault: Fault) -> String {
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
+    let address = incoming.local_addr().unwrap().to_string();
+    let stand_in = StandIn { address: address.clone(), fault, state: Arc::default() };
+    let server = tonic::transport::Server::builder()
+        .add_service(LedgerServer::new(stand_in.clone()))
+        .add_service(ClusterServer::new(stand_in));
+    tokio::spawn(server.serve_with_incoming(incoming));
+    address
+}
+
+impl StandIn {
+    fn answer(&self, request: quillmark_proto::Request) -> Reply {
+        let mut state = self.state.lock();
+        state.postings += u64::from(request.writes());
+        let is_preloaded = state.postings > u64::from(NODES) * GROUPS_EACH;
+        let strikes =
+            is_preloaded && request.writes() && state.postings.is_multiple_of(FAULT_PERIOD);
+        let fault = if strikes { self.fault } else { Fault::None };
+
+        let stored = state.accounts.entry(request.account).or_default();
+        let mut account = stored.clone();
+        let kinds = request.ops.into_iter().filter_map(|op| op.kind);
+        let results = kinds.map(|kind| account.run(kind, fault)).collect();
+        let version = account.balance;
+        if !matches!(fault, Fault::Refuses | Fault::ForgetsPosting) {
+            *stored = account;
+        }
+        let outcome = match fault {
+            Fault::Refuses | Fault::AppliesRefused => {
+                Outcome::Refusal(Refusal::new(Reason::Busy, ""))
+            }
+            _ => Outcome::Done(Done { results }),
+        };
+        Reply { tag: request.tag, outcome: Some(outcome), version }
+    }
+}
+
+impl Account {
+    fn run(&mut self, kind: Kind, fault: Fault) -> OpResult {
+        let value = match kind {
+            Kind::Add(_) => {
+                self.balance += if fault == Fault::AddsTwice { 2 } else { 1 };
+                Some(self.balance.to_string().into())
+            }
+            Kind::Get(get) if get.key == "balance" => Some(self.balance.to_string().into()),
+            Kind::Get(get) => self.entries.get(&get.key).cloned(),
+            Kind::Put(put) if fault != Fault::ForgetsEntries => {
+                self.entries.insert(put.key, put.value)
+            }
+            _ => None,
+        };
+        OpResult { value, ..OpResult::default() }
+    }
+}
+
+type Answered<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Ledger for StandIn {
+    type PipelineStream = BoxStream<'static, Result<ReplyBatch, Status>>;
+
+    async fn execute(&self, _: tonic::Request<Request>) -> Answered<Reply> {
+        Err(Status::unimplemented("the benchmark uses Pipeline"))
+    }
+
+    async fn pipeline(
+        &self,
+        call: tonic::Request<Streaming<RequestBatch>>,
+    ) -> Answered<Self::PipelineStream> {
+        let this = self.clone();
+        let replies = call.into_inner().map(move |batch| {
+            Ok(ReplyBatch {
+                replies: batch?.requests.into_iter().map(|it| this.answer(it)).collect(),
+            })
+        });
+        Ok(Response::new(replies.boxed()))
+    }
+}
+
+#[tonic::async_trait]
+impl Cluster for StandIn {
+    type MoveStream = BoxStream<'static, Result<Removed, Status>>;
+
+    async fn get_map(&self, _: tonic::Request<GetMapRequest>) -> Answered<ClusterMap> {
+        let node = |id| Node { id, client_address: self.address.clone() };
+        let span = |index: u32| Span {
+            start: u64::from(index) * GROUPS_EACH,
+            end: u64::from(index + 1) * GROUPS_EACH,
+            nodes: (0..3).map(|step| (index + step) % NODES + 1).collect(),
+        };
+        let (nodes, spans) = ((1..=NODES).map(node).collect(), (0..NODES).map(span).collect());
+        let groups = u64::from(NODES) * GROUPS_EACH;
+        Ok(Response::new(ClusterMap { version: 1, groups, nodes, spans }))
+    }
+
+    async fn r#move(&self, _: tonic::Request<MoveRequest>) -> Answered<Self::MoveStream> {
+        Err(Status::unimplemented("there is nowhere to move to"))
+    }
+
+    async fn get_status(&self, _: tonic::Request<GetStatusRequest>) -> Answered<NodeStatus> {
+        Ok(Response::new(NodeStatus::default()))
+    }
+}
