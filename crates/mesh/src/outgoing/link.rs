@@ -21,6 +21,10 @@ use std::{
 };
 use tokio::{sync::Notify, time::timeout};
 
+/// A link that sent a frame this recently is busy. Its task then does the writing, which gathers
+/// more messages into each frame and leaves the callers to their own work.
+const BUSY_WITHIN: Duration = Duration::from_micros(250);
+
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
     pub(crate) address: String,
@@ -97,7 +101,7 @@ impl Link {
             Turn::Free(writer)
                 if !shared.options.write_through
                     || state.outbox.fills_a_frame()
-                    || writer.rested() < shared.linger() =>
+                    || writer.rested() < shared.linger().max(BUSY_WITHIN) =>
             {
                 self.hand_over(state, writer);
             }
