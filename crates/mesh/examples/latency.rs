@@ -37,7 +37,6 @@ struct Case {
     tls: bool,
     /// Whether 1 MiB appends also keep the first link full.
     hot: bool,
-    through: bool,
 }
 
 /// Notes the delay of each quiet message, whose term is the time at which it was sent.
@@ -74,7 +73,6 @@ fn start(id: NodeId, case: Case, certificates: &Path) -> Node {
     let options = Options {
         tls: case.tls.then(|| Identity::load(certificates, Role::Node(id)).unwrap()),
         linger: Duration::from_micros(case.linger_micros),
-        write_through: case.through,
         ..Options::default()
     };
     let (telemetry, delays) = (Arc::new(Telemetry::new()), Arc::new(Delays::default()));
@@ -186,8 +184,6 @@ fn main() {
         Case { hot: true, ..light },
         Case { hot: true, tls: true, ..light },
     ] {
-        for through in [false, true] {
-            measure(Case { through, ..case }, certificates.path());
-        }
+        measure(case, certificates.path());
     }
 }

@@ -16,14 +16,13 @@ pub struct Options {
     /// A link whose data gets nowhere for this long is dialed afresh, rather than left to TCP's
     /// ever longer pauses.
     pub stall_timeout: Duration,
-    /// How long either end waits for the other to prove who it is.
+    /// How long either end waits for the other to prove who it is. A whole cluster's TLS handshakes
+    /// can take a node seconds, and timing them out would only make it start over.
     pub handshake_timeout: Duration,
     /// A bulk stream fails when a send or a receive makes no progress for this long.
     pub bulk_timeout: Duration,
     /// The most incoming connections at once. Any more are closed unread.
     pub connection_limit: usize,
-    /// Whether a caller that finds a link idle writes to its socket itself.
-    pub write_through: bool,
 }
 
 impl Default for Options {
@@ -33,10 +32,9 @@ impl Default for Options {
             linger: Duration::ZERO,
             idle_timeout: Duration::from_secs(10),
             stall_timeout: Duration::from_millis(1500),
-            handshake_timeout: Duration::from_secs(3),
+            handshake_timeout: Duration::from_secs(10),
             bulk_timeout: Duration::from_secs(15),
             connection_limit: 4096,
-            write_through: true,
         }
     }
 }

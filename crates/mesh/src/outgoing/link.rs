@@ -99,8 +99,7 @@ impl Link {
                 shared.runtime.spawn(task::run(self.clone(), shared.clone()));
             }
             Turn::Free(writer)
-                if !shared.options.write_through
-                    || state.outbox.fills_a_frame()
+                if state.outbox.fills_a_frame()
                     || writer.rested() < shared.linger().max(BUSY_WITHIN) =>
             {
                 self.hand_over(state, writer);
