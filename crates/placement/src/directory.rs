@@ -1,11 +1,16 @@
 //! Which nodes keep the directory.
 
-use crate::zones::Zones;
-use quillmark_model::NodeId;
+use crate::{
+    REPLICAS,
+    draft::{Draft, wanted_on},
+    quorum::wants_majority,
+    zones::Zones,
+};
+use quillmark_model::{NodeId, Replicas};
 
-/// The members for a cluster of `nodes` nodes: zones apart first, then in the order of `candidates`.
-pub(crate) fn choose(zones: &Zones, mut candidates: Vec<NodeId>, nodes: usize) -> Vec<NodeId> {
-    let size = if nodes >= 5 && candidates.len() >= 5 { 5 } else { 3 };
+/// Five of `candidates`, or three if there are fewer: zones apart first, and then in order.
+pub(crate) fn choose(zones: &Zones, mut candidates: Vec<NodeId>) -> Vec<NodeId> {
+    let size = if candidates.len() >= 5 { 5 } else { REPLICAS };
     let mut chosen: Vec<NodeId> = Vec::new();
     while chosen.len() < size {
         let company =
@@ -17,4 +22,37 @@ pub(crate) fn choose(zones: &Zones, mut candidates: Vec<NodeId>, nodes: usize) -
         chosen.push(candidates.remove(best));
     }
     chosen
+}
+
+impl Draft<'_> {
+    /// Brings the directory to its full size on nodes that stay, changing as little as it can.
+    pub(crate) fn mend_directory(&mut self) {
+        let old = &self.map.directory;
+        if old.moving.is_some() && !old.wanted.iter().any(|&id| self.map.is_void(id)) {
+            return;
+        }
+        let chosen = choose(&Zones::of(&self.map.nodes), self.directory_candidates());
+        let kept = old.wanted.iter().copied().filter(|id| chosen.contains(&id.node()));
+        let added = chosen.iter().filter(|&&node| wanted_on(old, node).is_none());
+        let wanted: Replicas = kept.chain(added.map(|&node| self.new_replica(node))).collect();
+        if wanted.len() >= REPLICAS && wanted != old.wanted {
+            let new = self.wanting(old, wanted);
+            if wants_majority(&new, |id| self.is_sound(id)) {
+                self.map.directory = new;
+            }
+        }
+    }
+
+    /// Its members, those that are up first, and then the nodes that could become members.
+    fn directory_candidates(&self) -> Vec<NodeId> {
+        let directory = &self.map.directory;
+        let members = directory.wanted.iter().map(|id| id.node());
+        let mut candidates: Vec<NodeId> =
+            members.filter(|node| self.map.nodes[node].standing.stays()).collect();
+        candidates.sort_by_key(|&node| self.is_down(node));
+        let others = self.map.nodes.keys().copied();
+        candidates
+            .extend(others.filter(|&node| self.is_open(node) && self.admits(directory, node)));
+        candidates
+    }
 }

@@ -1,9 +1,10 @@
 //! The first map, and the record of it that every later map keeps.
 
 use crate::{
-    Invalid, Location, Map, NodeRecord, REPLICAS, Span, layout,
+    Invalid, Location, Map, NodeRecord, REPLICAS, Span, directory, layout,
     spans::Spans,
     validate::{MOST_GROUPS, is_admissible, require},
+    zones::Zones,
 };
 use quillmark_model::{
     Assignment, BootId, ClusterId, DIRECTORY, DiskId, Founding, GroupId, NodeId, ReplicaId,
@@ -71,10 +72,9 @@ impl Map {
             let sound = is_admissible(*node, location) && nodes.insert(*node, record).is_none();
             require(sound, Invalid::Node(*node))?;
         }
-        let zones = crate::zones::Zones::of(&nodes);
+        let zones = Zones::of(&nodes);
         let spans = founding_spans(layout::shares(&zones, groups, peers));
-        let directory =
-            settled(crate::directory::choose(&zones, nodes.keys().copied().collect(), nodes.len()));
+        let directory = settled(directory::choose(&zones, zones.nodes().collect()));
         let founding = FoundingRecord {
             cluster,
             peers,

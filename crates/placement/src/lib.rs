@@ -15,11 +15,18 @@
 mod command;
 mod delta;
 mod directory;
+mod draft;
 mod founding;
 mod layout;
 mod map;
+mod moves;
 mod node;
+mod plan;
+mod quorum;
+mod rebalance;
 mod spans;
+mod standing;
+mod survey;
 mod validate;
 mod zones;
 
@@ -30,22 +37,10 @@ pub use delta::Delta;
 pub use founding::{DEFAULT_PEERS, Founder};
 pub use map::{Load, Map};
 pub use node::{Location, NodeRecord, Standing};
+pub use plan::plan;
+pub use rebalance::{MOST_ARRIVING, rebalance};
 pub use spans::Span;
 pub use validate::Invalid;
 
 /// How many replicas a data group has, and so the fewest nodes that a cluster can have.
 pub const REPLICAS: usize = 3;
-
-/// Turns `commands` into at most one delta, and one answer each.
-pub fn plan(
-    _: &Map,
-    commands: &[Command],
-    _: &Conditions,
-) -> (Option<Delta>, Vec<Result<Outcome, Refused>>) {
-    (None, commands.iter().map(|_| Err(Refused::TooManyMoves)).collect())
-}
-
-/// The next step of repair or evening out, if there is one.
-pub fn rebalance(_: &Map, _: &Conditions) -> Option<Delta> {
-    None
-}

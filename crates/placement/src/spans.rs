@@ -34,6 +34,13 @@ impl Span {
         Span { groups, ..self.clone() }
     }
 
+    /// Splits off the first `most` groups, which may leave this span empty.
+    pub(crate) fn take_front(&mut self, most: u64) -> Span {
+        let start = self.groups.start;
+        self.groups.start += most.min(self.count());
+        self.over(start..self.groups.start)
+    }
+
     fn placed_like(&self, other: &Span) -> bool {
         self.assignment == other.assignment && self.pins == other.pins
     }

@@ -115,8 +115,9 @@ impl Map {
         let is_new = |id: &ReplicaId| id.version() == self.version;
         let same_wanted = old.wanted.len() == new.wanted.len()
             && old.wanted.iter().all(|id| new.wanted.contains(id));
-        let marked = new.moving == Some(self.version)
-            || same_wanted && (new.moving.is_none() || new.moving == old.moving);
+        let same_move = (new.moving, &new.leaving) == (old.moving, &old.leaving);
+        let marked =
+            new.moving == Some(self.version) || same_wanted && (same_move || new.moving.is_none());
         let sound = marked
             && old.wanted.iter().all(|&id| new.replicas().any(|kept| kept == id))
             && new.wanted.iter().all(|id| is_new(id) || old.wanted.contains(id))

@@ -1,0 +1,42 @@
+//! From commands to the next delta.
+
+use crate::{Command, Conditions, Delta, Map, Outcome, Refused, draft::Draft};
+
+/// Turns `commands` into at most one delta, and one answer each. Each command sees the effects of
+/// those before it, so every answer, even a refusal, holds only once the delta is committed.
+pub fn plan(
+    map: &Map,
+    commands: &[Command],
+    conditions: &Conditions,
+) -> (Option<Delta>, Vec<Result<Outcome, Refused>>) {
+    let mut draft = Draft::new(map, conditions);
+    let mut attempt = |command| {
+        let mut attempt = draft.clone();
+        let outcome = attempt.obey(command)?;
+        draft = attempt;
+        Ok(outcome)
+    };
+    let answers = commands.iter().map(&mut attempt).collect();
+    draft.finish_retirements();
+    (draft.into_delta(), answers)
+}
+
+impl Draft<'_> {
+    fn obey(&mut self, command: &Command) -> Result<Outcome, Refused> {
+        match command {
+            Command::Move { groups, from, to, move_id } => {
+                return self.start_move(groups, *from, *to, *move_id).map(Outcome::Moving);
+            }
+            Command::Done(reports) => self.finish_moves(reports)?,
+            Command::Join { node, location, disk, replaces } => {
+                self.join(*node, location, *disk, *replaces)?
+            }
+            Command::Drain(node) => self.drain(*node)?,
+            Command::Resume(node) => self.resume(*node)?,
+            Command::Retire(node) => self.retire(*node)?,
+            Command::Lose(node) => self.lose(*node)?,
+            Command::PauseRebalancer(paused) => self.map.rebalancer.paused = *paused,
+        }
+        Ok(Outcome::Recorded)
+    }
+}

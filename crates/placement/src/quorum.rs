@@ -1,0 +1,50 @@
+//! Whether a group can count on a majority, as far as the map can tell.
+
+use crate::{Map, REPLICAS, Refused, draft::Draft, map::is_arriving};
+use quillmark_model::{Assignment, DIRECTORY, NodeId, ReplicaId};
+
+/// Whether a majority of a data group's voters are `sound`. In mid-move the map cannot know who
+/// the voters are, so this must hold for every set that they may have passed through.
+pub(crate) fn has_majority(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
+    let sound_throughout =
+        assignment.wanted.iter().filter(|&&id| sound(id) && !is_arriving(assignment, id));
+    let mut unsound_nodes = assignment.replicas().filter(|&id| !sound(id)).map(ReplicaId::node);
+    let first = unsound_nodes.next();
+    sound_throughout.count() * 2 > REPLICAS || unsound_nodes.all(|node| Some(node) == first)
+}
+
+/// Whether a majority of the wanted replicas are `sound`. That is enough to ask of the directory,
+/// whose present voters prove their majority by committing the delta.
+pub(crate) fn wants_majority(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
+    assignment.wanted.iter().filter(|&&id| sound(id)).count() * 2 > assignment.wanted.len()
+}
+
+impl Draft<'_> {
+    /// Refuses if a group needs `node` for its majority, given which others are `sound`.
+    pub(crate) fn check_spare(
+        &self,
+        node: NodeId,
+        sound: impl Fn(ReplicaId) -> bool,
+    ) -> Result<(), Refused> {
+        let sound = |id: ReplicaId| id.node() != node && sound(id);
+        for (group, assignment) in self.map.assignments() {
+            let safe = !holds(&self.map, assignment, node)
+                || match group {
+                    DIRECTORY => wants_majority(assignment, sound),
+                    _ => has_majority(assignment, sound),
+                };
+            if !safe {
+                let other = assignment.replicas().find(|&id| id.node() != node && !sound(id));
+                return Err(Refused::CostsMajority {
+                    group,
+                    other: other.map_or(node, ReplicaId::node),
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn holds(map: &Map, assignment: &Assignment, node: NodeId) -> bool {
+    assignment.replicas().any(|id| id.node() == node && !map.is_void(id))
+}

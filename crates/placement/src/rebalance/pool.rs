@@ -1,0 +1,61 @@
+//! The groups that evening out may draw on, sorted by the trio of nodes that holds them.
+
+use crate::{Span, draft::Draft, layout::Trio, survey::trio};
+use quillmark_model::NodeId;
+use std::collections::BTreeMap;
+
+/// However many spans there are, there are only a few trios to each node.
+pub(super) struct Pool(BTreeMap<Trio, Vec<Span>>);
+
+impl Pool {
+    /// The groups that are healthy and not moving.
+    pub(super) fn of(draft: &Draft) -> Pool {
+        let mut pool: BTreeMap<Trio, Vec<Span>> = BTreeMap::new();
+        for span in draft.map.spans().filter(|span| span.assignment.moving.is_none()) {
+            let mut nodes = trio(&span.assignment);
+            nodes.sort_unstable();
+            pool.entry(nodes).or_default().push(span.clone());
+        }
+        let healthy =
+            |node: NodeId| draft.map.nodes[&node].standing.stays() && !draft.is_down(node);
+        pool.retain(|nodes, _| nodes.iter().copied().all(healthy));
+        Pool(pool)
+    }
+
+    pub(super) fn trios(&self) -> impl Iterator<Item = Trio> {
+        self.0.keys().copied()
+    }
+
+    pub(super) fn has(&self, trio: Trio, suits: impl Fn(&Span) -> bool) -> bool {
+        self.0[&trio].iter().any(suits)
+    }
+
+    /// Takes up to `count` of a trio's groups from the spans that `rank` ranks: the highest first,
+    /// and among equals the longest.
+    pub(super) fn take(
+        &mut self,
+        trio: Trio,
+        count: u64,
+        rank: impl Fn(&Span) -> Option<bool>,
+    ) -> Vec<Span> {
+        let spans = self.0.entry(trio).or_default();
+        spans.sort_by_cached_key(|span| (rank(span), span.count()));
+        take_groups(spans, count, |span| rank(span).is_some())
+    }
+}
+
+/// Takes up to `count` groups, from the last of `spans` backwards for as long as they suit.
+pub(super) fn take_groups(
+    spans: &mut Vec<Span>,
+    mut count: u64,
+    suits: impl Fn(&Span) -> bool,
+) -> Vec<Span> {
+    let mut taken = Vec::new();
+    while let Some(span) = spans.last_mut().filter(|span| count > 0 && suits(span)) {
+        let front = span.take_front(count);
+        count -= front.count();
+        taken.push(front);
+        spans.pop_if(|span| span.count() == 0);
+    }
+    taken
+}

@@ -1,0 +1,113 @@
+use crate::cluster::{Cluster, nodes_of};
+use quillmark_model::{GroupId, NodeId, ReplicaId};
+use quillmark_placement::{Command, MOST_GROUPS_PER_COMMAND, Outcome, Refused, Removal};
+use std::time::Duration;
+
+/// Groups 0 to 99 are on nodes 1, 2 and 3, in that order.
+pub(crate) fn five_nodes() -> Cluster {
+    Cluster::new(5, 6000, 0)
+}
+
+pub(crate) fn moving(groups: &[GroupId], from: NodeId, to: NodeId) -> Command {
+    Command::Move { groups: groups.to_vec(), from, to, move_id: None }
+}
+
+fn named(groups: &[GroupId], from: NodeId, to: NodeId) -> Command {
+    Command::Move { groups: groups.to_vec(), from, to, move_id: Some([9; 16]) }
+}
+
+fn removing(group: GroupId, replica: Option<ReplicaId>) -> Result<Outcome, Refused> {
+    Ok(Outcome::Moving(vec![Removal { group, replica }]))
+}
+
+#[test]
+fn a_replica_vanishes_only_when_its_own_move_is_done() {
+    let mut cluster = five_nodes();
+    let old = ReplicaId::new(2, 1);
+    assert_eq!(cluster.run(moving(&[5, 5], 2, 4)), removing(5, Some(old)));
+    assert_eq!(nodes_of(cluster.map.assignment(5).unwrap()), [1, 4, 3]);
+    cluster.run(Command::Done(vec![(5, 1), (5, 3), (6, 2), (9999, 2)])).unwrap();
+    assert_eq!(cluster.map.replica_on(5, 2), Some(old));
+    cluster.run(Command::Done(vec![(5, 2)])).unwrap();
+    assert_eq!(cluster.map.replica_on(5, 2), None);
+}
+
+#[test]
+fn a_bad_move_changes_nothing() {
+    let mut cluster = five_nodes();
+    for (command, refused) in [
+        (moving(&[0], 9, 4), Refused::UnknownNode(9)),
+        (moving(&[0], 1, 9), Refused::UnknownNode(9)),
+        (moving(&[0, 6000], 1, 4), Refused::UnknownGroup(6000)),
+        (moving(&[0], 1, 1), Refused::SameNode),
+        (moving(&[0, 100], 1, 4), Refused::AlreadyOnNode { group: 100, node: 4 }),
+        (moving(&[0], 4, 5), Refused::NotOnNode { group: 0, node: 4 }),
+        (moving(&[0; MOST_GROUPS_PER_COMMAND + 1], 1, 4), Refused::TooManyGroups),
+    ] {
+        assert_eq!(cluster.run(command), Err(refused));
+    }
+    assert_eq!(Cluster::new(3, 1, 0).run(moving(&[0], 1, 0)), Err(Refused::NowhereToPut(0)));
+    cluster.conditions.down.extend([2, 4]);
+    assert_eq!(cluster.run(moving(&[0], 1, 4)), Err(Refused::CostsMajority { group: 0, other: 4 }));
+}
+
+#[test]
+fn a_moving_group_accepts_only_the_same_removal() {
+    let mut cluster = five_nodes();
+    let first = cluster.run(moving(&[0], 1, 4));
+    assert_eq!(cluster.run(moving(&[0], 1, 4)), first);
+    assert_eq!(cluster.run(moving(&[0], 1, 0)), first);
+    for other in [moving(&[0], 1, 5), moving(&[0, 1], 2, 5), moving(&[0], 4, 1)] {
+        assert_eq!(cluster.run(other), Err(Refused::AlreadyMoving(0)));
+    }
+    assert_eq!(cluster.map.version(), 2);
+}
+
+#[test]
+fn a_late_copy_cannot_undo_a_later_move() {
+    let mut cluster = five_nodes();
+    cluster.run(named(&[0, 1], 1, 4)).unwrap();
+    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, Some(ReplicaId::new(1, 1))));
+    assert_eq!(cluster.run(named(&[2], 1, 4)), Err(Refused::MoveIdReused));
+    cluster.complete_moves();
+    cluster.run(moving(&[0], 4, 1)).unwrap();
+    cluster.complete_moves();
+    cluster.conditions.now += Duration::from_secs(3600);
+    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, None));
+    cluster.conditions.now += Duration::from_secs(1);
+    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, Some(ReplicaId::new(1, 4))));
+}
+
+#[test]
+fn the_planner_spreads_a_move_over_nodes_that_are_up() {
+    let held = |cluster: &Cluster| -> Vec<GroupId> {
+        cluster.map.spans_of(1).flat_map(|span| span.groups.clone()).step_by(3).collect()
+    };
+    let mut cluster = five_nodes();
+    cluster.run(moving(&held(&cluster), 1, 0)).unwrap();
+    assert!(cluster.map.loads().values().skip(1).all(|load| (200..=400).contains(&load.arriving)));
+
+    let mut cluster = Cluster::new(60, 120_000, 3);
+    cluster.conditions.down.insert(4);
+    cluster.run(moving(&held(&cluster), 1, 0)).unwrap();
+    assert_eq!(cluster.map.loads()[&4].arriving, 0);
+    assert!(cluster.most_peers() <= 12 && cluster.least_spread() == 3);
+}
+
+#[test]
+fn spans_merge_again_as_scattered_reports_arrive() {
+    let mut cluster = five_nodes();
+    let founded = cluster.map.clone();
+    let groups: Vec<GroupId> =
+        (0..1200).filter(|&group| founded.replica_on(group, 5).is_none()).collect();
+    cluster.run(moving(&groups, 1, 5)).unwrap();
+    for parity in [0, 1] {
+        let reports = groups.iter().filter(|&group| group % 2 == parity).map(|&group| (group, 2));
+        cluster.run(Command::Done(reports.collect())).unwrap();
+    }
+    assert_eq!(cluster.map.spans().count(), 60);
+    assert_eq!(
+        cluster.map.changed_since(&founded).into_iter().flatten().collect::<Vec<_>>(),
+        groups
+    );
+}

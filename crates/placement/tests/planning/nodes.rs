@@ -1,0 +1,85 @@
+use crate::{
+    cluster::{Cluster, nodes_of},
+    moves::{five_nodes, moving},
+};
+use quillmark_model::{DIRECTORY, ReplicaId};
+use quillmark_placement::{Command, Refused, Standing};
+
+fn costs_majority(cluster: &mut Cluster, command: Command) -> bool {
+    matches!(cluster.run(command), Err(Refused::CostsMajority { .. }))
+}
+
+#[test]
+fn a_new_disk_is_rebuilt_in_place_and_a_delayed_join_cannot_undo_it() {
+    let mut cluster = five_nodes();
+    let first = cluster.joining(2);
+    cluster.run(first.clone()).unwrap();
+    cluster.run(first.clone()).unwrap();
+    for group in [0, DIRECTORY] {
+        assert_eq!(cluster.map.assignment(group).unwrap().wanted[1], ReplicaId::new(2, 2));
+        assert_eq!(cluster.map.assignment(group).unwrap().leaving[..], [ReplicaId::new(2, 1)]);
+    }
+    assert!(cluster.map.is_void(ReplicaId::new(2, 1)) && !cluster.map.is_rebalancing());
+    cluster.join(2);
+    assert!(matches!(cluster.run(first), Err(Refused::WrongDisk { node: 2, .. })));
+    assert_eq!(cluster.run(cluster.joining(0)), Err(Refused::Inadmissible));
+}
+
+#[test]
+fn nothing_may_cost_a_group_its_majority() {
+    let mut cluster = five_nodes();
+    cluster.run(Command::Drain(1)).unwrap();
+    assert!(costs_majority(&mut cluster, Command::Drain(2)));
+    cluster.run(Command::Resume(1)).unwrap();
+    cluster.conditions.down.insert(1);
+    for command in [Command::Drain(2), Command::Retire(2), Command::Lose(2)] {
+        assert!(costs_majority(&mut cluster, command));
+    }
+    cluster.run(Command::Lose(1)).unwrap();
+    cluster.step();
+    assert!(costs_majority(&mut cluster, Command::Lose(2)), "the repairs are not done");
+    cluster.settle();
+    cluster.run(Command::Lose(2)).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.run(Command::Lose(3)), Err(Refused::TooFewNodes));
+    assert_eq!(cluster.run(Command::Retire(3)), Err(Refused::TooFewNodes));
+    cluster.run(Command::Drain(3)).unwrap();
+}
+
+#[test]
+fn losing_the_target_of_a_move_redirects_it() {
+    let mut cluster = five_nodes();
+    cluster.run(moving(&[0], 1, 4)).unwrap();
+    cluster.run(Command::Lose(4)).unwrap();
+    cluster.run(Command::Done(vec![(0, 2)])).unwrap();
+    let assignment = cluster.map.assignment(0).unwrap();
+    assert_eq!((nodes_of(assignment), assignment.moving), (vec![5, 2, 3], Some(3)));
+    assert_eq!(assignment.leaving[..], [ReplicaId::new(1, 1), ReplicaId::new(4, 2)]);
+
+    let mut cluster = Cluster::new(4, 2400, 0);
+    cluster.run(moving(&[0], 1, 4)).unwrap();
+    assert_eq!(cluster.run(Command::Lose(4)), Err(Refused::NowhereToPut(0)));
+}
+
+#[test]
+fn a_lost_node_returns_only_with_a_new_disk_and_a_retired_one_never() {
+    let mut cluster = five_nodes();
+    let old_self = cluster.joining(5);
+    cluster.run(old_self.clone()).unwrap();
+    cluster.settle();
+    cluster.run(Command::Lose(5)).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.map.directory().wanted.len(), 3);
+    assert_eq!(
+        cluster.run(old_self),
+        Err(Refused::WrongStanding { node: 5, standing: Standing::Lost })
+    );
+    cluster.join(5);
+    cluster.settle();
+    assert_eq!(cluster.map.directory().wanted.len(), 5);
+    cluster.assert_even(0.05);
+    cluster.run(Command::Retire(5)).unwrap();
+    cluster.settle();
+    let retired = Refused::WrongStanding { node: 5, standing: Standing::Retired };
+    assert_eq!(cluster.run(cluster.joining(5)), Err(retired));
+}
