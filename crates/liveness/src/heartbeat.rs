@@ -42,10 +42,3 @@ pub(crate) struct Echo {
     /// Whether the sender hears the receiver, and admits its frames.
     pub(crate) listening: bool,
 }
-
-impl Heartbeat {
-    /// The version of the map that its sender holds durably.
-    pub fn map_version(&self) -> MapVersion {
-        self.report.map_version
-    }
-}

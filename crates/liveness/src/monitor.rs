@@ -79,6 +79,11 @@ impl Monitor {
         &self.vouches
     }
 
+    /// Whether `node` is a neighbour.
+    pub fn watches(&self, node: NodeId) -> bool {
+        self.peers.contains_key(&node)
+    }
+
     /// Moves time on. Time in which this node did not run is not held against its peers.
     pub fn advance(&mut self, now: Moment) {
         let gap = now - self.now;
@@ -103,8 +108,8 @@ impl Monitor {
             self.gate.fence(node);
         }
         for (&node, &disk) in neighbours {
-            self.peers.entry(node).or_insert_with(|| Peer::new(node, self.now)).expected_disk =
-                disk;
+            let peer = self.peers.entry(node).or_insert_with(|| Peer::new(node, self.now));
+            peer.expect(disk, self.now);
         }
         self.judge();
     }
@@ -131,7 +136,7 @@ impl Monitor {
             return Ok(());
         };
         if heartbeat.echo.is_some() {
-            self.vouches.entry(from).or_insert(heartbeat.map_version());
+            self.vouches.entry(from).or_insert(heartbeat.report.map_version);
         }
         self.counter += 1;
         peer.meet(&heartbeat, self.counter, &self.gate);

@@ -11,7 +11,7 @@ const FORMER_BOOTS: usize = 8;
 pub(crate) struct Peer {
     node: NodeId,
     /// The disk that the map names for it, if its frames may be admitted at all.
-    pub(crate) expected_disk: Option<DiskId>,
+    expected_disk: Option<DiskId>,
     session: Option<Session>,
     /// Boots heard before the present session's.
     former: VecDeque<BootId>,
@@ -65,6 +65,13 @@ impl Peer {
             was_ever_present: false,
             settling_until: Moment(0),
             told: None,
+        }
+    }
+
+    /// Names the disk that may be admitted. A new disk does not answer for an old one's absence.
+    pub(crate) fn expect(&mut self, disk: Option<DiskId>, now: Moment) {
+        if std::mem::replace(&mut self.expected_disk, disk) != disk {
+            self.absent_since = Some(now);
         }
     }
 

@@ -1,0 +1,69 @@
+//! Which nodes are down, by the word of their neighbours.
+
+use crate::{note::Absent, petitioner::ABSENCE_INTERVAL};
+use quillmark_model::{Moment, NodeId};
+use quillmark_placement::Map;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A report counts until this many of its successors have failed to arrive.
+const MISSED_REPORTS: u32 = 3;
+
+/// The latest report of each node that misses a neighbour.
+#[derive(Debug, Default)]
+pub(crate) struct Absences {
+    reports: BTreeMap<NodeId, (Absent, Moment)>,
+}
+
+/// What most of a node's live neighbours agree on. One node with a bad link condemns nobody.
+#[derive(Debug, Default)]
+pub(crate) struct Findings {
+    pub(crate) down: BTreeSet<NodeId>,
+    pub(crate) overdue: Vec<NodeId>,
+}
+
+impl Absences {
+    pub(crate) fn record(&mut self, map: &Map, reporter: NodeId, report: Absent, now: Moment) {
+        if map.node(reporter).is_some() {
+            self.reports.insert(reporter, (report, now));
+        }
+    }
+
+    pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Findings {
+        self.reports.retain(|_, (_, at)| now - *at <= ABSENCE_INTERVAL * MISSED_REPORTS);
+        let mut findings = Findings::default();
+        for (node, neighbours) in self.live_neighbours_of_suspects(map) {
+            let Some(record) = map.node(node).filter(|it| !it.standing.is_gone()) else { continue };
+            let most_say = |list: fn(&Absent) -> &[NodeId]| {
+                let reports = neighbours.iter().filter_map(|neighbour| self.reports.get(neighbour));
+                let about_this_disk = reports.filter(|(report, _)| report.version >= record.since);
+                let agreeing = about_this_disk.filter(|(report, _)| list(report).contains(&node));
+                agreeing.count() * 2 > neighbours.len()
+            };
+            findings.down.extend(most_say(|report| &report.down).then_some(node));
+            findings.overdue.extend(most_say(|report| &report.overdue).then_some(node));
+        }
+        findings
+    }
+
+    /// A neighbour is live if it reports, or if nobody misses it.
+    fn live_neighbours_of_suspects(&self, map: &Map) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+        let suspects: BTreeSet<_> =
+            self.reports.values().flat_map(|(report, _)| &report.down).copied().collect();
+        let mut neighbours: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        if suspects.is_empty() {
+            return neighbours;
+        }
+        let is_live = |node: &NodeId| self.reports.contains_key(node) || !suspects.contains(node);
+        for assignment in map.spans().map(|span| &span.assignment).chain([map.directory()]) {
+            let members =
+                || assignment.replicas().filter(|&id| !map.is_void(id)).map(|id| id.node());
+            for suspect in assignment.replicas().map(|id| id.node()) {
+                if suspects.contains(&suspect) {
+                    let others = members().filter(|&other| other != suspect).filter(is_live);
+                    neighbours.entry(suspect).or_default().extend(others);
+                }
+            }
+        }
+        neighbours
+    }
+}

@@ -1,0 +1,64 @@
+//! Which groups a new view concerns.
+
+use crate::{View, sweep::Sweeps, view::shares};
+use quillmark_model::{Assignment, DIRECTORY, GroupId, NodeId, ReplicaId, World};
+use std::ops::Range;
+
+/// Queues a review of every local group for which `old` and `new` may answer differently, and
+/// returns the groups whose local replica has vanished.
+pub(crate) fn compare(old: &View, new: &View, sweeps: &mut Sweeps) -> Vec<GroupId> {
+    for (groups, assignment) in shares(new.map(), new.node()) {
+        if new.own_in(assignment).is_some() && members_differ(old, new, assignment) {
+            sweeps.add(groups);
+        }
+    }
+    if old.map().version() == new.map().version() {
+        return Vec::new();
+    }
+    let has_vanished = |before: &Assignment, after: &Assignment| {
+        old.own_in(before).is_some_and(|own| new.own_in(after) != Some(own))
+    };
+    let mut vanished = Vec::new();
+    let (before, after) = (old.map().directory(), new.map().directory());
+    if before != after && new.own_in(after).is_some() {
+        sweeps.add(None);
+    }
+    vanished.extend(has_vanished(before, after).then_some(DIRECTORY));
+    for changed in new.map().changed_since(old.map()) {
+        for after in new.map().spans_in(changed.clone()) {
+            let groups = overlap(&changed, &after.groups);
+            if new.own_in(&after.assignment).is_some() {
+                sweeps.add_reassigned(groups.clone());
+            }
+            for before in old.map().spans_in(groups.clone()) {
+                if has_vanished(&before.assignment, &after.assignment) {
+                    vanished.extend(overlap(&groups, &before.groups));
+                }
+            }
+        }
+    }
+    vanished
+}
+
+/// Whether the views differ in what they say about the members of `assignment`.
+fn members_differ(old: &View, new: &View, assignment: &Assignment) -> bool {
+    let members = || assignment.replicas();
+    // A member that the old map lacked makes no news: its groups are reviewed as reassigned.
+    let known = |member: &ReplicaId| member.version() <= old.map().version();
+    let sight_differs = |observer: NodeId, subject: NodeId| {
+        let sight = |view: &View| {
+            let sees = &view.facts.outlook.get(observer)?.sees;
+            sees.iter().find(|(node, _)| *node == subject).copied()
+        };
+        sight(old) != sight(new)
+    };
+    old.is_vouched_in(assignment) != new.is_vouched_in(assignment)
+        || members().filter(known).any(|member| {
+            old.presence(member) != new.presence(member)
+                || members().filter(known).any(|other| sight_differs(member.node(), other.node()))
+        })
+}
+
+fn overlap(one: &Range<GroupId>, other: &Range<GroupId>) -> Range<GroupId> {
+    one.start.max(other.start)..one.end.min(other.end)
+}

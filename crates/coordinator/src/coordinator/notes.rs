@@ -1,0 +1,124 @@
+//! What a coordinator does with each note.
+
+use super::Coordinator;
+use crate::{
+    RebuildReason, StopReason, codec, identity,
+    note::{Body, Header, Ticket},
+};
+use quillmark_liveness::Heartbeat;
+use quillmark_model::{ClusterId, MapVersion, NodeId};
+use quillmark_placement::Map;
+use std::sync::Arc;
+
+impl Coordinator {
+    pub(super) fn read_note(&mut self, from: NodeId, bytes: &[u8]) {
+        let note = codec::decode::<(Header, Body)>(bytes).filter(|_| from != self.identity.node);
+        let Some((header, body)) = note else {
+            self.outbox.counts.notes_ignored += 1;
+            return;
+        };
+        let own_cluster = self.keeper.latest().map(|map| map.cluster());
+        match header.cluster {
+            Some(other) if own_cluster.is_some_and(|own| own != other) => {
+                return self.meet_stranger(from, other, &body);
+            }
+            Some(_) => self.unfounded.iter_mut().for_each(|it| it.hear_of_cluster(self.now)),
+            None if matches!(body, Body::Fetch(_) | Body::Survey(..) | Body::Blank(_)) => {}
+            None => return,
+        }
+        self.strangers.remove(&from);
+        if let Some(address) = header.address {
+            self.addresses.welcome(from, address, &mut self.outbox);
+        }
+        if header.version > self.keeper.version() && self.addresses.knows(from) {
+            self.gossip.hear_of(from, header.version);
+        }
+        self.act_on(from, header.version, body);
+    }
+
+    /// Acts on a note from a node of no other cluster, whose map is at `version`.
+    pub(super) fn act_on(&mut self, from: NodeId, version: MapVersion, body: Body) {
+        let (now, outbox) = (self.now, &mut self.outbox);
+        match (body, &mut self.unfounded) {
+            (Body::Map(ticket, map), _) => self.adopt(ticket, map),
+            (Body::Fetch(_), Some(unfounded)) => unfounded.survey(from, outbox),
+            (Body::Survey(boot, terms), Some(unfounded)) => {
+                unfounded.answer(from, (boot, terms), now, outbox);
+            }
+            (Body::Blank(blank), Some(unfounded)) => unfounded.count(from, blank),
+            (_, Some(_)) | (Body::Announce | Body::Blank(_), _) => {}
+
+            (Body::Heartbeat(heartbeat), _) => self.hear(from, version, heartbeat),
+            (Body::Survey(..), _) => self.announce(from),
+            (Body::Fetch(ticket), _) => {
+                self.gossip.serve((from, version, ticket), &self.keeper, now, outbox);
+            }
+            (Body::Deltas(deltas), _) => {
+                for delta in deltas {
+                    self.keeper.extend(delta);
+                }
+            }
+            (Body::Petition(ticket, petition), _) => {
+                if self.keeps_directory() {
+                    let (steward, desk) = self.steward_at_desk();
+                    steward.receive(from, ticket, petition, desk);
+                } else {
+                    self.outbox.send(from, Body::Redirect(ticket, 0));
+                }
+            }
+            (Body::Verdict(ticket, verdict), _) => {
+                self.petitioner.settle((from, ticket), verdict, outbox);
+            }
+            (Body::Redirect(ticket, hint), _) => {
+                self.petitioner.errands.redirect(ticket, from, hint, now);
+            }
+        }
+    }
+
+    fn hear(&mut self, from: NodeId, version: MapVersion, heartbeat: Heartbeat) {
+        if let Err(evidence) = self.monitor.receive(from, heartbeat) {
+            let evidence = evidence.to_string();
+            return self.condemn(RebuildReason::RolledBack { witness: from, evidence });
+        }
+        // A former neighbour gets no heartbeats, and must learn in another way that it is behind.
+        if version < self.outbox.header.version && !self.monitor.watches(from) {
+            self.announce(from);
+        }
+    }
+
+    fn adopt(&mut self, ticket: Ticket, map: Arc<Map>) {
+        if let Some(unfounded) = &self.unfounded {
+            if ticket != unfounded.ticket() {
+                return;
+            }
+            // Stopping before the map is stored leaves the disk as empty as it was.
+            if let Err(reason) = identity::check(&self.settings, &map) {
+                return self.stop(reason);
+            }
+            self.unfounded = None;
+        }
+        self.keeper.replace(map);
+    }
+
+    fn meet_stranger(&mut self, from: NodeId, cluster: ClusterId, body: &Body) {
+        self.outbox.counts.notes_ignored += 1;
+        if !matches!(body, Body::Announce) {
+            self.announce(from);
+        }
+        if self.strangers.get(&from) == Some(&cluster) || self.settings.file.node(from).is_none() {
+            return;
+        }
+        tracing::warn!(node = from, "ignoring a node that belongs to another cluster");
+        self.strangers.insert(from, cluster);
+        let members = self.strangers.values().filter(|&&other| other == cluster).count();
+        if members * 2 > self.settings.file.nodes.len() {
+            self.stop(StopReason::OtherCluster);
+        }
+    }
+
+    fn announce(&mut self, to: NodeId) {
+        if self.addresses.knows(to) {
+            self.outbox.send(to, Body::Announce);
+        }
+    }
+}

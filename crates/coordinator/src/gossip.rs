@@ -1,0 +1,113 @@
+//! How the map spreads.
+//!
+//! Every note states its sender's version, and whoever is behind asks for the rest. Heartbeats
+//! thus carry each edit from neighbour to neighbour, at no cost to the directory.
+
+use crate::{
+    addresses::Addresses,
+    keeper::Keeper,
+    note::{Body, Ticket},
+    outbox::Outbox,
+};
+use quillmark_model::{BootId, MapVersion, Moment, NodeId};
+use std::time::Duration;
+
+/// How long an answer is awaited before another node is asked.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// How often a node that no neighbour keeps informed asks some other node.
+const EAGER_POLL: Duration = Duration::from_millis(250);
+/// How often any node does, since failures can cut a set of neighbours off from the rest.
+const ROUTINE_POLL: Duration = Duration::from_secs(10);
+const DELTAS_PER_NOTE: usize = 32;
+/// Whole maps go out at about 10 MB a second, so that a crowd of askers turns to each other.
+const WHOLE_MAP_BYTES_PER_MICROSECOND: u64 = 10;
+const WHOLE_MAP_BURST: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(crate) struct Gossip {
+    node: NodeId,
+    /// The node last heard to be ahead, and its version.
+    lead: Option<(NodeId, MapVersion)>,
+    /// When the fetch in flight was sent, and from which version.
+    asked: Option<(Moment, MapVersion)>,
+    polled_at: Option<Moment>,
+    poll_cursor: u64,
+    sending_until: Moment,
+}
+
+impl Gossip {
+    pub(crate) fn new(node: NodeId, boot: BootId) -> Gossip {
+        Gossip {
+            node,
+            lead: None,
+            asked: None,
+            polled_at: None,
+            poll_cursor: boot.0,
+            sending_until: Moment(0),
+        }
+    }
+
+    /// Notes that `node` has a `version` newer than any known here.
+    pub(crate) fn hear_of(&mut self, node: NodeId, version: MapVersion) {
+        self.lead = Some((node, version));
+    }
+
+    /// Asks the node that is ahead, if there is one. All that is `known` must be durable, since
+    /// the answer starts from the durable version.
+    pub(crate) fn fetch(
+        &mut self,
+        known: MapVersion,
+        ticket: Ticket,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) {
+        if self.asked.is_some_and(|(at, from)| from == known && now - at < PATIENCE) {
+            return;
+        }
+        if let Some((node, _)) = self.lead.take().filter(|&(_, version)| version > known) {
+            self.asked = Some((now, known));
+            outbox.send(node, Body::Fetch(ticket));
+        }
+    }
+
+    /// Whether it is time to ask on the off chance.
+    pub(crate) fn should_poll(&mut self, eager: bool, now: Moment) -> bool {
+        let interval = if eager { EAGER_POLL } else { ROUTINE_POLL };
+        let due = self.polled_at.is_none_or(|at| now - at >= interval);
+        if due {
+            self.polled_at = Some(now);
+        }
+        due
+    }
+
+    /// Asks the next of all known nodes.
+    pub(crate) fn poll(&mut self, addresses: &Addresses, ticket: Ticket, outbox: &mut Outbox) {
+        let mut turns = std::iter::repeat_with(|| {
+            self.poll_cursor = self.poll_cursor.wrapping_add(1);
+            addresses.pick(self.poll_cursor)
+        })
+        .take(2);
+        if let Some(node) = turns.find(|&node| node != self.node) {
+            outbox.send(node, Body::Fetch(ticket));
+        }
+    }
+
+    /// Answers a node that has `version`.
+    pub(crate) fn serve(
+        &mut self,
+        (node, version, ticket): (NodeId, MapVersion, Ticket),
+        keeper: &Keeper,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) {
+        let Some(map) = keeper.durable().filter(|map| map.version() > version) else { return };
+        if let Some(deltas) = keeper.since(version) {
+            let durable = deltas.take_while(|delta| delta.version() <= map.version());
+            outbox.send(node, Body::Deltas(durable.take(DELTAS_PER_NOTE).cloned().collect()));
+        } else if self.sending_until - now < WHOLE_MAP_BURST {
+            let bytes = outbox.send(node, Body::Map(ticket, map.clone())) as u64;
+            let cost = Duration::from_micros(bytes / WHOLE_MAP_BYTES_PER_MICROSECOND);
+            self.sending_until = self.sending_until.max(now) + cost;
+        }
+    }
+}

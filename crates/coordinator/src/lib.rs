@@ -1,0 +1,36 @@
+//! A node's control plane, as one deterministic state machine.
+//!
+//! The [`Coordinator`] founds or joins the cluster, keeps the map, watches its neighbours, and
+//! tells replicas what they may know through a [`View`]. Replicas have no ticks, so it also decides
+//! when each must be reviewed. On the node that leads the directory it edits the map as well.
+//!
+//! It takes [`Event`]s and the time, and returns [`Action`]s. It reads no clock and does no I/O, so
+//! a node and a simulator run the same code.
+
+mod absences;
+mod addresses;
+mod changes;
+mod codec;
+mod coordinator;
+mod directory;
+mod errands;
+mod founding;
+mod gossip;
+mod identity;
+mod interface;
+mod keeper;
+mod note;
+mod outbox;
+mod petitioner;
+mod publisher;
+mod steward;
+mod sweep;
+mod view;
+mod vouching;
+
+pub use coordinator::Coordinator;
+pub use interface::{
+    Action, CommandError, Committed, Counts, Event, RebuildReason, Settings, StartError, StopReason,
+};
+pub use quillmark_liveness::{DiskReport, Gate, Health};
+pub use view::View;

@@ -1,0 +1,82 @@
+//! What coordinators say to each other. Any note may be lost, delayed, repeated or reordered.
+
+use crate::Committed;
+use quillmark_liveness::Heartbeat;
+use quillmark_model::{BootId, ClusterId, DiskId, MapVersion, NodeId};
+use quillmark_placement::{Command, Delta, Location, Map, Refused};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What every note says about its sender.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// `None` until it has a durable map.
+    pub(crate) cluster: Option<ClusterId>,
+    /// That map's version, or 0.
+    pub(crate) version: MapVersion,
+    /// Where to answer, for as long as its map does not say.
+    pub(crate) address: Option<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Heartbeat(Heartbeat),
+    /// Nothing but the header. It is never answered in kind.
+    Announce,
+    /// Asks for whatever is newer than the header's version.
+    Fetch(Ticket),
+    Deltas(Vec<Arc<Delta>>),
+    Map(Ticket, Arc<Map>),
+    /// The would-be founder, in this boot, asks whether the receiver has a cluster.
+    Survey(BootId, Terms),
+    /// It has none.
+    Blank(Blank),
+    /// For whichever node leads the directory.
+    Petition(Ticket, Petition),
+    Verdict(Ticket, Result<Committed, Refused>),
+    /// The petition should be sent again: to this node, or to any other member if it is 0.
+    Redirect(Ticket, NodeId),
+}
+
+/// Ties an answer to its question, across restarts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub(crate) boot: BootId,
+    pub(crate) number: u64,
+}
+
+/// What all founders' files must agree on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub(crate) groups: u64,
+    /// A hash of the node ids.
+    pub(crate) roster: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Blank {
+    /// The boot that asked.
+    pub(crate) asked_by: BootId,
+    pub(crate) terms: Terms,
+    pub(crate) location: Location,
+    pub(crate) disk: DiskId,
+    pub(crate) boot: BootId,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Petition {
+    Command(Command),
+    /// Asks which version is current.
+    Confirm,
+    Absent(Absent),
+}
+
+/// A node's report on its missing neighbours.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Absent {
+    /// The reporter's map, which says whose disks are meant.
+    pub(crate) version: MapVersion,
+    pub(crate) down: Vec<NodeId>,
+    /// Those that have been down long enough to be given up on.
+    pub(crate) overdue: Vec<NodeId>,
+}

@@ -1,0 +1,195 @@
+//! All that a node asks of the directory. An idle node that has joined asks nothing.
+
+use crate::{
+    Action, CommandError, Committed,
+    errands::{Errands, Purpose},
+    note::{Absent, Petition, Ticket},
+    outbox::Outbox,
+};
+use quillmark_liveness::Monitor;
+use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
+use quillmark_placement::{Command, Location, Map, Refused};
+use std::{collections::BTreeMap, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const MOST_ERRANDS: usize = 1024;
+/// The pause before a join is asked for, or a completed move reported, once more.
+const REPEAT: Duration = Duration::from_secs(1);
+/// How long completed moves are gathered into one report.
+const GATHER: Duration = Duration::from_millis(20);
+const MOST_DONE_PER_REPORT: usize = 20_000;
+/// How often missing neighbours are reported, and how long they must have been missing.
+pub(crate) const ABSENCE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(crate) struct Petitioner {
+    node: NodeId,
+    location: Location,
+    repair_after: Duration,
+    pub(crate) errands: Errands,
+    /// A version that the directory called current during this boot.
+    pub(crate) confirmed: Option<MapVersion>,
+    /// Why the last join failed.
+    pub(crate) refusal: Option<Refused>,
+    /// Completed moves that the map does not show yet, and when to report each.
+    sealed: BTreeMap<GroupId, (MapVersion, Moment)>,
+    next_join: Moment,
+    next_done: Moment,
+    next_absent: Moment,
+}
+
+impl Petitioner {
+    pub(crate) fn new(
+        node: NodeId,
+        location: Location,
+        repair_after: Duration,
+        errands: Errands,
+    ) -> Petitioner {
+        Petitioner {
+            node,
+            location,
+            repair_after,
+            errands,
+            confirmed: None,
+            refusal: None,
+            sealed: BTreeMap::new(),
+            next_join: Moment(0),
+            next_done: Moment(0),
+            next_absent: Moment(0),
+        }
+    }
+
+    /// This node's own address, unless `map` has its location right.
+    pub(crate) fn unmapped_address(&self, map: Option<&Map>) -> Option<&String> {
+        let mapped = map.and_then(|map| map.node(self.node)).map(|own| &own.location);
+        (mapped != Some(&self.location)).then_some(&self.location.peer)
+    }
+
+    pub(crate) fn forward(
+        &mut self,
+        token: u64,
+        mut command: Command,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) {
+        if self.errands.count() >= MOST_ERRANDS {
+            return outbox.push(Action::Answer { token, result: Err(CommandError::Busy) });
+        }
+        let ticket = self.errands.ticket(outbox);
+        if let Command::Move { move_id, .. } = &mut command {
+            // Forwarding may repeat the command, and only a move with an id can be repeated.
+            let unique = u128::from(ticket.boot.0) << 64 | u128::from(ticket.number);
+            move_id.get_or_insert(unique.to_be_bytes());
+        }
+        let petition = Petition::Command(command);
+        self.errands.start(ticket, Purpose::Operator(token), petition, now + TIMEOUT);
+    }
+
+    pub(crate) fn seal(&mut self, group: GroupId, epoch: MapVersion, now: Moment) {
+        if self.sealed.get(&group).is_none_or(|&(known, _)| known < epoch) {
+            self.sealed.insert(group, (epoch, now));
+        }
+    }
+
+    pub(crate) fn settle(
+        &mut self,
+        (from, ticket): (NodeId, Ticket),
+        verdict: Result<Committed, Refused>,
+        outbox: &mut Outbox,
+    ) {
+        match self.errands.finish(ticket, from) {
+            Some(Purpose::Operator(token)) => {
+                outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
+            }
+            Some(Purpose::Join) => self.refusal = verdict.err(),
+            Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
+            Some(Purpose::Done | Purpose::Absent) | None => {}
+        }
+    }
+
+    /// Gives up on whatever is due by `deadline`. All but operators' commands are begun anew.
+    pub(crate) fn expire(&mut self, deadline: Moment, outbox: &mut Outbox) {
+        for purpose in self.errands.expire(deadline) {
+            if let Purpose::Operator(token) = purpose {
+                outbox.push(Action::Answer { token, result: Err(CommandError::TimedOut) });
+            }
+        }
+    }
+
+    /// Begins the errands that are called for, given the durable `map`, and sends what is due.
+    pub(crate) fn pursue(
+        &mut self,
+        map: &Map,
+        monitor: &Monitor,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) {
+        self.expire(now, outbox);
+        let unconfirmed = self.confirmed.is_none() && !monitor.history().is_first_boot();
+        let confirm = unconfirmed && !self.errands.is_running(Purpose::Confirm);
+        let petitions = [
+            (Purpose::Confirm, confirm.then_some(Petition::Confirm), TIMEOUT),
+            (Purpose::Join, self.join(map, monitor, now).map(Petition::Command), TIMEOUT),
+            (Purpose::Done, self.done(map, now).map(Petition::Command), TIMEOUT),
+            (Purpose::Absent, self.absent(map, monitor, now).map(Petition::Absent), REPEAT),
+        ];
+        for (purpose, petition, timeout) in petitions {
+            if let Some(petition) = petition {
+                let ticket = self.errands.ticket(outbox);
+                self.errands.start(ticket, purpose, petition, now + timeout);
+            }
+        }
+        self.errands.pursue(map, now, outbox);
+    }
+
+    pub(crate) fn next_wake(&self) -> Option<Moment> {
+        let reporting = !self.sealed.is_empty() && !self.errands.is_running(Purpose::Done);
+        self.errands.next_wake().into_iter().chain(reporting.then_some(self.next_done)).min()
+    }
+
+    fn join(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Command> {
+        let disk = monitor.history().disk();
+        let replaces = map.node(self.node).map(|own| own.disk);
+        let recorded = replaces == Some(disk) && self.unmapped_address(Some(map)).is_none();
+        if recorded || now < self.next_join || self.errands.is_running(Purpose::Join) {
+            return None;
+        }
+        self.next_join = now + REPEAT;
+        Some(Command::Join { node: self.node, location: self.location.clone(), disk, replaces })
+    }
+
+    fn done(&mut self, map: &Map, now: Moment) -> Option<Command> {
+        if self.sealed.is_empty() || now < self.next_done || self.errands.is_running(Purpose::Done)
+        {
+            return None;
+        }
+        self.next_done = now + GATHER;
+        self.sealed.retain(|&group, &mut (epoch, _)| {
+            let pending = map.assignment(group).is_some_and(|it| it.moving == Some(epoch));
+            pending || map.version() < epoch
+        });
+        let mut reports = Vec::new();
+        let due = self.sealed.iter_mut().filter(|(_, (_, at))| *at <= now);
+        for (&group, (epoch, report_at)) in due.take(MOST_DONE_PER_REPORT) {
+            *report_at = now + REPEAT;
+            reports.push((group, *epoch));
+        }
+        (!reports.is_empty()).then_some(Command::Done(reports))
+    }
+
+    fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
+        if now < self.next_absent {
+            return None;
+        }
+        self.next_absent = now + ABSENCE_INTERVAL;
+        // A disk outside the map admits no neighbour, and so misses them all.
+        map.node(self.node).filter(|own| own.disk == monitor.history().disk())?;
+        let absent_for = |period| {
+            let counts = |node: &NodeId| map.node(*node).is_some_and(|it| !it.standing.is_gone());
+            monitor.absent_for(period).filter(counts).collect::<Vec<_>>()
+        };
+        let down = absent_for(ABSENCE_INTERVAL.min(self.repair_after));
+        let overdue = absent_for(self.repair_after);
+        (!down.is_empty()).then_some(Absent { version: map.version(), down, overdue })
+    }
+}

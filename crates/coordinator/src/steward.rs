@@ -1,0 +1,238 @@
+//! Edits the map, on whichever node leads the directory.
+//!
+//! The steward has no state that matters and needs no election of its own. Each round plans against
+//! the newest map known here, and counts only if the directory is still at that version. Even a
+//! round that changes nothing checks this, so no verdict ever rests on a stale map.
+
+use crate::{
+    Action, Committed,
+    absences::{Absences, Findings},
+    directory,
+    keeper::Keeper,
+    note::{Body, Petition, Ticket},
+    outbox::Outbox,
+};
+use quillmark_liveness::Monitor;
+use quillmark_model::{MapVersion, Moment, NodeId};
+use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused, plan, rebalance};
+use quillmark_proto::{Op, Reply, refusal::Reason, reply};
+use std::{sync::Arc, time::Duration};
+
+/// The least time between rounds that answer petitions or edit the map.
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// How often an idle member finds out whether it leads, and looks for lost nodes.
+const ROUTINE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a stream of petitions may keep the rebalancer waiting.
+const REBALANCE_INTERVAL: Duration = Duration::from_millis(300);
+const MOST_WAITING: usize = 4096;
+const MOST_PER_ROUND: usize = 512;
+
+#[derive(Debug, Default)]
+pub(crate) struct Steward {
+    /// Whether the last request found this node leading.
+    leads: bool,
+    waiting: Vec<Waiting>,
+    in_flight: Option<(u64, Step)>,
+    absences: Absences,
+    findings: Findings,
+    next_round: Moment,
+    next_routine: Moment,
+    next_rebalance: Moment,
+}
+
+/// A petition that awaits its verdict. Without a command, it asks for the current version.
+#[derive(Debug)]
+struct Waiting {
+    from: NodeId,
+    ticket: Ticket,
+    command: Option<Command>,
+}
+
+#[derive(Debug)]
+enum Step {
+    /// If it succeeds, the map is at `version` and the first petitions have these `results`.
+    Round {
+        delta: Option<Arc<Delta>>,
+        version: MapVersion,
+        results: Vec<Result<Outcome, Refused>>,
+    },
+    ReadDeltas,
+    ReadMap,
+}
+
+/// What a steward works with.
+pub(crate) struct Desk<'a> {
+    pub(crate) node: NodeId,
+    pub(crate) keeper: &'a mut Keeper,
+    pub(crate) monitor: &'a Monitor,
+    pub(crate) outbox: &'a mut Outbox,
+    pub(crate) now: Moment,
+    pub(crate) unix_micros: u64,
+}
+
+impl Desk<'_> {
+    fn map(&self) -> Arc<Map> {
+        self.keeper.latest().expect("a member of the directory has a map").clone()
+    }
+}
+
+impl Steward {
+    pub(crate) fn receive(&mut self, from: NodeId, ticket: Ticket, petition: Petition, desk: Desk) {
+        let command = match petition {
+            Petition::Absent(report) if self.leads => {
+                self.absences.record(&desk.map(), from, report, desk.now);
+                let version = desk.keeper.version();
+                let noted = Committed { outcome: Outcome::Recorded, version };
+                desk.outbox.send(from, Body::Verdict(ticket, Ok(noted)));
+                return;
+            }
+            // It is answered like a confirmation, so that the reporter finds the leader.
+            Petition::Absent(_) | Petition::Confirm => None,
+            Petition::Command(command) => Some(command),
+        };
+        let repeated =
+            self.waiting.iter().any(|known| (known.from, known.ticket) == (from, ticket));
+        if !repeated && self.waiting.len() < MOST_WAITING {
+            self.waiting.push(Waiting { from, ticket, command });
+        }
+    }
+
+    /// Sends every petitioner on to `leader`, and forgets the request in flight.
+    pub(crate) fn step_down(&mut self, leader: NodeId, outbox: &mut Outbox) {
+        (self.leads, self.in_flight) = (false, None);
+        for Waiting { from, ticket, .. } in self.waiting.drain(..) {
+            outbox.send(from, Body::Redirect(ticket, leader));
+        }
+    }
+
+    pub(crate) fn next_wake(&self) -> Option<Moment> {
+        (self.in_flight.is_none() && !self.waiting.is_empty()).then_some(self.next_round)
+    }
+
+    /// Begins a round, if there is reason to.
+    pub(crate) fn pursue(&mut self, mut desk: Desk) {
+        let now = desk.now;
+        if self.in_flight.is_some() || now < self.next_round {
+            return;
+        }
+        let routine = now >= self.next_routine;
+        if !routine && self.waiting.is_empty() && !(self.leads && now >= self.next_rebalance) {
+            return;
+        }
+        let map = desk.map();
+        if routine {
+            self.next_routine = now + ROUTINE_INTERVAL;
+            self.findings = self.absences.judge(&map, now);
+        }
+        let (delta, results) = if self.leads { self.decide(&map, &desk) } else { (None, vec![]) };
+        if delta.is_some() || !results.is_empty() {
+            self.next_round = now + ROUND_INTERVAL;
+        } else if self.leads && !routine {
+            return;
+        }
+        let (ops, version) = match &delta {
+            Some(delta) => (directory::append(&map, delta), delta.version()),
+            None => (vec![directory::expect(map.version())], map.version()),
+        };
+        desk.outbox.counts.directory_writes += u64::from(delta.is_some());
+        self.request(Step::Round { delta: delta.map(Arc::new), version, results }, ops, &mut desk);
+    }
+
+    /// The next edit, and what it means for the first of the waiting petitions.
+    fn decide(&mut self, map: &Map, desk: &Desk) -> (Option<Delta>, Vec<Result<Outcome, Refused>>) {
+        let missed_here = desk.monitor.absent_for(Duration::ZERO);
+        let conditions = Conditions {
+            down: self.findings.down.iter().copied().chain(missed_here).collect(),
+            now: Duration::from_micros(desk.unix_micros),
+        };
+        if desk.now >= self.next_rebalance {
+            self.next_rebalance = desk.now + REBALANCE_INTERVAL;
+            if let Some(delta) = rebalance(map, &conditions) {
+                return (Some(delta), Vec::new());
+            }
+        }
+        let batch = &self.waiting[..self.waiting.len().min(MOST_PER_ROUND)];
+        // Losses go last, but a join in the same batch must not have its new disk given up on.
+        let joins = batch.iter().any(|it| matches!(it.command, Some(Command::Join { .. })));
+        let losses = self.findings.overdue.drain(..).filter(|_| !joins).map(Command::Lose);
+        let commands: Vec<_> =
+            batch.iter().filter_map(|it| it.command.clone()).chain(losses).collect();
+        let (delta, results) =
+            if commands.is_empty() { (None, vec![]) } else { plan(map, &commands, &conditions) };
+        let mut results = results.into_iter();
+        let result = |waiting: &Waiting| match waiting.command {
+            Some(_) => results.next().expect("each command has a result"),
+            None => Ok(Outcome::Recorded),
+        };
+        (delta, batch.iter().map(result).collect())
+    }
+
+    pub(crate) fn reply(&mut self, token: u64, reply: Reply, mut desk: Desk) {
+        let Some((_, step)) = self.in_flight.take_if(|(awaited, _)| *awaited == token) else {
+            return;
+        };
+        match (step, reply.outcome) {
+            (Step::Round { delta, version, results }, Some(reply::Outcome::Done(_))) => {
+                self.leads = true;
+                if let Some(delta) = delta {
+                    desk.keeper.extend(delta);
+                }
+                for (Waiting { from, ticket, .. }, result) in
+                    self.waiting.drain(..results.len()).zip(results)
+                {
+                    let verdict = result.map(|outcome| Committed { outcome, version });
+                    desk.outbox.send(from, Body::Verdict(ticket, verdict));
+                }
+            }
+            (Step::Round { version, .. }, Some(reply::Outcome::Aborted(_))) => {
+                if desk.keeper.version() <= version {
+                    let ops = directory::read_deltas_after(desk.keeper.version());
+                    self.request(Step::ReadDeltas, ops, &mut desk);
+                }
+            }
+            (Step::ReadDeltas, Some(reply::Outcome::Done(done))) => {
+                let deltas: Vec<_> = directory::deltas_in(&done).collect();
+                let next = desk.keeper.version() + 1;
+                match deltas.first() {
+                    Some(first) if first.version() > next => {
+                        self.request(Step::ReadMap, directory::read_map(), &mut desk);
+                    }
+                    _ => {
+                        let applied =
+                            deltas.into_iter().filter(|it| desk.keeper.extend(it.clone()));
+                        self.caught_up(applied.count() > 0, desk.now);
+                    }
+                }
+            }
+            (Step::ReadMap, Some(reply::Outcome::Done(done))) => {
+                let taken = directory::map_in(&done).is_some_and(|map| desk.keeper.replace(map));
+                self.caught_up(taken, desk.now);
+            }
+            // Should a write of unknown outcome have committed, the next round fails and reads it.
+            (_, Some(reply::Outcome::Refusal(refusal)))
+                if refusal.reason() != Reason::NotLeader =>
+            {
+                self.step_down(desk.node, desk.outbox);
+            }
+            (_, Some(reply::Outcome::Refusal(refusal))) => {
+                self.step_down(refusal.leader, desk.outbox);
+            }
+            _ => self.step_down(0, desk.outbox),
+        }
+    }
+
+    /// Goes on at once after a read that made `progress`, and otherwise takes care not to spin.
+    fn caught_up(&mut self, progress: bool, now: Moment) {
+        self.next_round = if progress { now } else { now + ROUND_INTERVAL };
+        if progress {
+            self.next_routine = now;
+        }
+    }
+
+    fn request(&mut self, step: Step, ops: Vec<Op>, desk: &mut Desk) {
+        let token = desk.outbox.token();
+        self.in_flight = Some((token, step));
+        let request = directory::request(ops, desk.unix_micros);
+        desk.outbox.push(Action::Directory { token, request });
+    }
+}

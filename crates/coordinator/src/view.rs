@@ -1,0 +1,170 @@
+//! What the rest of the node may know about the cluster.
+
+use crate::vouching::Vouching;
+use quillmark_liveness::{Health, Outlook};
+use quillmark_model::{
+    Assignment, BootId, DIRECTORY, Founding, GroupId, MapVersion, NodeId, Presence, ReplicaId,
+    World,
+};
+use quillmark_placement::Map;
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+/// A durable map that admits this disk, and the state of the neighbours. It never changes.
+#[derive(Debug)]
+pub struct View {
+    node: NodeId,
+    pub(crate) facts: Facts,
+    /// Spares [`World::vouched`] all work, except just after a restart.
+    all_vouched: bool,
+    waiting: Vec<String>,
+}
+
+/// Everything that a view is made from.
+#[derive(Debug)]
+pub(crate) struct Facts {
+    pub(crate) map: Arc<Map>,
+    pub(crate) outlook: Outlook,
+    pub(crate) vouching: Vouching,
+    pub(crate) enforced: MapVersion,
+    pub(crate) ready: bool,
+}
+
+impl PartialEq for Facts {
+    fn eq(&self, other: &Facts) -> bool {
+        (self.map.version(), self.enforced, self.ready, &self.outlook, &self.vouching)
+            == (other.map.version(), other.enforced, other.ready, &other.outlook, &other.vouching)
+    }
+}
+
+impl View {
+    pub(crate) fn new(node: NodeId, facts: Facts) -> View {
+        let mut view = View { node, facts, all_vouched: true, waiting: Vec::new() };
+        if let Some(reason) = view.lack_of_vouches() {
+            view.all_vouched = false;
+            view.waiting.push(reason);
+        }
+        if view.health(node) == Health::Stalled {
+            view.waiting.push("the log has stalled, so nothing is served; check the disk".into());
+        }
+        view
+    }
+
+    /// The map.
+    pub fn map(&self) -> &Arc<Map> {
+        &self.facts.map
+    }
+
+    /// Whether the node has met its neighbours, or has given them a moment to show up.
+    pub fn ready(&self) -> bool {
+        self.facts.ready
+    }
+
+    /// Every replica that this version removes from this node has stopped for good.
+    pub fn enforced_map_version(&self) -> MapVersion {
+        self.facts.enforced
+    }
+
+    /// The state of any node, as far as it is known here.
+    pub fn health(&self, node: NodeId) -> Health {
+        self.facts.outlook.get(node).map_or(Health::Unknown, |sighting| sighting.health)
+    }
+
+    /// Why some groups cannot serve, and what to do about it.
+    pub fn waiting(&self) -> &[String] {
+        &self.waiting
+    }
+
+    /// This disk's replica in `assignment`.
+    pub(crate) fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId> {
+        assignment.replicas().find(|&id| id.node() == self.node && !self.facts.map.is_void(id))
+    }
+
+    /// Whether this disk's replica in `assignment`, if it has one, is vouched for.
+    pub(crate) fn is_vouched_in(&self, assignment: &Assignment) -> bool {
+        self.all_vouched || self.awaited(assignment).next().is_none()
+    }
+
+    fn awaited<'a>(&'a self, assignment: &'a Assignment) -> impl Iterator<Item = NodeId> + 'a {
+        let Facts { map, vouching, .. } = &self.facts;
+        self.own_in(assignment).into_iter().flat_map(|own| vouching.awaited(map, assignment, own))
+    }
+
+    fn lack_of_vouches(&self) -> Option<String> {
+        if self.facts.vouching.trusted {
+            return None;
+        }
+        let (mut count, mut awaited) = (0, BTreeSet::new());
+        for (groups, assignment) in shares(self.map(), self.node) {
+            if self.awaited(assignment).next().is_some() {
+                count += groups.map_or(1, |groups| groups.end - groups.start);
+                awaited.extend(self.awaited(assignment));
+            }
+        }
+        (count > 0).then(|| {
+            format!(
+                "{count} groups wait for {} to confirm that this disk has not gone back in time; \
+                 bring that about, or, if the disk was certainly not restored from a copy, run \
+                 `quillmark cluster release --node {}`",
+                name_nodes(&awaited),
+                self.node
+            )
+        })
+    }
+}
+
+impl World for View {
+    fn node(&self) -> NodeId {
+        self.node
+    }
+
+    fn assignment(&self, group: GroupId) -> Option<&Assignment> {
+        self.facts.map.assignment(group)
+    }
+
+    fn own_replica(&self, group: GroupId) -> Option<ReplicaId> {
+        self.own_in(self.assignment(group)?)
+    }
+
+    fn founding(&self, group: GroupId) -> Option<Founding> {
+        // The map admits this disk, so it is a founder's exactly if it was admitted at version 1.
+        self.facts.map.node(self.node).filter(|own| own.since == 1)?;
+        let founding = self.facts.map.founding(group)?;
+        founding.voters.iter().any(|voter| voter.node() == self.node).then_some(founding)
+    }
+
+    fn vouched(&self, group: GroupId) -> bool {
+        self.all_vouched || self.assignment(group).is_none_or(|found| self.is_vouched_in(found))
+    }
+
+    fn presence(&self, replica: ReplicaId) -> Option<Presence> {
+        let presence = self.facts.outlook.get(replica.node())?.presence?;
+        (!self.facts.map.is_void(replica)).then_some(presence)
+    }
+
+    fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool {
+        self.facts.outlook.get(observer).is_some_and(|it| it.sees.contains(&(subject, boot)))
+    }
+}
+
+/// The assignments that list `node`, even by a void replica, with their groups. The first may be
+/// the [`DIRECTORY`]'s, which has no range.
+pub(crate) fn shares(
+    map: &Map,
+    node: NodeId,
+) -> impl Iterator<Item = (Option<Range<GroupId>>, &Assignment)> {
+    let directory =
+        map.assignment(DIRECTORY).filter(|it| it.replicas().any(|id| id.node() == node));
+    let spans = map.spans_of(node).map(|span| (Some(span.groups.clone()), &span.assignment));
+    directory.map(|assignment| (None, assignment)).into_iter().chain(spans)
+}
+
+/// "node 4", or "nodes 1, 2, 3 and 70 more".
+pub(crate) fn name_nodes(nodes: &BTreeSet<NodeId>) -> String {
+    const NAMED: usize = 8;
+    let names = nodes.iter().take(NAMED).map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+    match nodes.len() {
+        1 => format!("node {names}"),
+        ..=NAMED => format!("nodes {names}"),
+        count => format!("nodes {names} and {} more", count - NAMED),
+    }
+}
