@@ -60,6 +60,7 @@ impl From<raft_engine::Error> for OpenError {
             raft_engine::Error::Io(error) if error.kind() != io::ErrorKind::InvalidData => {
                 OpenError::Io(error)
             }
+            raft_engine::Error::Other(error) => OpenError::Io(io::Error::other(error)),
             error => OpenError::damaged(format_args!("log: {error}")),
         }
     }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::Path,
     thread,
     time::Duration,
@@ -25,7 +26,6 @@ pub(crate) fn names(directory: &Path) -> io::Result<Vec<String>> {
 
 /// Deletes a file or a tree a little at a time. Leaves the rest once `give_up` holds.
 pub(crate) fn remove_slowly(path: &Path, give_up: &dyn Fn() -> bool) -> io::Result<()> {
-    use std::os::unix::fs::MetadataExt;
     let metadata = fs::symlink_metadata(path)?;
     if metadata.is_dir() {
         for name in names(path)? {

@@ -10,7 +10,11 @@ use crate::{
 };
 use parking_lot::Mutex;
 use quillmark_telemetry::Telemetry;
-use std::{path::Path, sync::Arc, thread::JoinHandle};
+use std::{
+    path::Path,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
 
 /// An open data directory. Keep it for as long as its log and state are in use.
 ///
@@ -43,7 +47,10 @@ impl Store {
             directory.complete()?;
         }
         let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
-        let recovered = recover(&state, &stream, &mut checkpointer)?;
+        // The log engine caches the last block it read per thread, even across engines.
+        let recovery = || recover(&state, &stream, &mut checkpointer);
+        let recovered =
+            thread::scope(|scope| scope.spawn(recovery).join()).expect("recovery ends")?;
 
         let backlog = Arc::new(Backlog::default());
         let mut threads = state.start_threads();
@@ -119,7 +126,7 @@ impl Drop for Store {
         self.deleting.close();
         self.state.close();
         // The last owner may be the sink, on the log's own thread.
-        let this_thread = std::thread::current().id();
+        let this_thread = thread::current().id();
         for thread in self.threads.get_mut().drain(..) {
             if thread.thread().id() != this_thread {
                 let _ = thread.join();

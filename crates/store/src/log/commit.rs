@@ -44,13 +44,50 @@ impl Commit {
         postcard::from_bytes(bytes.strip_prefix(&label(store, index))?).ok()
     }
 
-    /// The highest index of any commit of `store` that starts somewhere in `bytes`.
-    pub(crate) fn highest_index_in(bytes: &[u8], store: StoreId) -> Option<u64> {
+    /// The index of each commit of `store` that starts somewhere in `bytes`.
+    pub(crate) fn indexes_in(bytes: &[u8], store: StoreId) -> Vec<u64> {
         let index_at = |start: usize| {
             let found = bytes[start..].first_chunk::<LABEL_BYTES>()?;
             let index = u64::from_le_bytes(*found[8..].first_chunk()?);
             (*found == label(store, index)).then_some(index)
         };
-        memchr::memmem::find_iter(bytes, &store.to_le_bytes()).filter_map(index_at).max()
+        memchr::memmem::find_iter(bytes, &store.to_le_bytes()).filter_map(index_at).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::*};
+
+    proptest! {
+        #[test]
+        fn a_commit_decodes_only_in_its_own_place(
+            store: u64,
+            index: u64,
+            name: String,
+            value: Option<Vec<u8>>,
+        ) {
+            let writes = vec![Write::Values(vec![(name, value.map(Bytes::from))])];
+            let commit = Commit { syncs: index, writes, ..Commit::default() };
+            let encoded = commit.encode(store, index);
+            prop_assert_eq!(Commit::decode(&encoded, store, index), Some(commit));
+            prop_assert_eq!(Commit::decode(&encoded, store ^ 1, index), None);
+            prop_assert_eq!(Commit::decode(&encoded, store, index ^ 1), None);
+            prop_assert_eq!(Commit::decode(&encoded[..encoded.len() - 1], store, index), None);
+        }
+
+        // Small numbers are valid lengths and variants, so they take the decoder deepest.
+        #[test]
+        fn noise_causes_no_panic(noise in vec(prop_oneof![9 => 0..3u8, 1 => any::<u8>()], 0..200)) {
+            Commit::decode(&[&label(1, 1)[..], &noise].concat(), 1, 1);
+        }
+
+        #[test]
+        fn a_commit_is_found_among_wreckage(store: u64, index: u64, before: Vec<u8>, after: Vec<u8>) {
+            prop_assert_eq!(Commit::indexes_in(&before, store), []);
+            let wreckage = [&before[..], &label(store, index), &after].concat();
+            prop_assert_eq!(Commit::indexes_in(&wreckage, store), [index]);
+        }
     }
 }

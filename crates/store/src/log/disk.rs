@@ -147,12 +147,15 @@ impl Handle for LogFile {
     /// The engine calls this at start-up, where it can read no further.
     fn truncate(&self, offset: usize) -> io::Result<()> {
         match &self.unread_end {
-            Some(unread_end) => *unread_end.lock() = Some((self.path.clone(), offset as u64)),
-            None if is_ordinary(&self.path) => {
+            // A file's header is synced before its first commit, so it is never merely torn.
+            Some(unread_end) if offset > 0 => {
+                *unread_end.lock() = Some((self.path.clone(), offset as u64))
+            }
+            _ if is_ordinary(&self.path) => {
                 let problem = format!("{} is unreadable at byte {offset}", self.path.display());
                 return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
             }
-            None => self.file.set_len(offset as u64)?,
+            _ => self.file.set_len(offset as u64)?,
         }
         self.size.store(offset as u64, Relaxed);
         Ok(())

@@ -2,6 +2,7 @@
 
 mod commit;
 mod disk;
+mod inspection;
 mod queue;
 mod spares;
 mod stream;

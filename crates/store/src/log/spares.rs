@@ -5,12 +5,12 @@
 
 use crate::{
     error::OrFatal,
-    files::{names, remove_slowly},
+    files::{names, remove_slowly, sync_directory},
     signal::Signal,
 };
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -29,6 +29,7 @@ pub(crate) struct Spares {
 
 #[derive(Default)]
 struct Pool {
+    /// The last is the next to be taken.
     ready: Vec<PathBuf>,
     /// Whether the present log file is filling up.
     wanted: bool,
@@ -57,9 +58,8 @@ impl Spares {
 
     /// Moves a spare to `path`, if there is one.
     pub(super) fn take(&self, path: &Path) -> io::Result<()> {
-        let mut pool = self.pool.lock();
-        pool.wanted = false;
-        pool.ready.pop().map_or(Ok(()), |spare| fs::rename(spare, path))
+        let spare = self.pool.lock().ready.pop();
+        spare.map_or(Ok(()), |spare| fs::rename(spare, path))
     }
 
     /// Keeps a log file that was cut off as a spare, or deletes it.
@@ -67,7 +67,7 @@ impl Spares {
         // The new name must be durable first: under its old one, a shortened file is damage.
         let spare = self.new_path();
         fs::rename(path, &spare)?;
-        crate::files::sync_directory(&self.directory)?;
+        sync_directory(&self.directory)?;
         if self.pool.lock().ready.len() >= MOST_SPARES {
             return remove_slowly(&spare, &|| self.pool.is_closed());
         }
@@ -75,15 +75,29 @@ impl Spares {
         let file = File::options().write(true).open(&spare)?;
         file.set_len(self.file_bytes)?;
         file.sync_all()?;
-        self.pool.lock().ready.push(spare);
+        self.pool.lock().ready.insert(0, spare);
         Ok(())
     }
 
-    /// Waits until a spare is lacking, and makes it. `None` once closed.
+    /// Waits until a spare will soon be needed, and sees that one is ready. `None` once closed.
     pub(crate) fn replenish(&self) -> Option<()> {
-        drop(self.pool.wait(|pool| pool.wanted && pool.ready.is_empty())?);
-        self.make(true).or_fatal("prepare a log file");
+        let mut pool = self.pool.wait(|pool| pool.wanted)?;
+        pool.wanted = false;
+        let next = pool.ready.last().cloned();
+        drop(pool);
+        match next {
+            // It fails if the spare has been taken meanwhile, and is then too late anyway.
+            Some(spare) => _ = self.warm(&spare),
+            None => self.make(true).or_fatal("prepare a log file"),
+        }
         Some(())
+    }
+
+    /// Overwriting part of a page that is not cached would make the log's thread read it first.
+    fn warm(&self, spare: &Path) -> io::Result<()> {
+        let (mut file, mut buffer) = (File::open(spare)?, vec![0; FILL_STEP]);
+        while file.read(&mut buffer)? > 0 && self.pool.pause(FILL_PAUSE / 2).is_some() {}
+        Ok(())
     }
 
     /// Makes a spare: `gently` if a log is being synced meanwhile.

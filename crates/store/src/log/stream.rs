@@ -2,22 +2,21 @@
 
 use super::{
     Commit,
-    disk::{self, Disk, Faults, UnreadEnd},
+    disk::{Disk, Faults, UnreadEnd},
+    inspection,
     spares::Spares,
 };
 use crate::{
     OpenError, Options,
     directory::{Directory, StoreId},
     error::OrFatal,
-    files::{names, sync_directory},
+    files::sync_directory,
 };
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use std::{
-    fs::{self, File},
-    io,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -53,12 +52,11 @@ impl Stream {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
         let path = directory.log();
         let spares = Arc::new(Spares::open(&path, options.log_file_bytes)?);
-        let newest = newest_file(&path)?;
+        let newest = inspection::check_files(&path, directory.store)?;
         match &newest {
-            // What a killed process wrote may not be on the disk yet, and is about to be relied on.
-            Some(newest) => File::open(newest)?.sync_data()?,
             None if directory.is_new => spares.make(false)?,
             None => return Err(OpenError::damaged("the log's files are missing")),
+            Some(_) => {}
         }
         let (faults, unread_end) = (Arc::new(Faults::default()), UnreadEnd::default());
         let disk = Disk {
@@ -76,33 +74,13 @@ impl Stream {
             stream.append(1, Commit::default().encode(stream.store, 1));
         }
         if let Some((file, offset)) = unread_end.lock().take() {
-            stream.check_unread_end(&file, offset, options.log_file_bytes)?;
+            inspection::check_unread_end(&file, offset, stream.store, stream.last())?;
+            // Appends are sure to overwrite only this much of the file, and no stale end may remain.
+            inspection::shorten(&file, options.log_file_bytes.max(offset))?;
         }
         sync_directory(&path)?;
         stream.faults.set_delay(options.sync_delay);
         Ok(stream)
-    }
-
-    /// A commit is written only once the one before it is synced. So the commit after the last
-    /// readable one was merely torn, unless there is a trace of yet another.
-    fn check_unread_end(&self, file: &Path, offset: u64, file_bytes: u64) -> Result<(), OpenError> {
-        let contents = fs::read(file)?;
-        let unread = contents.get(offset as usize..).unwrap_or_default();
-        let unreadable = self.last() + 1;
-        if Commit::highest_index_in(unread, self.store).is_some_and(|index| index > unreadable) {
-            return Err(OpenError::damaged(format_args!(
-                "acknowledged entries of {} are unreadable from byte {offset}",
-                file.display()
-            )));
-        }
-        // Appends are sure to overwrite only this much of the file.
-        let covered = file_bytes.max(offset);
-        if contents.len() as u64 > covered {
-            let file = File::options().write(true).open(file)?;
-            file.set_len(covered)?;
-            file.sync_all()?;
-        }
-        Ok(())
     }
 
     /// The index of the last commit.
@@ -144,11 +122,6 @@ impl Stream {
     }
 }
 
-fn newest_file(directory: &Path) -> io::Result<Option<PathBuf>> {
-    let files = names(directory)?.into_iter().filter(|name| name.ends_with(disk::EXTENSION));
-    Ok(files.max().map(|name| directory.join(name)))
-}
-
 fn config(directory: &Path, options: &Options) -> Config {
     Config {
         dir: directory.to_string_lossy().into_owned(),
@@ -157,6 +130,7 @@ fn config(directory: &Path, options: &Options) -> Config {
         batch_compression_threshold: ReadableSize(0),
         // The engine would prefill all its files at start-up. `Spares` makes them as needed.
         enable_log_recycle: false,
+        recovery_threads: 1,
         ..Config::default()
     }
 }

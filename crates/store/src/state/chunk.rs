@@ -46,3 +46,34 @@ pub(super) fn decode(chunk: &[u8]) -> Result<Vec<Pair<'_>>, BadChunk> {
     }
     Ok(pairs)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{prelude::*, sample::Index};
+
+    proptest! {
+        #[test]
+        fn a_chunk_decodes_only_as_it_was_built(
+            first: (Vec<u8>, Vec<u8>),
+            rest: Vec<(Vec<u8>, Vec<u8>)>,
+            place: Index,
+            flip in 1..=u8::MAX,
+        ) {
+            let pairs: Vec<Pair> = [&first].into_iter().chain(&rest).map(|(key, value)| (&key[..], &value[..])).collect();
+            let mut builder = Builder::default();
+            prop_assert!(pairs.iter().all(|&pair| builder.add(pair, usize::MAX)));
+            let mut chunk = builder.finish().unwrap().to_vec();
+            prop_assert_eq!(decode(&chunk), Ok(pairs));
+            prop_assert_eq!(decode(&chunk[..place.index(chunk.len())]), Err(BadChunk));
+            *place.get_mut(&mut chunk) ^= flip;
+            prop_assert_eq!(decode(&chunk), Err(BadChunk));
+        }
+
+        #[test]
+        fn noise_with_a_right_checksum_causes_no_panic(mut noise: Vec<u8>) {
+            noise.extend(crc32fast::hash(&noise).to_le_bytes());
+            let _ = decode(&noise);
+        }
+    }
+}

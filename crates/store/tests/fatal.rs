@@ -1,0 +1,72 @@
+//! A disk that fails under a running store ends the process, before any wrong answer.
+//!
+//! These tests run themselves again as child processes. They have a binary of their own because a
+//! child briefly shares the directory locks of every other test beside it.
+
+#[allow(dead_code)]
+#[path = "store/fixture.rs"]
+mod fixture;
+
+use fixture::*;
+use quillmark_model::CopyId;
+use quillmark_store::FATAL_EXIT_CODE;
+use std::{env, path::Path, process::Command, thread};
+
+/// Runs `victim` in a child process, which must die with `message`.
+fn assert_fatal(message: &str, victim: impl FnOnce(&Path)) {
+    const VICTIM: &str = "QUILLMARK_TEST_VICTIM";
+    if let Some(directory) = env::var_os(VICTIM) {
+        return victim(directory.as_ref());
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let mut child = Command::new(env::current_exe().unwrap());
+    child.args(["--exact", thread::current().name().unwrap()]).env(VICTIM, directory.path());
+    let output = child.output().unwrap();
+    assert_eq!(output.status.code(), Some(FATAL_EXIT_CODE), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(message), "{output:?}");
+}
+
+/// Makes writes past `bytes` into any file fail, as on a full disk.
+fn limit_files(bytes: u64) {
+    use nix::sys::{resource, signal};
+    signal::SigSet::from(signal::SIGXFSZ).thread_block().unwrap();
+    resource::setrlimit(resource::Resource::RLIMIT_FSIZE, bytes, bytes).unwrap();
+}
+
+#[test]
+fn a_failed_sync() {
+    assert_fatal("could not sync the log", |directory| {
+        let node = Node::open(directory);
+        node.log.fail_next_sync();
+        node.append(1, 2, 10);
+    });
+}
+
+#[test]
+fn no_room_for_the_log() {
+    assert_fatal("could not write the log", |directory| {
+        limit_files(1 << 20);
+        Node::open(directory).append(1, 2, 2 << 20);
+    });
+}
+
+#[test]
+fn no_room_for_the_state() {
+    assert_fatal("could not flush the state store", |directory| {
+        limit_files(1 << 20);
+        let node = Node::open(directory);
+        node.fill(1, 20_000);
+        node.flush();
+    });
+}
+
+#[test]
+fn a_damaged_block_of_data() {
+    assert_fatal("could not read the state store", |directory| {
+        let node = Node::open(directory);
+        node.fill(1, 5_000);
+        node.flush();
+        flip_byte(&files(directory.join("state"), ".sst").pop().unwrap(), 100_000);
+        node.contents(1, CopyId::FOUNDING);
+    });
+}

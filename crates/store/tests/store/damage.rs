@@ -1,0 +1,186 @@
+//! Torn writes are dropped. Anything worse is reported, and reported again at the next start.
+
+use crate::fixture::*;
+use quillmark_model::Data;
+use quillmark_store::{OpenError, set_aside};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+use tempfile::{TempDir, tempdir};
+
+const SECTOR: usize = 512;
+
+/// A closed store whose group 1 has entries `2..=last`.
+fn store_with(last: u64, bytes: usize) -> TempDir {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    (2..=last).for_each(|index| node.append(1, index, bytes));
+    directory
+}
+
+fn log_files(directory: &TempDir) -> Vec<PathBuf> {
+    files(directory.path().join("log"), ".raftlog")
+}
+
+fn offset_of(file: &Path, index: u64) -> usize {
+    memchr::memmem::find(&fs::read(file).unwrap(), &payload(index, 15)).unwrap()
+}
+
+#[track_caller]
+fn assert_damaged(directory: &TempDir) {
+    for _ in 0..2 {
+        let error = Node::open_with(directory, small()).err();
+        assert!(matches!(error, Some(OpenError::Damaged(_))), "{error:?}");
+    }
+}
+
+/// The disk keeps any subset of the sectors of the write under way, over zeros or old entries.
+#[test]
+fn a_power_cut_loses_only_the_write_that_it_tears() {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let log = directory.path().join("log");
+    let (mut last, mut torn) = (1, 0);
+    for round in 0..60 {
+        let node = Node::open(&directory);
+        if round > 0 {
+            let tail = node.recovered_tail(1);
+            assert_eq!(tail.first_index + tail.entries.len() as u64 - 1, last);
+        }
+        for _ in 0..random.random_range(1..20) {
+            last += 1;
+            node.append(1, last, random.random_range(0..20_000));
+            node.state.write(1, &applied(last - 1), &[]);
+        }
+        if round % 10 == 5 {
+            node.flush();
+            continue;
+        }
+        let file = files(&log, ".raftlog").pop().unwrap();
+        let before = fs::read(&file).unwrap();
+        node.append(1, last + 1, random.random_range(0..8000));
+        drop(node);
+        if files(&log, ".raftlog").last() == Some(&file) && tear(&file, before, &mut random) {
+            torn += 1;
+        } else {
+            last += 1;
+        }
+    }
+    assert!(torn >= 30, "only {torn} writes were torn");
+}
+
+/// Puts some sectors of `file` back as they were. Returns whether that changed anything.
+fn tear(file: &Path, mut before: Vec<u8>, random: &mut StdRng) -> bool {
+    let after = fs::read(file).unwrap();
+    before.resize(after.len(), 0);
+    let sectors = before.chunks(SECTOR).zip(after.chunks(SECTOR));
+    let mixed: Vec<_> = sectors.map(|(old, new)| if random.random() { old } else { new }).collect();
+    fs::write(file, mixed.concat()).unwrap();
+    mixed.concat() != after
+}
+
+#[test]
+fn a_crash_while_changing_files_loses_nothing() {
+    let directory = store_with(30, 10_000);
+    let oldest = fs::read(&log_files(&directory)[0]).unwrap();
+    let mut last = 30;
+    for spare in [vec![0; 256 << 10], oldest, vec![]] {
+        let node = Node::open(&directory);
+        let count = log_files(&directory).len();
+        while log_files(&directory).len() == count {
+            last += 1;
+            node.append(1, last, 10_000);
+        }
+        drop(node);
+        // The spare got its name, but none of what was written to it.
+        fs::write(log_files(&directory).pop().unwrap(), spare).unwrap();
+        last -= 1;
+        assert_eq!(Node::open(&directory).recovered_tail(1).entries.len() as u64, last - 1);
+    }
+}
+
+#[test]
+fn any_damaged_byte_of_an_earlier_entry_is_reported() {
+    let directory = store_with(6, 15);
+    let file = log_files(&directory).pop().unwrap();
+    for offset in offset_of(&file, 3)..offset_of(&file, 4) {
+        flip_byte(&file, offset);
+        assert_damaged(&directory);
+        flip_byte(&file, offset);
+    }
+    assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 5);
+}
+
+#[test]
+fn damage_to_an_older_file_is_reported() {
+    let directory = store_with(60, 10_000);
+    let file = &log_files(&directory)[1];
+    let (contents, kept) = (fs::read(file).unwrap(), directory.path().join(".kept"));
+    for offset in [0, 30, contents.len() / 2, contents.len() - 1000, contents.len() - 1] {
+        flip_byte(file, offset);
+        assert_damaged(&directory);
+        flip_byte(file, offset);
+    }
+    // Cut at the boundary between two entries, so that every checksum is right.
+    let stride = offset_of(file, 31) - offset_of(file, 30);
+    fs::write(file, &contents[..contents.len() - stride]).unwrap();
+    assert_damaged(&directory);
+    fs::rename(file, kept).unwrap();
+    assert_damaged(&directory);
+}
+
+#[test]
+fn a_damaged_header_of_the_newest_file_is_reported() {
+    let directory = store_with(6, 15);
+    flip_byte(&log_files(&directory)[0], 0);
+    assert_damaged(&directory);
+}
+
+#[test]
+fn a_damaged_last_entry_is_reported_if_it_was_applied() {
+    let directory = store_with(6, 15);
+    let node = Node::open(&directory);
+    node.state.write(1, &applied(6), &[]);
+    node.flush();
+    drop(node);
+    let file = log_files(&directory).pop().unwrap();
+    flip_byte(&file, offset_of(&file, 6));
+    assert_damaged(&directory);
+}
+
+#[test]
+fn a_log_and_a_state_store_that_do_not_belong_together_are_reported() {
+    let (stranger, old, new) = (store_with(9, 15), store_with(3, 15), tempdir().unwrap());
+    copy_tree(&old, &new);
+    let node = Node::open(&new);
+    node.append(1, 4, 15);
+    node.state.write(1, &applied(4), &[]);
+    node.flush();
+    node.append(1, 5, 15);
+    drop(node);
+
+    for part in ["log", "state"] {
+        for source in [Some(&stranger), Some(&old), None] {
+            let mixed = tempdir().unwrap();
+            copy_tree(&new, &mixed);
+            match source {
+                Some(source) => copy_tree(source.path().join(part), mixed.path().join(part)),
+                None => fs::remove_dir_all(mixed.path().join(part)).unwrap(),
+            }
+            assert_damaged(&mixed);
+            set_aside(&mixed).unwrap();
+            assert!(Node::open(&mixed).recovered.groups.is_empty());
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_state_stores_files_is_reported() {
+    let directory = store_with(3, 15);
+    let table = files(directory.path().join("state"), ".sst").remove(0);
+    flip_byte(&table, 5);
+    assert_damaged(&directory);
+    fs::remove_file(table).unwrap();
+    assert_damaged(&directory);
+}

@@ -1,0 +1,9 @@
+//! The store as a node sees it, through crashes, power cuts and damage.
+
+mod cleanup;
+mod damage;
+mod directory;
+mod fixture;
+mod log;
+mod recovery;
+mod snapshots;

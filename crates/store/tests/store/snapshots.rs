@@ -1,0 +1,68 @@
+use crate::fixture::*;
+use quillmark_model::*;
+use quillmark_store::{BadChunk, Write};
+use std::sync::mpsc;
+use tempfile::tempdir;
+
+#[test]
+fn a_snapshot_is_of_one_moment() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    assert!(node.state.snapshot(1).is_none());
+    (0..3).for_each(|group| node.fill(group, 1000));
+    let expected = node.contents(1, CopyId::FOUNDING);
+
+    let mut reader = node.state.snapshot(1).unwrap();
+    node.state.write(1, &applied(3), &[(vec![9], Some(payload(3, 5)))]);
+    node.state.destroy(1);
+    eventually(|| node.contents(1, CopyId::FOUNDING).is_empty());
+
+    let mut staging = node.state.stage(1);
+    while let Some(chunk) = reader.next_chunk(4096) {
+        assert!(chunk.len() <= 4096);
+        assert_eq!(staging.write_chunk(&chunk[1..]), Err(BadChunk));
+        staging.write_chunk(&chunk).unwrap();
+    }
+    assert_eq!(reader.applied(), &applied(2));
+    assert_eq!(node.contents(1, staging.copy()), expected);
+
+    let copy = staging.copy();
+    drop(staging);
+    eventually(|| node.contents(1, copy).is_empty());
+}
+
+#[test]
+fn an_empty_copy_is_durable_at_once() {
+    let directory = tempdir().unwrap();
+    let (sender, durable) = mpsc::channel();
+    Node::open(&directory).state.stage(1).finish(move || sender.send(()).unwrap());
+    assert!(durable.try_recv().is_ok());
+}
+
+#[test]
+fn a_restart_keeps_only_the_staged_copy_that_the_log_names() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    node.fill(1, 500);
+    node.fill(2, 10);
+    let expected = node.contents(1, CopyId::FOUNDING);
+    let (named, unnamed) = (node.stage(1, 2), node.stage(1, 2));
+    let named = Applied { position: Position { index: 9, term: 1 }, ..named };
+    let restore = Tail { restore: Some(Box::new(named.clone())), ..tail(10, 10) };
+    node.sync(Write::Record(2, LogRecord::Tail(restore.clone())));
+    drop(node);
+
+    let node = Node::open(&directory);
+    assert_eq!(node.recovered_tail(2), &restore);
+    eventually(|| node.state.cleanups_pending() == 0);
+    assert!(node.contents(2, unnamed.copy).is_empty());
+    node.state.install(2, &named);
+    node.state.discard(2, named.copy);
+    eventually(|| node.state.cleanups_pending() == 0);
+    drop(node);
+
+    let node = Node::open(&directory);
+    assert_eq!((&node.recovered_tail(2).restore, node.state.cleanups_pending()), (&None, 0));
+    assert_eq!(node.contents(2, named.copy), expected);
+    assert!(node.contents(2, CopyId::FOUNDING).is_empty());
+}
