@@ -82,6 +82,8 @@ pub(crate) struct Checks {
     pub answers: u64,
     pub accounts_read_back: u64,
     pub entries_read_back: u64,
+    /// Accounts that gave no answer when they were to be read back.
+    pub accounts_unread: u64,
     pub unknown_outcomes: u64,
     pub unknown_resolved: u64,
     pub wrong: u64,
@@ -195,6 +197,7 @@ impl Checks {
     pub(crate) fn merge(&mut self, other: Checks) {
         self.answers += other.answers;
         self.accounts_read_back += other.accounts_read_back;
+        self.accounts_unread += other.accounts_unread;
         self.entries_read_back += other.entries_read_back;
         self.unknown_outcomes += other.unknown_outcomes;
         self.unknown_resolved += other.unknown_resolved;

@@ -154,6 +154,8 @@ impl<'a> Conductor<'a> {
         let count = if scenario.repeat { usize::MAX } else { scenario.windows.len() };
         for (index, window) in scenario.windows.iter().enumerate().cycle().take(count) {
             if now_ms >= end_ms {
+                let mut never_run = scenario.windows.iter().skip(self.windows.len());
+                ensure!(never_run.all(|it| it.event.is_none()), "time was up before an event");
                 break;
             }
             eprintln!("window: {}", window.name);

@@ -34,7 +34,8 @@ pub(crate) async fn audit(
     let reader = Reader { target, give_up: Instant::now() + PATIENCE };
     let read_back = async |(_, account)| match reader.read_back(account).await {
         Ok(checks) => books.checks.lock().merge(checks),
-        Err(reason) => books.note_wrong(account, &reason),
+        Err(Trouble::Wrong(reason)) => books.note_wrong(account, &reason),
+        Err(Trouble::NoAnswer) => books.checks.lock().accounts_unread += 1,
     };
     stream::iter(chosen).for_each_concurrent(READERS, read_back).await;
 
@@ -46,13 +47,24 @@ pub(crate) async fn audit(
     checks
 }
 
+enum Trouble {
+    Wrong(String),
+    NoAnswer,
+}
+
+impl From<String> for Trouble {
+    fn from(reason: String) -> Trouble {
+        Trouble::Wrong(reason)
+    }
+}
+
 struct Reader<'a> {
     target: &'a Target,
     give_up: Instant,
 }
 
 impl Reader<'_> {
-    async fn read_back(&self, account: &Account) -> Result<Checks, String> {
+    async fn read_back(&self, account: &Account) -> Result<Checks, Trouble> {
         let mut tally = account.tally.lock().clone();
         let (results, version) = self.get(account, vec![Op::get(BALANCE)]).await?;
         let balance = balance(results.first())?;
@@ -64,15 +76,15 @@ impl Reader<'_> {
         let least = tally.acknowledged + applied;
         let most = least + tally.doubts - doubtful.len() as u32;
         if !(least..=most).contains(&balance) {
-            return Err(format!("the final balance {balance} is outside {least} to {most}"));
+            return Err(format!("the final balance {balance} is outside {least} to {most}").into());
         }
         let refused = &tally.refused[..tally.refused.len().min(GETS_PER_REQUEST)];
         if self.count_present(account, refused).await? > 0 {
-            return Err(format!("one of the refused entries {refused:?} exists"));
+            return Err(format!("one of the refused entries {refused:?} exists").into());
         }
         let certain = some_acknowledged(&tally);
         if self.count_present(account, &certain).await? < certain.len() as u32 {
-            return Err(format!("one of the acknowledged entries {certain:?} is missing"));
+            return Err(format!("one of the acknowledged entries {certain:?} is missing").into());
         }
         if account.seat.fill_bytes > 0 {
             let (request, stub) = account.statement();
@@ -88,7 +100,7 @@ impl Reader<'_> {
     }
 
     /// Counts the entries that exist, each of which must hold what was written.
-    async fn count_present(&self, account: &Account, entries: &[u32]) -> Result<u32, String> {
+    async fn count_present(&self, account: &Account, entries: &[u32]) -> Result<u32, Trouble> {
         let mut present = 0;
         for entries in entries.chunks(GETS_PER_REQUEST) {
             let keys = entries.iter().map(|&entry| Key::Entry(entry));
@@ -96,7 +108,7 @@ impl Reader<'_> {
             for (key, result) in keys.zip(self.get(account, ops).await?.0) {
                 let Some(value) = result.value else { continue };
                 if value.is_empty() || value != account.name.value(key, value.len()) {
-                    return Err(format!("{key:?} does not hold what was written"));
+                    return Err(format!("{key:?} does not hold what was written").into());
                 }
                 present += 1;
             }
@@ -104,15 +116,15 @@ impl Reader<'_> {
         Ok(present)
     }
 
-    async fn get(&self, account: &Account, ops: Vec<Op>) -> Result<(Vec<OpResult>, u64), String> {
+    async fn get(&self, account: &Account, ops: Vec<Op>) -> Result<(Vec<OpResult>, u64), Trouble> {
         while Instant::now() < self.give_up {
             match self.target.call(account.request(ops.clone())).await {
                 Answer::Done { results, version } => return Ok((results, version)),
-                Answer::Unexpected(what) => return Err(what),
+                Answer::Unexpected(what) => return Err(what.into()),
                 _ => tokio::time::sleep(RETRY_PAUSE).await,
             }
         }
-        Err("it could not be read back".into())
+        Err(Trouble::NoAnswer)
     }
 }
 

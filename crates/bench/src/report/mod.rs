@@ -47,7 +47,7 @@ struct Verdict {
 
 impl Report {
     /// Computes every figure, and holds it against the bars.
-    pub fn new(mut record: Record) -> Report {
+    pub fn new(record: Record) -> Report {
         let scenario = &record.scenario;
         let mut windows = Vec::new();
         for (position, ran) in record.windows.iter().enumerate() {
@@ -62,13 +62,9 @@ impl Report {
         whole.judge(&scenario.bars, &windows, scenario.sized_down);
         windows.push(whole);
 
-        let unreached = scenario.windows.iter().skip(record.windows.len());
-        let unreached = unreached.filter(|window| window.event.is_some());
-        let unreached: Vec<_> =
-            unreached.map(|it| format!("window {} never began", it.name)).collect();
-        record.failures.extend(unreached);
         let mut verdicts = windows.iter().flat_map(|window| &window.verdicts);
-        let is_sound = record.checks.wrong == 0 && record.failures.is_empty();
+        let is_sound =
+            record.checks.wrong + record.checks.accounts_unread == 0 && record.failures.is_empty();
         Report {
             passed: is_sound && verdicts.all(|verdict| verdict.met != Some(false)),
             quiet_p99_ms: headline(&windows),

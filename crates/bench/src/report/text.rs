@@ -41,7 +41,8 @@ impl Report {
         lines.extend(shown.iter().map(|window| self.window_line(window)));
         let figure = |name| number(whole.figure(name));
         lines.push(format!(
-            "nodes: at most {} cores and {} GiB, {} CPU µs/write, {} needless elections, longest gap {} ms",
+            "{} nodes: at most {} cores and {} GiB, {} CPU µs/write, {} needless elections, longest gap {} ms",
+            self.nodes.len(),
             figure("nodes.most_cores"),
             figure("nodes.peak_gib"),
             figure("nodes.cpu_micros_per_write"),
@@ -55,12 +56,12 @@ impl Report {
             number(record.lag.quantile_ms(0.99, 0)),
         ));
         lines.push(format!(
-            "answers: {} checked, {} wrong, {} unknown ({} resolved), {} accounts read back",
+            "answers: {} checked, {} wrong, {} unknown ({} resolved), {} accounts read back, {} unreadable",
             checks.answers,
             checks.wrong,
             checks.unknown_outcomes,
             checks.unknown_resolved,
-            checks.accounts_read_back,
+            checks.accounts_read_back, checks.accounts_unread,
         ));
         lines.extend(self.verdict_lines());
         lines.push(

@@ -40,6 +40,8 @@ struct StandIn {
 #[derive(Default)]
 struct State {
     postings: u64,
+    /// By request id, since the client may send a posting again.
+    replies: HashMap<Bytes, Reply>,
     accounts: HashMap<Bytes, Account>,
 }
 
@@ -64,6 +66,9 @@ pub(crate) fn serve(fault: Fault) -> String {
 impl StandIn {
     fn answer(&self, request: quillmark_proto::Request) -> Reply {
         let mut state = self.state.lock();
+        if let Some(first) = state.replies.get(&request.request_id) {
+            return Reply { tag: request.tag, ..first.clone() };
+        }
         state.postings += u64::from(request.writes());
         let is_preloaded = state.postings > u64::from(NODES) * GROUPS_EACH;
         let strikes =
@@ -84,7 +89,11 @@ impl StandIn {
             }
             _ => Outcome::Done(Done { results }),
         };
-        Reply { tag: request.tag, outcome: Some(outcome), version }
+        let reply = Reply { tag: request.tag, outcome: Some(outcome), version };
+        if !request.request_id.is_empty() {
+            state.replies.insert(request.request_id, reply.clone());
+        }
+        reply
     }
 }
 
