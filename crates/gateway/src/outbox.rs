@@ -73,12 +73,16 @@ impl Outbox {
         });
     }
 
-    /// Answers a request that was not let in. These come in floods, so they count as backlogged.
-    pub(crate) fn refuse(&self, tag: u64, refusal: Refusal) {
-        let reply = Reply { tag, ..refusal.into() };
-        let answer = Answer { reply, backlogged: true, times: None };
-        let size = size_in_batch(&answer);
-        self.change(|contents| self.queue(contents, answer, size));
+    /// Answers requests that were not let in. These come in floods, so they count as backlogged.
+    pub(crate) fn refuse(&self, refusals: impl Iterator<Item = (u64, Refusal)>) {
+        self.change(|contents| {
+            for (tag, refusal) in refusals {
+                let reply = Reply { tag, ..refusal.into() };
+                let answer = Answer { reply, backlogged: true, times: None };
+                let size = size_in_batch(&answer);
+                self.queue(contents, answer, size);
+            }
+        });
     }
 
     /// Ends the stream this way, once everything has been answered.

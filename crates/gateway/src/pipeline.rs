@@ -37,6 +37,7 @@ pub(crate) fn open<B: Backend>(
         outbox: outbox.clone(),
         ledger,
         work: 0,
+        refusals: Vec::new(),
     };
     let reading = AbortOnDropHandle::new(tokio::spawn(reader.run(call.into_inner())));
     Ok(stream::poll_fn(move |cx| {
@@ -51,13 +52,17 @@ struct Reader<B> {
     /// Of the batch being read.
     arrival: Arrival,
     deadline: CallDeadline,
+    /// Since it last let others run.
     work: usize,
+    /// Gathered for a slice, so that a flood does not wake the sender for each one.
+    refusals: Vec<(u64, Refusal)>,
 }
 
 impl<B: Backend> Reader<B> {
     async fn run(mut self, batches: Streaming<Bytes>) {
         let closing = self.ledger.closing.clone();
         let end = closing.run_until_cancelled(self.read(batches)).await;
+        self.send_refusals();
         self.outbox.finish(end.unwrap_or_else(|| Err(Status::unavailable("the node is stopping"))));
     }
 
@@ -74,15 +79,16 @@ impl<B: Backend> Reader<B> {
                 }
                 self.pace(before - batch.len()).await;
             }
+            self.send_refusals();
             self.pace(0).await;
         }
         Ok(())
     }
 
-    fn submit(&self, encoded: &Encoded) {
+    fn submit(&mut self, encoded: &Encoded) {
         let checked = match Checked::new(encoded, self.deadline, unix_micros()) {
             Ok(checked) => checked,
-            Err(refusal) => return self.outbox.refuse(encoded.tag(), refusal),
+            Err(refusal) => return self.refusals.push((encoded.tag(), refusal)),
         };
         let tag = checked.request.tag;
         let destination = || {
@@ -91,7 +97,13 @@ impl<B: Backend> Reader<B> {
         };
         let Ledger { door, backend, .. } = &*self.ledger;
         if let Err(limit) = door.enter(&**backend, checked, self.arrival, destination) {
-            self.outbox.refuse(tag, Refusal::busy(limit.retry_after_micros()));
+            self.refusals.push((tag, Refusal::busy(limit.retry_after_micros())));
+        }
+    }
+
+    fn send_refusals(&mut self) {
+        if !self.refusals.is_empty() {
+            self.outbox.refuse(self.refusals.drain(..));
         }
     }
 
@@ -99,6 +111,7 @@ impl<B: Backend> Reader<B> {
         self.work += bytes + REQUEST_OVERHEAD_BYTES;
         if self.work >= SLICE_BYTES {
             self.work = 0;
+            self.send_refusals();
             tokio::task::yield_now().await;
             while self.outbox.is_full() {
                 self.outbox.drained().await;

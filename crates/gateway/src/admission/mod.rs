@@ -30,7 +30,7 @@ const SCAN_CHARGE: usize = 16 << 10;
 pub struct Credits {
     /// For one group, which may always have one request, however large.
     pub group_bytes: u64,
-    /// Shared evenly by the backlogged groups.
+    /// Shared evenly by the backlogged groups. It bounds what a quiet request can queue behind.
     pub backlogged_bytes: u64,
     /// For the node. A large request counts as several, in proportion to `node_bytes`.
     pub node_requests: u64,
@@ -44,7 +44,7 @@ impl Default for Credits {
     fn default() -> Credits {
         Credits {
             group_bytes: 256 << 10,
-            backlogged_bytes: 1 << 20,
+            backlogged_bytes: 256 << 10,
             node_requests: 4_096,
             node_bytes: 64 << 20,
             target_delay: Duration::from_millis(8),
@@ -207,8 +207,7 @@ impl Admission {
     fn check_group(&self, applicant: &Applicant<'_>, backlogged: bool) -> Result<(), Busy> {
         let mut limit = self.credits.group_bytes;
         if backlogged {
-            // Scaled twice, so that backlogged groups give way faster than the node as a whole.
-            let pool = self.pressure.scale(self.pressure.scale(self.credits.backlogged_bytes));
+            let pool = self.pressure.scale(self.credits.backlogged_bytes);
             limit = limit.min(self.backlogged_bytes.even_share(pool, applicant.group));
         }
         let held = self.group_bytes.of(applicant.group);

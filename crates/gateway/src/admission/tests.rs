@@ -81,6 +81,7 @@ fn a_group_may_always_have_one_request() {
 #[test]
 fn backlogged_groups_share_evenly_and_leave_room_for_quiet_ones() {
     let (mut door, mut server) = (Door::new(), Server::default());
+    door.admission.credits.backlogged_bytes = 16 * 128 * u64::from(SMALL);
     for _ in 0..500 {
         for group in 0..16 {
             for _ in 0..10 + group * 5 {

@@ -1,0 +1,177 @@
+//! What a light client sees while others flood the port, and what a refusal costs.
+//!
+//! The node is a stand-in: one first-in-first-out queue that takes 2 ms and serves at most 80,000
+//! requests a second. Run with `cargo bench -p quillmark-gateway`.
+
+use futures::stream;
+use hdrhistogram::Histogram;
+use quillmark_gateway::{Backend, Options, Removals, Ticket};
+use quillmark_proto::{ledger_client::LedgerClient, reply::Outcome, *};
+use std::{
+    fs, future,
+    net::SocketAddr,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Runtime},
+    time::sleep_until,
+};
+use tonic::Status;
+
+const COMMIT_TIME: Duration = Duration::from_millis(2);
+const SERVICE_TIME: Duration = Duration::from_nanos(12_500);
+const MILLISECONDS: u32 = 5_000;
+
+struct StandIn(mpsc::Sender<(Instant, Ticket)>);
+
+impl StandIn {
+    fn start() -> StandIn {
+        let (queue, queued) = mpsc::channel::<(Instant, Ticket)>();
+        thread::spawn(move || {
+            let mut free = Instant::now();
+            for (arrived, ticket) in queued {
+                free = free.max(arrived) + SERVICE_TIME;
+                thread::sleep(free + COMMIT_TIME - Instant::now());
+                let outcome = Some(Outcome::Done(Done::default()));
+                ticket.reply(Reply { outcome, ..Reply::default() });
+            }
+        });
+        StandIn(queue)
+    }
+}
+
+impl Backend for StandIn {
+    fn submit(&self, _: u64, _: Request, ticket: Ticket) {
+        _ = self.0.send((Instant::now(), ticket));
+    }
+    fn groups(&self) -> u64 {
+        80_000
+    }
+    fn client_address(&self, _: u32) -> Option<String> {
+        None
+    }
+    fn map(&self) -> Option<ClusterMap> {
+        None
+    }
+    fn status(&self, _: &[u64]) -> NodeStatus {
+        NodeStatus::default()
+    }
+    fn inspect(&self) -> Inspection {
+        Inspection::default()
+    }
+    async fn start_move(&self, _: MoveRequest) -> Result<Removals, Status> {
+        unimplemented!()
+    }
+    async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {
+        unimplemented!()
+    }
+    fn release(&self) {}
+    fn inject_fault(&self, _: InjectFaultRequest) -> Result<(), Status> {
+        unimplemented!()
+    }
+}
+
+/// One connection's load.
+#[derive(Clone, Copy)]
+struct Load {
+    name: &'static str,
+    per_millisecond: u32,
+    accounts: u32,
+}
+
+impl Load {
+    /// Each request's tag is the millisecond in which it should be sent.
+    fn batch(self, millisecond: u32) -> RequestBatch {
+        let ops = vec![
+            Op::expect_missing("entry/0123456789"),
+            Op::put("entry/0123456789", &[0; 200][..]),
+            Op::add("balance", 1, None),
+        ];
+        let request = |n| Request {
+            tag: millisecond.into(),
+            account: format!("{}-{}", self.name, n % self.accounts).into(),
+            ops: ops.clone(),
+            ..Request::default()
+        };
+        let first = millisecond * self.per_millisecond;
+        RequestBatch { requests: (first..first + self.per_millisecond).map(request).collect() }
+    }
+
+    /// Sends open loop. Returns the microseconds from each intended send to its success.
+    async fn run(self, address: SocketAddr) -> Histogram<u64> {
+        let mut client = LedgerClient::connect(format!("http://{address}")).await.unwrap();
+        let began = Instant::now();
+        let due = move |millisecond| began + Duration::from_millis(millisecond);
+        let batches = stream::unfold(0, move |millisecond: u32| async move {
+            sleep_until(due(millisecond.into()).into()).await;
+            (millisecond < MILLISECONDS).then(|| (self.batch(millisecond), millisecond + 1))
+        });
+        let mut replies = client.pipeline(batches).await.unwrap().into_inner();
+        let (mut served, mut answered) = (Histogram::new(2).unwrap(), 0);
+        while let Some(batch) = replies.message().await.unwrap() {
+            answered += batch.replies.len() as u32;
+            for reply in batch.replies.iter().filter(|reply| reply.refusal().is_none()) {
+                served += due(reply.tag).elapsed().as_micros() as u64;
+            }
+        }
+        assert_eq!(answered, self.per_millisecond * MILLISECONDS);
+        served
+    }
+}
+
+fn threads(name: &str, count: usize) -> Runtime {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(count).thread_name(name).enable_all().build().unwrap()
+}
+
+fn gateway_cpu_seconds() -> f64 {
+    let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
+    let stats = tasks.filter_map(|task| fs::read_to_string(task.path().join("stat")).ok());
+    let ticks =
+        |stat: String| stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>();
+    stats.filter(|stat| stat.contains("(gateway)")).map(ticks).sum::<f64>() / 100.0
+}
+
+fn measure(flood: Load) {
+    let (gateway, clients) = (threads("gateway", 4), threads("client", 6));
+    let listener = gateway.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap();
+    let (node, options) = (Arc::new(StandIn::start()), Options::default());
+    gateway.spawn(quillmark_gateway::serve(
+        listener,
+        node,
+        Arc::default(),
+        options,
+        future::pending(),
+    ));
+
+    let light = Load { name: "light", per_millisecond: 7, accounts: u32::MAX };
+    let runs = [light, flood, flood, flood, flood].map(|load| clients.spawn(load.run(address)));
+    let [light_served, floods @ ..] = runs.map(|run| clients.block_on(run).unwrap());
+    let flood_served: Histogram<u64> = floods.into_iter().sum();
+    let offered = |per_millisecond| u64::from(per_millisecond * MILLISECONDS);
+    let millis =
+        |served: &Histogram<u64>, quantile| served.value_at_quantile(quantile) as f64 / 1e3;
+    println!(
+        "{:6} light: {:4} refused, p50 {:4.1} p90 {:4.1} p99 {:4.1} ms | flood: {:5} served/s, p50 {:4.1} ms | \
+         {:.1} µs of CPU a request",
+        flood.name,
+        offered(light.per_millisecond) - light_served.len(),
+        millis(&light_served, 0.5),
+        millis(&light_served, 0.9),
+        millis(&light_served, 0.99),
+        flood_served.len() * 1_000 / u64::from(MILLISECONDS),
+        millis(&flood_served, 0.5),
+        gateway_cpu_seconds() * 1e6
+            / offered(light.per_millisecond + 4 * flood.per_millisecond) as f64,
+    );
+}
+
+fn main() {
+    measure(Load { name: "calm", per_millisecond: 0, accounts: 1 });
+    measure(Load { name: "hot", per_millisecond: 125, accounts: 5 });
+    measure(Load { name: "spread", per_millisecond: 125, accounts: u32::MAX });
+}
