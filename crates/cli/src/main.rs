@@ -7,6 +7,7 @@ mod chaos;
 mod cluster;
 mod get;
 mod move_groups;
+mod node;
 mod progress;
 mod put;
 mod scan;
@@ -27,6 +28,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[derive(Parser)]
 #[command(name = "quillmark", version)]
 enum Command {
+    /// Run one node
+    Node(node::Arguments),
     /// Run a cluster on this machine until interrupted
     Up(up::Arguments),
     /// Print the value at a key
@@ -53,6 +56,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Node(arguments) => node::run(arguments),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Get(arguments) => block_on(get::run(arguments)),
         Command::Put(arguments) => block_on(put::run(arguments)),

@@ -18,5 +18,5 @@ mod writes;
 
 pub use apply::{Applier, Outcome, Task};
 pub use budget::{Budget, Limits};
-pub use replica::{Replica, Role, Status};
+pub use replica::{Replica, Role, Status, redirect};
 pub use turn::{Effects, Input, LogWrite, Snapshot, SnapshotOrder, Turn};

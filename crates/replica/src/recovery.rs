@@ -6,6 +6,7 @@ use quillmark_model::{
     Applied, CopyId, Founding, HardState, LogRecord, Membership, Position, ReplicaId, Stored,
 };
 
+#[expect(clippy::large_enum_variant, reason = "it is matched at once, and never kept")]
 pub(crate) enum Recovered {
     Nothing,
     Buried(ReplicaId),

@@ -8,7 +8,8 @@ use crate::{
     writes::Writes,
 };
 use quillmark_model::{
-    Body, Envelope, HardState, LogRecord, Moment, Position, ReplicaId, Stored, Urgency,
+    Assignment, Body, Envelope, GroupId, HardState, LogRecord, Moment, Position, ReplicaId, Stored,
+    Urgency, World,
 };
 use quillmark_proto::Refusal;
 use std::mem;
@@ -24,6 +25,7 @@ pub struct Replica<T> {
     vouched: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every occupant is parked")]
 enum Occupant<T> {
     /// The disk has not been looked at yet.
     Unread(Box<Stored>),
@@ -62,13 +64,19 @@ impl<T> Replica<T> {
     }
 
     /// Handles `inputs`, and returns when it wants a turn even if nothing more arrives.
+    /// A first turn without inputs only loads the replica, and starts no election.
     pub fn turn(
         &mut self,
         inputs: impl Iterator<Item = Input<T>>,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
+        let mut inputs = inputs.peekable();
+        let only_loading = matches!(self.occupant, Occupant::Unread(_)) && inputs.peek().is_none();
         self.read_disk(turn);
         self.obey_map(turn);
+        if only_loading {
+            return None;
+        }
         self.wake(turn);
         for input in inputs {
             self.handle(input, turn);
@@ -166,9 +174,7 @@ impl<T> Replica<T> {
             }
             (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
 
-            (Input::Request(_, ticket), _) => {
-                turn.refuse(ticket, Refusal::not_leader(likely_leader(turn)))
-            }
+            (Input::Request(_, ticket), _) => turn.refuse(ticket, redirect(turn.world, turn.group)),
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review | Input::SnapshotEnded(_) | Input::Charge(_), _) => {}
@@ -207,13 +213,13 @@ impl<T> Replica<T> {
     }
 }
 
-/// The best guess that the map alone gives, or 0.
-fn likely_leader<T>(turn: &Turn<'_, T>) -> u32 {
-    let Some(assignment) = turn.world.assignment(turn.group) else { return 0 };
-    let others = || assignment.replicas().filter(|replica| replica.node() != turn.world.node());
+/// Sends a client elsewhere, by the best guess that the map alone gives.
+pub fn redirect(world: &dyn World, group: GroupId) -> Refusal {
+    let replicas = || world.assignment(group).into_iter().flat_map(Assignment::replicas);
+    let others = || replicas().filter(|replica| replica.node() != world.node());
     // A node knows nothing of the health of nodes that are not its peers.
-    let live = others().find(|&replica| turn.is_present(replica));
-    live.or_else(|| others().next()).map_or(0, ReplicaId::node)
+    let live = others().find(|&replica| world.presence(replica).is_some());
+    Refusal::not_leader(live.or_else(|| others().next()).map_or(0, ReplicaId::node))
 }
 
 impl Snapshot {

@@ -94,12 +94,13 @@ impl<T> Member<T> {
 
     /// Whether no input is expected soon.
     pub(crate) fn is_idle(&self) -> bool {
-        let awaits_commit = self.consensus.handed() < self.consensus.last_index();
+        let expects_commit = self.consensus.handed() < self.consensus.last_index()
+            && self.lasting.election.has_leader();
         self.requests.is_empty()
             && !self.consensus.is_campaigning()
             && !self.lasting.followers.expects_answers()
             && !self.lasting.handover.is_under_way()
-            && !(awaits_commit && self.lasting.election.has_leader())
+            && !expects_commit
     }
 
     pub(crate) fn park(self) -> Parked {

@@ -1,0 +1,92 @@
+//! `quillmark node`
+
+use anyhow::{Context, Result};
+use humantime::parse_duration;
+use quillmark_config::ClusterFile;
+use quillmark_node::{Exit, Settings};
+use std::{
+    io::IsTerminal, os::unix::process::CommandExt, path::PathBuf, process::Command, time::Duration,
+};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The file that lists the cluster's nodes
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// Which of those nodes this is
+    #[arg(long)]
+    id: u32,
+    /// Everything the node stores is under here
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Threads that run consensus
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    workers: u16,
+    /// What the hot groups that this node leads may write and read together, in MB/s
+    #[arg(long, value_name = "MB/S", default_value_t = 26, value_parser = clap::value_parser!(u32).range(1..))]
+    hot_bandwidth: u32,
+    /// The least time between two frames to a peer, for networks that are short of packets
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    linger: Duration,
+    /// How long a node may be down before its replicas are rebuilt elsewhere
+    #[arg(long, default_value = "5m", value_parser = parse_duration)]
+    repair_after: Duration,
+    /// Use mutual TLS on both ports, with certificates from `quillmark certs`
+    #[arg(long, value_name = "CERTDIR")]
+    tls: Option<PathBuf>,
+    /// Allow plain, unauthenticated connections on addresses other than loopback
+    #[arg(long, conflicts_with = "tls")]
+    insecure: bool,
+    /// Write the log as lines of JSON
+    #[arg(long)]
+    log_json: bool,
+    /// For testing: add this to every sync of the log
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    inject_fsync_delay: Duration,
+    /// For testing: add this to the deletion of each removed replica
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    inject_delete_delay: Duration,
+    /// For testing: let admins slow or fail this node's syncs
+    #[arg(long)]
+    allow_fault_injection: bool,
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    start_logging(arguments.log_json);
+    let exit = quillmark_node::run(Settings {
+        cluster: ClusterFile::load(&arguments.cluster)?,
+        id: arguments.id,
+        data: arguments.data,
+        workers: arguments.workers.into(),
+        linger: arguments.linger,
+        backlog_bytes_per_second: u64::from(arguments.hot_bandwidth) * 1_000_000,
+        repair_after: arguments.repair_after,
+        tls: arguments.tls,
+        insecure: arguments.insecure,
+        sync_delay: arguments.inject_fsync_delay,
+        delete_delay: arguments.inject_delete_delay,
+        allow_fault_injection: arguments.allow_fault_injection,
+    })?;
+    match exit {
+        Exit::Asked => Ok(()),
+        // A new process image is the surest way to leave nothing of the old identity running.
+        Exit::Rebuild => {
+            let mut command_line = std::env::args_os();
+            let name = command_line.next().unwrap_or_default();
+            let error = Command::new("/proc/self/exe").arg0(name).args(command_line).exec();
+            Err(error).context("cannot restart by itself; start the node again")
+        }
+    }
+}
+
+fn start_logging(json: bool) {
+    let filter =
+        EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| "warn,quillmark=info".into());
+    let stderr = std::io::stderr;
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal());
+    if json { builder.json().init() } else { builder.init() }
+}

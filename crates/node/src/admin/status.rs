@@ -1,0 +1,102 @@
+//! What a node says of itself and of the map, without waking any group.
+
+use crate::Node;
+use quillmark_coordinator::View;
+use quillmark_placement::{Map, Standing};
+use quillmark_proto::{
+    self as proto, ClusterMap, Inspection, NodeStatus, NodeView, ReplicaStatus, replica_status,
+};
+use quillmark_replica::{Replica, Role};
+use std::sync::atomic::Ordering::Relaxed;
+
+pub(super) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
+    let view = node.view.load_full();
+    NodeStatus {
+        id: node.settings.id,
+        ready: node.loaded.load(Relaxed) && view.as_ref().is_some_and(|view| view.ready()),
+        replicas: node.metrics.replicas.get(),
+        leaders: node.metrics.leaders.get(),
+        elections: node.metrics.elections.get(),
+        handovers: node.metrics.handovers.get(),
+        cleanups_pending: node.state.cleanups_pending() as u64,
+        described: groups.iter().map(|&group| describe(node, group)).collect(),
+        map_version: view.as_ref().map_or(0, |view| view.map().version()),
+        enforced_map_version: view.as_ref().map_or(0, |view| view.enforced_map_version()),
+        waiting: node.control.report().waiting,
+    }
+}
+
+fn describe(node: &Node, group: u64) -> ReplicaStatus {
+    let Some(status) = node.replicas.inspect(group, Replica::status) else {
+        return ReplicaStatus {
+            group,
+            role: replica_status::Role::Absent.into(),
+            ..ReplicaStatus::default()
+        };
+    };
+    let role = match status.role {
+        Role::Absent => replica_status::Role::Absent,
+        Role::Learner => replica_status::Role::Learner,
+        Role::Follower => replica_status::Role::Follower,
+        Role::Candidate => replica_status::Role::Candidate,
+        Role::Leader => replica_status::Role::Leader,
+        Role::Removed => replica_status::Role::Removed,
+    };
+    ReplicaStatus { group, role: role.into(), term: status.term, applied: status.applied }
+}
+
+pub(super) fn cluster_map(node: &Node) -> Option<ClusterMap> {
+    let view = node.view.load_full()?;
+    let map = view.map();
+    let members = map.nodes().iter().filter(|(_, record)| record.standing != Standing::Retired);
+    let nodes = members
+        .filter_map(|(&id, _)| Some(proto::Node { id, client_address: node.client_address(id)? }))
+        .collect();
+    let mut spans: Vec<proto::Span> = Vec::new();
+    for span in map.spans() {
+        let nodes: Vec<_> = span.assignment.wanted.iter().map(|replica| replica.node()).collect();
+        // Clients need not know what tells two spans on the same nodes apart.
+        match spans.last_mut() {
+            Some(last) if last.nodes == nodes => last.end = span.groups.end,
+            _ => spans.push(proto::Span { start: span.groups.start, end: span.groups.end, nodes }),
+        }
+    }
+    Some(ClusterMap { version: map.version(), groups: map.groups(), nodes, spans })
+}
+
+pub(super) fn inspection(node: &Node) -> Inspection {
+    let own = Inspection { id: node.settings.id, ..Inspection::default() };
+    let Some(view) = node.view.load_full() else { return own };
+    let map = view.map();
+    Inspection {
+        nodes: node_views(node, &view),
+        groups_moving: groups_moving(map),
+        rebalancer_paused: map.is_paused(),
+        directory: map.directory().wanted.iter().map(|replica| replica.node()).collect(),
+        ..own
+    }
+}
+
+pub(crate) fn groups_moving(map: &Map) -> u64 {
+    let data: u64 =
+        map.spans().filter(|span| span.assignment.moving.is_some()).map(|span| span.count()).sum();
+    data + u64::from(map.directory().moving.is_some())
+}
+
+fn node_views(node: &Node, view: &View) -> Vec<NodeView> {
+    let mut loads = view.map().loads();
+    let describe = |(&id, record): (&u32, &quillmark_placement::NodeRecord)| {
+        let load = loads.remove(&id).unwrap_or_default();
+        NodeView {
+            id,
+            client_address: node.client_address(id).unwrap_or_default(),
+            zone: record.location.zone.clone().unwrap_or_default(),
+            standing: format!("{:?}", record.standing).to_lowercase(),
+            health: view.health(id).name().into(),
+            replicas: load.replicas,
+            leaders: load.leaders,
+            replicas_leaving: load.leaving,
+        }
+    };
+    view.map().nodes().iter().map(describe).collect()
+}

@@ -1,0 +1,215 @@
+//! The thread that runs the coordinator, and carries out what it decides.
+//!
+//! Heartbeats come from here, so nothing on it may wait for the disk or for the workers.
+
+use crate::{
+    Node,
+    path::{AfterSync, Waiter},
+};
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+use quillmark_coordinator::{
+    Action, CommandError, Committed, Coordinator, Counts, DiskReport, Event, RebuildReason,
+    StopReason,
+};
+use quillmark_model::{DIRECTORY, NodeId, Urgency};
+use quillmark_placement::{Command, Refused};
+use quillmark_proto::unix_micros;
+use quillmark_replica::Input;
+use quillmark_store::{Job, Store, Write};
+use rustc_hash::FxHashMap;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+use tokio::sync::oneshot;
+use tonic::Status;
+
+/// Notes from peers that may wait here. Every other event answers something that this node did.
+const NOTE_BYTES: usize = 64 << 20;
+const NOTE_OVERHEAD_BYTES: usize = 256;
+
+type Answer = oneshot::Sender<Result<Committed, CommandError>>;
+
+enum Mail {
+    Event(Event),
+    Command(Command, Answer),
+}
+
+/// Why the coordinator ended.
+pub(crate) enum Verdict {
+    Rebuild(RebuildReason),
+    Stop(StopReason),
+}
+
+/// How other threads reach the coordinator.
+#[derive(Clone)]
+pub(crate) struct Control {
+    mail: Sender<Mail>,
+    note_bytes: Arc<AtomicUsize>,
+    report: Arc<Mutex<Report>>,
+}
+
+/// What the coordinator has to say besides its view.
+#[derive(Default, Clone)]
+pub(crate) struct Report {
+    pub(crate) waiting: Vec<String>,
+    pub(crate) counts: Counts,
+}
+
+pub(crate) struct Mailbox(Receiver<Mail>);
+
+impl Control {
+    pub(crate) fn new() -> (Control, Mailbox) {
+        let (mail, mailbox) = crossbeam_channel::unbounded();
+        (Control { mail, note_bytes: Arc::default(), report: Arc::default() }, Mailbox(mailbox))
+    }
+
+    pub(crate) fn tell(&self, event: Event) {
+        // It fails only once the node is on its way down.
+        let _ = self.mail.send(Mail::Event(event));
+    }
+
+    pub(crate) fn offer_note(&self, from: NodeId, bytes: Bytes) {
+        if self.note_bytes.load(Relaxed) < NOTE_BYTES {
+            self.note_bytes.fetch_add(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
+            self.tell(Event::Note { from, bytes });
+        }
+    }
+
+    /// The directory's decision, or the status of a failure to get one.
+    pub(crate) async fn command(
+        &self,
+        command: Command,
+    ) -> Result<Result<Committed, Refused>, Status> {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.mail.send(Mail::Command(command, answer));
+        match answered.await.map_err(|_| Status::unavailable("this node is stopping"))? {
+            Ok(committed) => Ok(Ok(committed)),
+            Err(CommandError::Refused(refused)) => Ok(Err(refused)),
+            Err(error) => Err(Status::unavailable(error.to_string())),
+        }
+    }
+
+    pub(crate) fn report(&self) -> Report {
+        self.report.lock().clone()
+    }
+}
+
+pub(crate) struct Driver {
+    node: Arc<Node>,
+    store: Arc<Store>,
+    coordinator: Coordinator,
+    answers: FxHashMap<u64, Answer>,
+    commands: u64,
+}
+
+impl Driver {
+    pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: Coordinator) -> Driver {
+        Driver { node, store, coordinator, answers: FxHashMap::default(), commands: 0 }
+    }
+
+    pub(crate) fn run(mut self, mailbox: &Mailbox) -> Verdict {
+        loop {
+            while let Some(action) = self.coordinator.poll() {
+                if let Some(verdict) = self.carry_out(action) {
+                    return verdict;
+                }
+            }
+            let wake = self.coordinator.next_wake();
+            let due = self.node.clock.now() >= wake;
+            match if due {
+                None
+            } else {
+                mailbox.0.recv_deadline(self.node.clock.instant(wake)).ok()
+            } {
+                Some(mail) => self.open(mail),
+                None => self.tick(mailbox),
+            }
+        }
+    }
+
+    fn open(&mut self, mail: Mail) {
+        match mail {
+            Mail::Event(event) => {
+                if let Event::Note { bytes, .. } = &event {
+                    self.node
+                        .control
+                        .note_bytes
+                        .fetch_sub(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
+                }
+                self.handle(event);
+            }
+            Mail::Command(command, answer) => {
+                self.commands += 1;
+                self.answers.insert(self.commands, answer);
+                self.handle(Event::Command { token: self.commands, command });
+            }
+        }
+    }
+
+    fn tick(&mut self, mailbox: &Mailbox) {
+        // Heartbeats that have already arrived must count before anyone is judged silent.
+        for mail in mailbox.0.try_iter().take(mailbox.0.len()) {
+            self.open(mail);
+        }
+        let log = &self.node.log;
+        let health = log.health();
+        let disk = DiskReport {
+            syncs: log.syncs(),
+            oldest_unsynced: health.oldest_unsynced,
+            recent_sync: health.recent_sync,
+        };
+        self.handle(Event::Disk(disk));
+        self.handle(Event::Tick);
+        *self.node.control.report.lock() =
+            Report { waiting: self.coordinator.waiting(), counts: self.coordinator.counts() };
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.coordinator.handle(event, self.node.clock.now(), unix_micros());
+    }
+
+    fn carry_out(&mut self, action: Action) -> Option<Verdict> {
+        let node = &self.node;
+        match action {
+            Action::Send { to, bytes } => node.mesh.note(to, bytes),
+            Action::Addresses(addresses) => node.mesh.set_addresses(addresses),
+            Action::Store { token, values } => {
+                let then = AfterSync::Coordinator(token);
+                node.log.submit(vec![Job {
+                    write: Write::Values(values),
+                    urgency: Urgency::Quiet,
+                    then,
+                }]);
+            }
+            Action::Publish(view) => {
+                if node.view.swap(Some(view)).is_none() {
+                    crate::start::load_replicas(node.clone());
+                }
+            }
+            Action::Review(groups) => {
+                groups.into_iter().for_each(|group| node.replicas.send(group, Input::Review, 0))
+            }
+            Action::Enforce { groups, version } => {
+                groups
+                    .into_iter()
+                    .for_each(|group| node.replicas.send(group, Input::Enforce(version), 0));
+            }
+            Action::Directory { token, request } => {
+                node.submit(DIRECTORY, request, Waiter::Coordinator(token))
+            }
+            Action::Answer { token, result } => {
+                if let Some(answer) = self.answers.remove(&token) {
+                    // The caller may have left, and the command stands all the same.
+                    let _ = answer.send(result);
+                }
+            }
+            Action::Rebuilt => self.store.drop_set_aside(),
+            Action::Rebuild(reason) => return Some(Verdict::Rebuild(reason)),
+            Action::Stop(reason) => return Some(Verdict::Stop(reason)),
+        }
+        None
+    }
+}

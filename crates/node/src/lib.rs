@@ -1,0 +1,55 @@
+//! A running node: the threads, and the wiring between parts that know nothing of each other.
+//!
+//! `path` is the way of a write. Off to its side are `control`, which runs the coordinator,
+//! `snapshots`, and `admin`. `start` puts them together.
+
+mod admin;
+mod clock;
+mod control;
+mod error;
+mod metrics;
+mod path;
+mod settings;
+mod snapshots;
+mod start;
+mod stop;
+
+pub use error::Error;
+pub use settings::Settings;
+pub use start::run;
+pub use stop::Exit;
+
+use arc_swap::ArcSwapOption;
+use clock::Clock;
+use dashmap::DashMap;
+use quillmark_coordinator::{Gate, View};
+use quillmark_mesh::Mesh;
+use quillmark_model::{BootId, GroupId, Stored};
+use quillmark_replica::Budget;
+use quillmark_store::{Log, State};
+use quillmark_tls::Identity;
+use std::sync::{Arc, atomic::AtomicBool};
+
+/// The handles that a node's threads share.
+struct Node {
+    settings: Settings,
+    identity: Option<Identity>,
+    boot: BootId,
+    clock: Clock,
+    metrics: metrics::Metrics,
+    /// Empty until a map that admits this disk is durable. No replica has a turn before then.
+    view: ArcSwapOption<View>,
+    /// What the disk held of each group, until the group's first turn takes it.
+    unloaded: DashMap<GroupId, Stored>,
+    /// Whether every replica has had that turn.
+    loaded: AtomicBool,
+    budget: Budget,
+    replicas: path::Replicas,
+    appliers: path::Appliers,
+    log: Log<path::AfterSync>,
+    state: State,
+    mesh: Mesh,
+    gate: Arc<Gate>,
+    snapshots: snapshots::Snapshots,
+    control: control::Control,
+}

@@ -1,0 +1,79 @@
+//! What the node itself counts. Its parts register the rest.
+
+use crate::{Node, admin::groups_moving};
+use quillmark_coordinator::Health;
+use quillmark_replica::Role;
+use quillmark_scheduler::BusyTime;
+use quillmark_telemetry::{Counter, Gauge, Telemetry};
+use std::sync::Arc;
+
+pub(crate) struct Metrics {
+    pub(crate) telemetry: Arc<Telemetry>,
+    pub(crate) replicas: Gauge,
+    pub(crate) leaders: Gauge,
+    pub(crate) elections: Counter,
+    pub(crate) handovers: Counter,
+    pub(crate) messages_shed: Counter,
+    pub(crate) snapshots_sent: Counter,
+    pub(crate) snapshots_received: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn new(telemetry: Arc<Telemetry>) -> Metrics {
+        Metrics {
+            replicas: telemetry.gauge("replicas", "Replicas that hold state here"),
+            leaders: telemetry.gauge("leaders", "Groups led here"),
+            elections: telemetry.counter("elections_total", "Elections begun, pre-votes aside"),
+            handovers: telemetry.counter("handovers_total", "Elections that a leader asked for"),
+            messages_shed: telemetry
+                .counter("messages_shed_total", "Peer messages dropped at a full queue"),
+            snapshots_sent: telemetry.counter("snapshots_sent_total", "Snapshots sent"),
+            snapshots_received: telemetry.counter("snapshots_received_total", "Snapshots received"),
+            telemetry,
+        }
+    }
+
+    /// Keeps the counts of replicas and leaders without ever visiting all groups.
+    pub(crate) fn role_changed(&self, before: Role, after: Role) {
+        let holds_state = |role| i64::from(!matches!(role, Role::Absent | Role::Removed));
+        let leads = |role| i64::from(role == Role::Leader);
+        self.replicas.add(holds_state(after) - holds_state(before));
+        self.leaders.add(leads(after) - leads(before));
+    }
+}
+
+/// Registers the figures that are read only when somebody asks.
+pub(crate) fn watch(node: &Arc<Node>, busy: BusyTime) {
+    let telemetry = &node.metrics.telemetry;
+    let watch = |name: &str, help: &str, read: fn(&Node) -> u64| {
+        let node = node.clone();
+        telemetry.gauge_with(name, help, move || read(&node));
+    };
+    watch("workers", "Threads that run consensus", |node| node.settings.workers as u64);
+    watch("cleanups_pending", "Removed replicas whose data is still on disk", |node| {
+        node.state.cleanups_pending() as u64
+    });
+    watch("entry_bytes", "Memory held by log entries", |node| node.budget.entry_bytes() as u64);
+    watch("groups_moving", "Groups being moved, in the whole cluster", |node| {
+        node.view.load().as_ref().map_or(0, |view| groups_moving(view.map()))
+    });
+    watch("peers_down", "Peers that this node does not hear", |node| {
+        let Some(view) = node.view.load_full() else { return 0 };
+        view.map().nodes().keys().filter(|&&peer| view.health(peer) == Health::Down).count() as u64
+    });
+    watch("waiting", "Reasons why some groups here cannot serve", |node| {
+        node.control.report().waiting.len() as u64
+    });
+    watch("notes_sent_total", "Heartbeats and other control messages", |node| {
+        node.control.report().counts.notes_sent
+    });
+    watch("directory_writes_total", "Attempts to edit the map", |node| {
+        node.control.report().counts.directory_writes
+    });
+    watch("reviews_total", "Groups visited by sweeps", |node| node.control.report().counts.reviews);
+    telemetry.gauge_with(
+        "worker_busy_micros_total",
+        "Time that workers spent on turns",
+        move || busy.total().as_micros() as u64,
+    );
+}

@@ -1,0 +1,44 @@
+//! What the log's thread does between one sync and the next.
+
+use super::Replicas;
+use crate::control::Control;
+use quillmark_coordinator::{Event, Gate};
+use quillmark_mesh::Mesh;
+use quillmark_model::{Envelope, GroupId, Urgency, Witness};
+use quillmark_replica::Input;
+use quillmark_store::Sink;
+use std::sync::Arc;
+
+/// Who waits for a write to the log.
+pub(crate) enum AfterSync {
+    Replica { group: GroupId, then_send: Vec<Envelope>, urgency: Urgency },
+    Coordinator(u64),
+}
+
+pub(crate) struct Synced {
+    pub(crate) replicas: Replicas,
+    pub(crate) mesh: Mesh,
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) control: Control,
+}
+
+impl Sink<AfterSync> for Synced {
+    fn witnesses(&mut self) -> Vec<Witness> {
+        self.gate.take_changed()
+    }
+
+    fn synced(&mut self, done: Vec<AfterSync>) {
+        let mut messages = Vec::with_capacity(done.len());
+        for waiting in done {
+            match waiting {
+                AfterSync::Replica { group, then_send, urgency } => {
+                    // Before its messages go, so that no answer to them can overtake it.
+                    self.replicas.send(group, Input::Persisted, 0);
+                    messages.extend(then_send.into_iter().map(|envelope| (envelope, urgency)));
+                }
+                AfterSync::Coordinator(token) => self.control.tell(Event::Stored(token)),
+            }
+        }
+        self.mesh.send(messages);
+    }
+}

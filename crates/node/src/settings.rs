@@ -1,0 +1,34 @@
+//! What an operator chooses.
+
+use quillmark_config::ClusterFile;
+use quillmark_model::NodeId;
+use std::{path::PathBuf, time::Duration};
+
+/// How to run a node.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// The cluster that it founds or joins.
+    pub cluster: ClusterFile,
+    /// Which of that cluster's nodes it is.
+    pub id: NodeId,
+    /// Everything it stores is under here.
+    pub data: PathBuf,
+    /// Threads that run consensus.
+    pub workers: usize,
+    /// The least time between two frames to a peer.
+    pub linger: Duration,
+    /// What the backlogged groups that it leads may write and read, together.
+    pub backlog_bytes_per_second: u64,
+    /// How long a node may be down before its replicas are rebuilt elsewhere.
+    pub repair_after: Duration,
+    /// The directory of certificates, for mutual TLS on both ports.
+    pub tls: Option<PathBuf>,
+    /// Whether plain connections are allowed off loopback.
+    pub insecure: bool,
+    /// Added to every sync of the log.
+    pub sync_delay: Duration,
+    /// Added to the deletion of each removed replica.
+    pub delete_delay: Duration,
+    /// Whether admins may inject faults at run time.
+    pub allow_fault_injection: bool,
+}

@@ -1,0 +1,244 @@
+//! Puts a node together.
+
+use crate::{
+    Error, Exit, Node, Settings,
+    admin::Front,
+    clock::Clock,
+    control::{Control, Driver, Mailbox},
+    metrics::{self, Metrics},
+    path::{Appliers, ApplyWorker, Peers, Replicas, Synced, Worker},
+    snapshots::Snapshots,
+    stop,
+};
+use quillmark_config::is_loopback;
+use quillmark_coordinator::{Coordinator, StartError};
+use quillmark_mesh::Mesh;
+use quillmark_model::{BootId, ClusterId, DIRECTORY, DiskId, World};
+use quillmark_replica::{Budget, Limits};
+use quillmark_scheduler::{Config, Pool};
+use quillmark_store::{OpenError, Recovered, Store};
+use quillmark_telemetry::Telemetry;
+use quillmark_tls::{Identity, Role};
+use std::{
+    io,
+    mem::ManuallyDrop,
+    net::TcpListener,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+use tokio::{
+    runtime::{self, Handle},
+    sync::oneshot,
+};
+
+/// They wait on cold reads, so there are more of them than there is work for when all is cached.
+const APPLY_THREADS: usize = 16;
+
+/// Runs a node until it is told to stop or cannot go on.
+///
+/// Its threads are still running on return: every start is a recovery from a crash, so there is
+/// nothing to gain by winding them down. End the process.
+pub fn run(settings: Settings) -> Result<Exit, Error> {
+    let entry = settings.cluster.node(settings.id).ok_or(StartError::NotListed(settings.id))?;
+    let identity = settings
+        .tls
+        .as_deref()
+        .map(|directory| Identity::load(directory, Role::Node(settings.id)))
+        .transpose()?;
+    if identity.is_none()
+        && !settings.insecure
+        && let Some(exposed) =
+            [&entry.client, &entry.peer].into_iter().find(|address| !is_loopback(address))
+    {
+        return Err(Error::Insecure(exposed.clone()));
+    }
+    let telemetry = Arc::new(Telemetry::new());
+    let (store, recovered) = open_store(&settings, &telemetry)?;
+    let (client_port, peer_port) = (listen(&entry.client)?, listen(&entry.peer)?);
+    tracing::info!(
+        id = settings.id,
+        client = entry.client,
+        groups = recovered.groups.len(),
+        "starting"
+    );
+
+    let (node, coordinator, mailbox) = assemble(settings, identity, telemetry, &store, recovered)?;
+    let workers =
+        Pool::start(&node.replicas, "worker", node.settings.workers, |_| Worker::new(node.clone()));
+    let appliers =
+        Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
+    metrics::watch(&node, workers.busy());
+    node.mesh.start(peer_port, Arc::new(Peers(node.clone())))?;
+    let store = Arc::new(store);
+    let _running = ManuallyDrop::new((workers, appliers, store.clone()));
+
+    let (end, verdict) = oneshot::channel();
+    let driver = Driver::new(node.clone(), store, coordinator);
+    thread::Builder::new()
+        .name("control".into())
+        .spawn(move || end.send(driver.run(&mailbox)).is_ok())?;
+
+    start_runtime("gateway", threads(4))?.block_on(async {
+        let options =
+            quillmark_gateway::Options { tls: node.identity.clone(), ..Default::default() };
+        let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
+        let (close, closed) = oneshot::channel::<()>();
+        let listener = tokio::net::TcpListener::from_std(client_port)?;
+        let gateway =
+            tokio::spawn(quillmark_gateway::serve(listener, front, telemetry, options, async {
+                closed.await.unwrap_or(())
+            }));
+        let exit = stop::await_end(&node, verdict).await?;
+        drop(close);
+        if exit == Exit::Asked {
+            gateway.await.map_err(io::Error::other)?;
+        }
+        Ok(exit)
+    })
+}
+
+fn assemble(
+    settings: Settings,
+    identity: Option<Identity>,
+    telemetry: Arc<Telemetry>,
+    store: &Store,
+    recovered: Recovered,
+) -> Result<(Arc<Node>, Coordinator, Mailbox), Error> {
+    let Recovered { groups, values, witnesses, syncs } = recovered;
+    let (clock, boot) = (Clock::start(), BootId(rand::random()));
+    let coordinator_settings = quillmark_coordinator::Settings {
+        node: settings.id,
+        file: settings.cluster.clone(),
+        repair_after: settings.repair_after,
+        boot,
+        disk: DiskId(rand::random()),
+        cluster: ClusterId(rand::random()),
+    };
+    let coordinator =
+        Coordinator::start(coordinator_settings, values, witnesses, syncs, clock.now())?;
+    let gate = coordinator.gate();
+
+    let mesh_options = quillmark_mesh::Options {
+        tls: identity.clone(),
+        linger: settings.linger,
+        ..Default::default()
+    };
+    let mesh =
+        Mesh::new(settings.id, mesh_options, telemetry.clone(), start_runtime("mesh", threads(2))?);
+    let replicas = Replicas::new(Config::default());
+    let (control, mailbox) = Control::new();
+    let synced = Synced {
+        replicas: replicas.clone(),
+        mesh: mesh.clone(),
+        gate: gate.clone(),
+        control: control.clone(),
+    };
+    let node = Node {
+        budget: Budget::new(Limits {
+            backlog_bytes_per_second: settings.backlog_bytes_per_second,
+            ..Limits::default()
+        }),
+        metrics: Metrics::new(telemetry),
+        view: Default::default(),
+        unloaded: groups.into_iter().collect(),
+        loaded: false.into(),
+        appliers: Appliers::new(Config::blocking()),
+        log: store.start_log(synced),
+        state: store.state(),
+        snapshots: Snapshots::new(start_runtime("snapshot", threads(2))?),
+        settings,
+        identity,
+        boot,
+        clock,
+        gate,
+        replicas,
+        mesh,
+        control,
+    };
+    Ok((Arc::new(node), coordinator, mailbox))
+}
+
+/// A damaged directory is treated like an emptied one, except that its contents are kept until the
+/// peers have rebuilt it.
+fn open_store(
+    settings: &Settings,
+    telemetry: &Arc<Telemetry>,
+) -> Result<(Store, Recovered), Error> {
+    let open = || {
+        let Settings { id, sync_delay, delete_delay, .. } = *settings;
+        let options = quillmark_store::Options {
+            sync_delay,
+            delete_delay,
+            ..quillmark_store::Options::new(id)
+        };
+        Store::open(&settings.data, options, telemetry.clone())
+    };
+    let opened = match open() {
+        Err(OpenError::Damaged(damage)) => {
+            tracing::error!(
+                damage,
+                "the data directory is damaged: setting it aside, to be rebuilt from peers; check the disk"
+            );
+            quillmark_store::set_aside(&settings.data)?;
+            open()
+        }
+        opened => opened,
+    };
+    opened.map_err(|cause| Error::Store { path: settings.data.clone(), cause })
+}
+
+fn listen(address: &str) -> Result<TcpListener, Error> {
+    let bind = || {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        Ok(listener)
+    };
+    bind().map_err(|cause| Error::Listen { address: address.into(), cause })
+}
+
+/// Fewer on a small machine.
+fn threads(most: usize) -> usize {
+    thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)).min(most)
+}
+
+/// Each kind of network work has its own threads, so that none waits behind another.
+fn start_runtime(name: &str, threads: usize) -> io::Result<Handle> {
+    let runtime = runtime::Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(threads)
+        .enable_all()
+        .build()?;
+    Ok(ManuallyDrop::new(runtime).handle().clone())
+}
+
+/// Gives every group on the disk or in the map its first turn, once the first view is published.
+/// That finishes removals that a crash interrupted, and makes the node's counts true.
+pub(crate) fn load_replicas(node: Arc<Node>) {
+    const SLICE: usize = 512;
+    thread::spawn(move || {
+        let view = node.view.load_full().expect("a view has been published");
+        let assigned = view
+            .map()
+            .spans_of(node.settings.id)
+            .flat_map(|span| span.groups.clone())
+            .chain([DIRECTORY]);
+        let mut groups: Vec<_> = node.unloaded.iter().map(|stored| *stored.key()).collect();
+        groups.extend(assigned.filter(|group| {
+            view.own_replica(*group).is_some() && !node.unloaded.contains_key(group)
+        }));
+        let is_loaded = |group: &u64| node.replicas.inspect(*group, |_| ()).is_some();
+        for slice in groups.chunks(SLICE) {
+            slice
+                .iter()
+                .filter(|group| !is_loaded(group))
+                .for_each(|&group| node.replicas.wake(group));
+            while !slice.iter().all(is_loaded) {
+                thread::sleep(Duration::from_micros(200));
+            }
+        }
+        node.unloaded.shrink_to_fit();
+        node.loaded.store(true, Relaxed);
+        tracing::info!(replicas = node.metrics.replicas.get(), "loaded");
+    });
+}
