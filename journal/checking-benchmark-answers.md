@@ -1,0 +1,31 @@
+# Checking every answer of a benchmark
+
+**Problem.** A fast wrong answer must fail a benchmark. A 30-minute storm is offered about 285 million
+postings, and a run may be spread over many load machines, so no history can be kept.
+
+**Options.** These were weighed, not measured.
+
+- Record the history and check it afterwards, as `quillmark chaos` does. It grows with the run.
+- Post random amounts and compare sums at the end. Small, but blind to a stale or reordered answer.
+- Make the answers number themselves. Chosen.
+
+Each group has one account, one load machine writes to it, and every posting adds 1. The balance in an
+answer is then that posting's place in the history. It must be unique, above every balance known when the
+posting was sent, no higher than the postings that could have run, and a fixed distance from the group's
+version. That takes a few counters for each account, plus the postings that are open or in doubt. The key of a
+refused posting is used again, so its `Expect` fails if the refusal was a lie. Values are derived from the
+account and the key, so any entry can be verified without having been stored.
+
+**What it cost.** All amounts are equal, so the benchmark says nothing about the arithmetic of `Add`. Entries are
+read back by sample: about three in each of up to 20,000 accounts, and in every account that was hot, moved or in doubt.
+With a single other writer in a group, the version check fails.
+
+**Can it fail?** `crates/bench/tests/answers.rs` runs it against a stand-in that forgets postings, forgets
+entries, adds twice, or applies what it refused. Each is caught.
+
+**A wrong guess.** The first stand-in ignored request ids, on the theory that nothing is resent on loopback.
+Once it fell behind, the client did resend, and the check reported the doubled postings. That run also counted
+accounts that merely did not answer as wrong answers. They are now counted apart, and still fail the run.
+
+**A side effect.** etcd cannot add, but it counts the writes to each key. Since every amount is 1, a key's version
+is its balance, and etcd takes a posting as one transaction under the very same check.
