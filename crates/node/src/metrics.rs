@@ -21,8 +21,8 @@ pub(crate) struct Metrics {
 impl Metrics {
     pub(crate) fn new(telemetry: Arc<Telemetry>) -> Metrics {
         Metrics {
-            replicas: telemetry.gauge("replicas", "Replicas that hold state here"),
-            leaders: telemetry.gauge("leaders", "Groups led here"),
+            replicas: telemetry.gauge("replicas", "Replicas of data groups that hold state here"),
+            leaders: telemetry.gauge("leaders", "Data groups led here"),
             elections: telemetry.counter("elections_total", "Elections begun, pre-votes aside"),
             handovers: telemetry.counter("handovers_total", "Elections that a leader asked for"),
             messages_shed: telemetry

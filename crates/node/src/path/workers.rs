@@ -3,7 +3,7 @@
 use super::{AfterSync, Waiter};
 use crate::Node;
 use quillmark_coordinator::Event;
-use quillmark_model::GroupId;
+use quillmark_model::{DIRECTORY, GroupId};
 use quillmark_proto::unix_micros;
 use quillmark_replica::{Effects, Input, LogWrite, Replica, Turn};
 use quillmark_scheduler::{Handler, Inbox, Router};
@@ -58,7 +58,7 @@ impl Handler for Worker {
         let before = replica.status().role;
         let timer = replica.turn(self.inputs.drain(..), &mut turn);
         let after = replica.status().role;
-        if before != after {
+        if before != after && group != DIRECTORY {
             node.metrics.role_changed(before, after);
         }
         timer.map(|moment| node.clock.instant(moment))
