@@ -10,7 +10,6 @@
 //! - A group with no mail and no timer costs no time, and an idle pool never wakes.
 
 mod config;
-#[cfg_attr(feature = "stealing", path = "stealing.rs")]
 mod dispatcher;
 mod inbox;
 mod mailbox;
