@@ -5,7 +5,10 @@ use crate::{
     quorum::has_majority, zones::Zones,
 };
 use quillmark_model::{Assignment, NodeId, ReplicaId};
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// Making two nodes peers is worth avoiding for this much imbalance, in percent of a node's share.
 const LINK_PERCENT: u64 = 5;
@@ -30,6 +33,8 @@ pub(crate) struct Tally {
     pub(crate) arriving: u64,
     /// How many groups it shares with each peer.
     peers: BTreeMap<NodeId, u64>,
+    /// The nodes that take over from it in the moves planned here.
+    successors: BTreeSet<NodeId>,
 }
 
 /// What it costs to put a node together with two others.
@@ -87,11 +92,17 @@ impl<'a> Survey<'a> {
     /// The best node to replace `from`. It is down or drained only if all of them are.
     pub(crate) fn successor(&self, span: &Span, from: NodeId) -> Option<NodeId> {
         let others = others(trio(&span.assignment), from);
+        // The node that is left has to talk to its successors too, until the moves are done.
+        let giver = self.nodes.get(&from).into_iter();
+        let contacts: BTreeSet<_> =
+            giver.flat_map(|giver| giver.peers.keys().chain(&giver.successors)).collect();
+        let giver_has_room = contacts.len() < self.peer_limit();
         let candidates =
             self.nodes.iter().filter(|(node, _)| self.draft.admits(&span.assignment, **node));
         let best = candidates.min_by_key(|&(node, tally)| {
             let Fit { spread, excess, burden } = self.fit(*node, others);
-            (!tally.open, Reverse(spread), excess, span.pins.contains(node), burden)
+            let strains_giver = !giver_has_room && !contacts.contains(node);
+            (!tally.open, Reverse(spread), excess, span.pins.contains(node), strains_giver, burden)
         });
         best.map(|(&node, _)| node)
     }
@@ -122,6 +133,9 @@ impl<'a> Survey<'a> {
     /// The edit that moves `span` from one node to another, taken into account.
     pub(crate) fn transfer(&mut self, span: Span, from: NodeId, to: NodeId) -> Span {
         let assignment = self.draft.replacing(&span.assignment, from, to);
+        if let Some(giver) = self.nodes.get_mut(&from) {
+            giver.successors.insert(to);
+        }
         self.reassign(span, assignment)
     }
 

@@ -91,7 +91,8 @@ fn the_planner_spreads_a_move_over_nodes_that_are_up() {
     cluster.conditions.down.insert(4);
     cluster.run(moving(&held(&cluster), 1, 0)).unwrap();
     assert_eq!(cluster.map.loads()[&4].arriving, 0);
-    assert!(cluster.most_peers() <= 12 && cluster.least_spread() == 3);
+    assert_eq!(cluster.least_spread(), 3);
+    assert!(cluster.most_peers() <= 12, "{} peers", cluster.most_peers());
 }
 
 #[test]
