@@ -1,24 +1,37 @@
 //! How the map is laid out in the directory's one account.
 //!
 //! `version` guards every write, and is missing at version 1, which every node has without asking.
-//! `delta/N` holds the recent edits, and `map` a whole map that those edits reach back to.
+//! `delta/N` holds the recent edits, and `map/N` the pieces of a whole map that they reach back to.
 
 use crate::codec;
 use bytes::Bytes;
 use quillmark_model::MapVersion;
 use quillmark_placement::{Delta, Map};
 use quillmark_proto::{Done, Op, Request};
-use std::sync::Arc;
+use serde::{Deserialize, Serialize};
+use std::{ops::ControlFlow, sync::Arc};
 
 const ACCOUNT: &str = "map";
 const VERSION_KEY: &str = "version";
-const MAP_KEY: &str = "map";
+/// A whole map may be larger than a reply, or than a frame of a snapshot.
+const PIECE_BYTES: usize = 256 << 10;
 const WHOLE_MAP_EVERY: u64 = 256;
 const DELTAS_PER_READ: u32 = 64;
 const DEADLINE_MICROS: u64 = 3_000_000;
 
 fn delta_key(version: MapVersion) -> String {
     format!("delta/{version:020}")
+}
+
+fn piece_key(index: usize) -> String {
+    format!("map/{index}")
+}
+
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    version: MapVersion,
+    last: bool,
+    bytes: Bytes,
 }
 
 pub(crate) fn request(ops: Vec<Op>, unix_micros: u64) -> Request {
@@ -50,7 +63,12 @@ pub(crate) fn append(map: &Map, delta: &Delta) -> Vec<Op> {
     ];
     ops.extend(version.checked_sub(WHOLE_MAP_EVERY).map(|old| Op::delete(delta_key(old))));
     if version.is_multiple_of(WHOLE_MAP_EVERY) {
-        ops.push(Op::put(MAP_KEY, codec::encode(&next)));
+        let mut rest = codec::encode(&next);
+        for index in 0..rest.len().div_ceil(PIECE_BYTES) {
+            let bytes = rest.split_to(PIECE_BYTES.min(rest.len()));
+            let piece = Piece { version, last: rest.is_empty(), bytes };
+            ops.push(Op::put(piece_key(index), codec::encode(&piece)));
+        }
     }
     ops
 }
@@ -64,10 +82,32 @@ pub(crate) fn deltas_in(done: &Done) -> impl Iterator<Item = Arc<Delta>> {
     entries.map_while(|entry| codec::decode(&entry.value))
 }
 
-pub(crate) fn read_map() -> Vec<Op> {
-    vec![Op::get(MAP_KEY)]
+/// A whole map, read one piece at a time.
+#[derive(Debug, Default)]
+pub(crate) struct Assembly {
+    version: Option<MapVersion>,
+    pieces: usize,
+    bytes: Vec<u8>,
 }
 
-pub(crate) fn map_in(done: &Done) -> Option<Arc<Map>> {
-    codec::decode(done.results.first()?.value.as_ref()?)
+impl Assembly {
+    pub(crate) fn read_next(&self) -> Vec<Op> {
+        vec![Op::get(piece_key(self.pieces))]
+    }
+
+    /// Takes in what was read. Ends with the map, or with none if it was rewritten meanwhile.
+    pub(crate) fn add(mut self, done: &Done) -> ControlFlow<Option<Arc<Map>>, Assembly> {
+        let value = done.results.first().and_then(|result| result.value.as_ref());
+        match value.and_then(|value| codec::decode::<Piece>(value)) {
+            Some(piece) if *self.version.get_or_insert(piece.version) == piece.version => {
+                self.bytes.extend_from_slice(&piece.bytes);
+                self.pieces += 1;
+                match piece.last {
+                    true => ControlFlow::Break(codec::decode(&self.bytes)),
+                    false => ControlFlow::Continue(self),
+                }
+            }
+            _ => ControlFlow::Break(None),
+        }
+    }
 }

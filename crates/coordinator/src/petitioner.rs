@@ -60,8 +60,8 @@ impl Petitioner {
     }
 
     /// This node's own address, unless `map` has its location right.
-    pub(crate) fn unmapped_address(&self, map: Option<&Map>) -> Option<&String> {
-        let mapped = map.and_then(|map| map.node(self.node)).map(|own| &own.location);
+    pub(crate) fn unmapped_address(&self, map: &Map) -> Option<&String> {
+        let mapped = map.node(self.node).map(|own| &own.location);
         (mapped != Some(&self.location)).then_some(&self.location.peer)
     }
 
@@ -150,7 +150,7 @@ impl Petitioner {
     fn join(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Command> {
         let disk = monitor.history().disk();
         let replaces = map.node(self.node).map(|own| own.disk);
-        let recorded = replaces == Some(disk) && self.unmapped_address(Some(map)).is_none();
+        let recorded = replaces == Some(disk) && self.unmapped_address(map).is_none();
         if recorded || now < self.next_join || self.errands.is_running(Purpose::Join) {
             return None;
         }

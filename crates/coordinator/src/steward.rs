@@ -7,7 +7,7 @@
 use crate::{
     Action, Committed,
     absences::{Absences, Findings},
-    directory,
+    directory::{self, Assembly},
     keeper::Keeper,
     note::{Body, Petition, Ticket},
     outbox::Outbox,
@@ -15,8 +15,8 @@ use crate::{
 use quillmark_liveness::Monitor;
 use quillmark_model::{MapVersion, Moment, NodeId};
 use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused, plan, rebalance};
-use quillmark_proto::{Op, Reply, refusal::Reason, reply};
-use std::{sync::Arc, time::Duration};
+use quillmark_proto::{Done, Op, Reply, refusal::Reason, reply};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 /// The least time between rounds that answer petitions or edit the map.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,7 +57,7 @@ enum Step {
         results: Vec<Result<Outcome, Refused>>,
     },
     ReadDeltas,
-    ReadMap,
+    ReadMap(Assembly),
 }
 
 /// What a steward works with.
@@ -171,62 +171,61 @@ impl Steward {
         let Some((_, step)) = self.in_flight.take_if(|(awaited, _)| *awaited == token) else {
             return;
         };
-        match (step, reply.outcome) {
-            (Step::Round { delta, version, results }, Some(reply::Outcome::Done(_))) => {
+        match reply.outcome {
+            Some(reply::Outcome::Done(done)) => self.complete(step, &done, &mut desk),
+            Some(reply::Outcome::Aborted(_)) => {
+                let ops = directory::read_deltas_after(desk.keeper.version());
+                self.request(Step::ReadDeltas, ops, &mut desk);
+            }
+            Some(reply::Outcome::Refusal(refusal)) if refusal.reason() == Reason::NotLeader => {
+                self.step_down(refusal.leader, desk.outbox);
+            }
+            // Should a write of unknown outcome have committed, the next round aborts and reads it.
+            _ => self.step_down(desk.node, desk.outbox),
+        }
+    }
+
+    fn complete(&mut self, step: Step, done: &Done, desk: &mut Desk) {
+        match step {
+            Step::Round { delta, version, results } => {
                 self.leads = true;
                 if let Some(delta) = delta {
                     desk.keeper.extend(delta);
                 }
-                for (Waiting { from, ticket, .. }, result) in
-                    self.waiting.drain(..results.len()).zip(results)
-                {
+                for (waiting, result) in self.waiting.drain(..results.len()).zip(results) {
                     let verdict = result.map(|outcome| Committed { outcome, version });
-                    desk.outbox.send(from, Body::Verdict(ticket, verdict));
+                    desk.outbox.send(waiting.from, Body::Verdict(waiting.ticket, verdict));
                 }
             }
-            (Step::Round { version, .. }, Some(reply::Outcome::Aborted(_))) => {
-                if desk.keeper.version() <= version {
-                    let ops = directory::read_deltas_after(desk.keeper.version());
-                    self.request(Step::ReadDeltas, ops, &mut desk);
+            Step::ReadDeltas => {
+                let known = desk.keeper.version();
+                let mut deltas = directory::deltas_in(done).peekable();
+                if deltas.peek().is_some_and(|first| first.version() > known + 1) {
+                    return self.read_map(Assembly::default(), desk);
                 }
-            }
-            (Step::ReadDeltas, Some(reply::Outcome::Done(done))) => {
-                let deltas: Vec<_> = directory::deltas_in(&done).collect();
-                let next = desk.keeper.version() + 1;
-                match deltas.first() {
-                    Some(first) if first.version() > next => {
-                        self.request(Step::ReadMap, directory::read_map(), &mut desk);
-                    }
-                    _ => {
-                        let applied =
-                            deltas.into_iter().filter(|it| desk.keeper.extend(it.clone()));
-                        self.caught_up(applied.count() > 0, desk.now);
-                    }
+                for delta in deltas {
+                    desk.keeper.extend(delta);
                 }
+                self.caught_up(desk.keeper.version() > known, desk.now);
             }
-            (Step::ReadMap, Some(reply::Outcome::Done(done))) => {
-                let taken = directory::map_in(&done).is_some_and(|map| desk.keeper.replace(map));
-                self.caught_up(taken, desk.now);
-            }
-            // Should a write of unknown outcome have committed, the next round fails and reads it.
-            (_, Some(reply::Outcome::Refusal(refusal)))
-                if refusal.reason() != Reason::NotLeader =>
-            {
-                self.step_down(desk.node, desk.outbox);
-            }
-            (_, Some(reply::Outcome::Refusal(refusal))) => {
-                self.step_down(refusal.leader, desk.outbox);
-            }
-            _ => self.step_down(0, desk.outbox),
+            Step::ReadMap(assembly) => match assembly.add(done) {
+                ControlFlow::Continue(assembly) => self.read_map(assembly, desk),
+                ControlFlow::Break(map) => {
+                    self.caught_up(map.is_some_and(|map| desk.keeper.replace(map)), desk.now);
+                }
+            },
         }
+    }
+
+    fn read_map(&mut self, assembly: Assembly, desk: &mut Desk) {
+        let ops = assembly.read_next();
+        self.request(Step::ReadMap(assembly), ops, desk);
     }
 
     /// Goes on at once after a read that made `progress`, and otherwise takes care not to spin.
     fn caught_up(&mut self, progress: bool, now: Moment) {
         self.next_round = if progress { now } else { now + ROUND_INTERVAL };
-        if progress {
-            self.next_routine = now;
-        }
+        self.next_routine = now;
     }
 
     fn request(&mut self, step: Step, ops: Vec<Op>, desk: &mut Desk) {

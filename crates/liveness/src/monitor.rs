@@ -89,7 +89,8 @@ impl Monitor {
         let gap = now - self.now;
         self.now = self.now.max(now);
         if gap >= PAUSE {
-            self.peers.values_mut().for_each(|peer| peer.excuse(gap));
+            // One interval still counts, so that a node that is always late suspects the dead too.
+            self.peers.values_mut().for_each(|peer| peer.excuse(gap - HEARTBEAT_INTERVAL));
             self.drowsy_until = now + SUSPICION;
         }
         if gap >= SUSPICION && self.present().next().is_some() {

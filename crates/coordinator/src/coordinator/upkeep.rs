@@ -57,7 +57,7 @@ impl Coordinator {
         self.outbox.header = Header {
             cluster: Some(map.cluster()),
             version: map.version(),
-            address: self.petitioner.unmapped_address(Some(&map)).cloned(),
+            address: self.petitioner.unmapped_address(&map).cloned(),
         };
         self.addresses.follow_map(&map, &mut self.outbox);
         self.monitor.follow_map(map.version(), &self.neighbours(&map));

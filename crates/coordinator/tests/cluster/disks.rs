@@ -1,0 +1,146 @@
+//! Restarts on sound, old, empty and slow disks.
+
+use crate::{
+    harness::{Cluster, REPAIR_AFTER, SECOND},
+    host::Disk,
+};
+use quillmark_coordinator::{Event, Health, RebuildReason};
+use quillmark_model::{NodeId, ReplicaId, Willingness, World};
+use quillmark_placement::{Command, Standing};
+
+/// Checks that `node` is vouched for in exactly the groups that it does not share with `missing`.
+#[track_caller]
+fn assert_waits_only_for(cluster: &Cluster, node: NodeId, missing: NodeId) {
+    let view = cluster.view(node).unwrap();
+    for group in (0..60).filter(|&group| view.own_replica(group).is_some()) {
+        let shared = view.assignment(group).unwrap().replicas().any(|id| id.node() == missing);
+        assert_eq!(view.vouched(group), !shared, "group {group}");
+    }
+}
+
+#[test]
+fn a_restarted_node_waits_for_a_missing_witness_until_released() {
+    let mut cluster = Cluster::founded(5);
+    cluster.kill(5);
+    cluster.start(2);
+    cluster.run_for(5 * SECOND);
+    assert_waits_only_for(&cluster, 2, 5);
+    assert!(cluster.waiting(2).contains("node 5"));
+    assert!(cluster.waiting(2).contains("`quillmark cluster release --node 2`"));
+    cluster.give(2, Event::Release);
+    cluster.settle();
+}
+
+#[test]
+fn a_member_added_after_a_restart_need_not_vouch() {
+    let mut cluster = Cluster::founded(5);
+    cluster.cuts.extend([(2, 5), (5, 2)]);
+    cluster.start(2);
+    cluster.run_for(3 * SECOND);
+    let map = cluster.view(2).unwrap().map().clone();
+    let holds = |group, node| map.replica_on(group, node).is_some();
+    let group =
+        (0..60).find(|&group| holds(group, 2) && holds(group, 3) && !holds(group, 5)).unwrap();
+    cluster
+        .command(1, Command::Move { groups: vec![group], from: 3, to: 5, move_id: None })
+        .unwrap();
+    cluster.run_for(SECOND);
+    let view = cluster.view(2).unwrap();
+    assert!(view.map().replica_on(group, 5).is_some() && view.vouched(group));
+}
+
+#[test]
+fn a_rollback_with_one_witness_is_caught_when_that_witness_returns() {
+    let mut cluster = Cluster::founded(5);
+    let copy = cluster.hosts[&2].disk.clone();
+    cluster.cuts.extend([1, 3, 4].map(|other| (2, other)));
+    cluster.write(2);
+    cluster.kill(5);
+    cluster.start_on(2, copy);
+    cluster.cuts.clear();
+    for _ in 0..3 {
+        cluster.write(2);
+        cluster.start(2);
+    }
+    cluster.run_for(3 * SECOND);
+    assert_waits_only_for(&cluster, 2, 5);
+
+    cluster.start(5);
+    cluster.run_for(SECOND);
+    assert!(matches!(
+        cluster.hosts[&2].rebuilds[..],
+        [RebuildReason::RolledBack { witness: 5, .. }]
+    ));
+    cluster.settle();
+}
+
+#[test]
+fn each_node_can_be_wiped_across_a_restart_of_the_whole_cluster() {
+    let mut cluster = Cluster::founded(3);
+    let founded = cluster.view(1).unwrap().map().cluster();
+    for wiped in 1..=3 {
+        (1..=3).for_each(|node| cluster.kill(node));
+        cluster.host(wiped).disk = Disk::default();
+        (1..=3).for_each(|node| cluster.start(node));
+        cluster.settle();
+        let view = cluster.view(wiped).unwrap();
+        assert_eq!(view.map().cluster(), founded);
+        assert!(view.founding(0).is_none() && view.own_replica(0).unwrap().version() > 1);
+    }
+    assert!(cluster.hosts.values().all(|host| host.rebuilds.is_empty()));
+}
+
+#[test]
+fn a_replaced_disk_that_returns_is_never_vouched_for() {
+    let mut cluster = Cluster::founded(3);
+    let old = cluster.hosts[&3].disk.clone();
+    cluster.start_on(3, Disk::default());
+    cluster.settle();
+    cluster.start_on(3, old);
+    while cluster.hosts[&3].rebuilds.is_empty() {
+        assert!(cluster.view(3).is_none_or(|view| !view.vouched(0)));
+        cluster.run_for(SECOND / 20_000);
+    }
+    assert_eq!(cluster.hosts[&3].rebuilds, [RebuildReason::Replaced]);
+    cluster.settle();
+}
+
+#[test]
+fn a_node_down_too_long_is_lost_and_returns_as_a_new_disk() {
+    let mut cluster = Cluster::founded(5);
+    let standing = |cluster: &Cluster| cluster.view(2).unwrap().map().node(1).unwrap().standing;
+    cluster.kill(1);
+    let took = cluster.run_until(REPAIR_AFTER + 5 * SECOND, |it| standing(it) == Standing::Lost);
+    assert!(took >= REPAIR_AFTER);
+    cluster.start(1);
+    cluster.run_until(5 * SECOND, |cluster| standing(cluster) == Standing::Active);
+    assert_eq!(cluster.hosts[&1].rebuilds, [RebuildReason::Lost]);
+    cluster.settle();
+}
+
+#[test]
+fn one_bad_link_loses_nobody() {
+    let mut cluster = Cluster::founded(5);
+    cluster.cuts.extend([(2, 3), (3, 2)]);
+    cluster.run_for(2 * REPAIR_AFTER);
+    assert_eq!(cluster.view(1).unwrap().map().version(), 1);
+}
+
+#[test]
+fn a_slow_or_leaving_node_is_unwilling() {
+    let mut cluster = Cluster::founded(3);
+    let willingness = |cluster: &Cluster, node| {
+        cluster.view(1).unwrap().presence(ReplicaId::new(node, 1)).unwrap().willingness
+    };
+    cluster.host(2).sync_time = SECOND / 50;
+    cluster.give(3, Event::Leave);
+    cluster.run_for(3 * SECOND);
+    assert_eq!([2, 3].map(|node| willingness(&cluster, node)), [Willingness::Unwilling; 2]);
+    assert_eq!(
+        [2, 3].map(|node| cluster.view(1).unwrap().health(node)),
+        [Health::Slow, Health::Leaving]
+    );
+    cluster.host(2).sync_time = SECOND / 1000;
+    let took = cluster.run_until(30 * SECOND, |it| willingness(it, 2) == Willingness::Willing);
+    assert!(took > 19 * SECOND);
+}

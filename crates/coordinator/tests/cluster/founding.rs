@@ -1,0 +1,118 @@
+//! Founding, joining, and mistakes in starting a node.
+
+use crate::{
+    harness::{Cluster, SECOND, file},
+    host::{Disk, Host},
+};
+use quillmark_coordinator::{Event, StartError, StopReason};
+use quillmark_model::{DIRECTORY, World};
+use rand::Rng;
+
+#[test]
+fn founding_waits_for_every_node() {
+    let mut cluster = Cluster::new(file(5, 60), 0);
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+    assert!((1..=4).all(|node| cluster.view(node).is_none()));
+    assert!(cluster.waiting(1).contains("start node 5"), "{}", cluster.waiting(1));
+    cluster.start(5);
+    assert!(cluster.settle() < SECOND);
+    assert!(cluster.view(3).unwrap().founding(DIRECTORY).is_some());
+}
+
+#[test]
+fn a_large_cluster_is_founded_and_then_asks_nothing_of_its_directory() {
+    const NODES: u32 = 150;
+    let mut cluster = Cluster::new(file(NODES, 900), 0);
+    (1..=NODES).rev().for_each(|node| cluster.start(node));
+    assert!(cluster.settle() < 3 * SECOND);
+    cluster.run_for(3 * SECOND);
+
+    let before = (cluster.directory_requests, cluster.process(NODES).unwrap().wake_ups);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.directory_requests - before.0 <= 5 * 10, "one read a second for each member");
+    assert!(cluster.process(NODES).unwrap().wake_ups - before.1 <= 100);
+    let writes = |node| cluster.process(node).unwrap().coordinator.counts().directory_writes;
+    assert_eq!((1..=NODES).map(writes).sum::<u64>(), 0);
+}
+
+#[test]
+fn files_that_disagree_found_nothing() {
+    let mut cluster = Cluster::new(file(3, 60), 0);
+    cluster.host(3).file = file(3, 61);
+    (1..=3).for_each(|node| cluster.start(node));
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.view(1).is_none());
+    assert!(cluster.waiting(1).contains("node 3") && cluster.waiting(3).contains("node 1"));
+}
+
+#[test]
+fn a_founder_wiped_at_any_moment_leaves_one_cluster() {
+    for seed in 0..300 {
+        let mut cluster = Cluster::new(file(3, 6), seed);
+        cluster.unreliability = 0.3;
+        (1..=3).for_each(|node| cluster.start(node));
+        while !cluster.hosts[&1].disk.values.contains_key("map") {
+            cluster.run_for(SECOND / 5000);
+        }
+        let lifetime = SECOND / 5000 * cluster.random.random_range(0..20);
+        cluster.run_for(lifetime);
+        cluster.start_on(1, Disk::default());
+        cluster.run_for(3 * SECOND);
+        cluster.unreliability = 0.0;
+        cluster.settle();
+        assert!(cluster.hosts.values().all(|host| host.stopped.is_none()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_that_no_other_file_lists_joins_while_the_lowest_is_paused() {
+    let mut cluster = Cluster::founded(5);
+    cluster.pause(1);
+    cluster.hosts.insert(6, Host::new(file(6, 60)));
+    cluster.start(6);
+    cluster.run_until(5 * SECOND, |cluster| cluster.view(6).is_some());
+    assert!(cluster.view(6).unwrap().founding(DIRECTORY).is_none());
+    cluster.resume(1);
+    cluster.settle();
+}
+
+#[test]
+fn the_wrong_directory_or_file_stops_a_node_and_destroys_nothing() {
+    let mut cluster = Cluster::founded(3);
+    let mut other = Cluster::new(file(3, 60), 1);
+    (1..=3).for_each(|node| other.start(node));
+    other.settle();
+
+    cluster.host(3).disk = cluster.hosts[&2].disk.clone();
+    assert_eq!(cluster.try_start(3), Err(StartError::OtherNode(2)));
+
+    cluster.start_on(3, other.hosts[&3].disk.clone());
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.hosts[&3].stopped, Some(StopReason::OtherCluster));
+    assert!(cluster.hosts.values().all(|host| host.rebuilds.is_empty()));
+    assert!(cluster.process(1).is_some() && cluster.process(2).is_some());
+
+    let mismatch = StopReason::GroupCount { file: 61, cluster: 60 };
+    cluster.host(3).file = file(3, 61);
+    assert_eq!(cluster.try_start(3), Err(mismatch.clone().into()));
+    cluster.start_on(3, Disk::default());
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.hosts[&3].stopped, Some(mismatch));
+}
+
+#[test]
+fn no_bytes_upset_a_coordinator() {
+    let mut cluster = Cluster::founded(3);
+    for _ in 0..200_000 {
+        let random = &mut cluster.random;
+        let length = random.random_range(0..24);
+        // Small bytes get further into the decoder than uniform ones.
+        let byte =
+            |_| if random.random_bool(0.9) { random.random_range(0..4) } else { random.random() };
+        let bytes = [1].into_iter().chain((0..length).map(byte)).collect();
+        cluster.give(1, Event::Note { from: 2, bytes });
+    }
+    cluster.run_for(SECOND);
+    cluster.settle();
+}

@@ -1,0 +1,8 @@
+//! Coordinators on a simulated network, with stand-ins for the replicas.
+
+mod disks;
+mod faults;
+mod founding;
+mod harness;
+mod host;
+mod stewardship;
