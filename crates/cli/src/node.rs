@@ -20,6 +20,13 @@ pub(crate) struct Arguments {
     /// Everything the node stores is under here
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+/// What the nodes of a cluster usually have in common. `quillmark up` takes these too.
+#[derive(clap::Args)]
+pub(crate) struct Flags {
     /// Threads that run consensus
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     workers: u16,
@@ -34,7 +41,7 @@ pub(crate) struct Arguments {
     repair_after: Duration,
     /// Use mutual TLS on both ports, with certificates from `quillmark certs`
     #[arg(long, value_name = "CERTDIR")]
-    tls: Option<PathBuf>,
+    pub(crate) tls: Option<PathBuf>,
     /// Allow plain, unauthenticated connections on addresses other than loopback
     #[arg(long, conflicts_with = "tls")]
     insecure: bool,
@@ -52,21 +59,21 @@ pub(crate) struct Arguments {
     allow_fault_injection: bool,
 }
 
-pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    start_logging(arguments.log_json);
+pub(crate) fn run(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
+    start_logging(flags.log_json);
     let exit = quillmark_node::run(Settings {
-        cluster: ClusterFile::load(&arguments.cluster)?,
-        id: arguments.id,
-        data: arguments.data,
-        workers: arguments.workers.into(),
-        linger: arguments.linger,
-        backlog_bytes_per_second: u64::from(arguments.hot_bandwidth) * 1_000_000,
-        repair_after: arguments.repair_after,
-        tls: arguments.tls,
-        insecure: arguments.insecure,
-        sync_delay: arguments.inject_fsync_delay,
-        delete_delay: arguments.inject_delete_delay,
-        allow_fault_injection: arguments.allow_fault_injection,
+        cluster: ClusterFile::load(cluster)?,
+        id,
+        data,
+        workers: flags.workers.into(),
+        linger: flags.linger,
+        backlog_bytes_per_second: u64::from(flags.hot_bandwidth) * 1_000_000,
+        repair_after: flags.repair_after,
+        tls: flags.tls,
+        insecure: flags.insecure,
+        sync_delay: flags.inject_fsync_delay,
+        delete_delay: flags.inject_delete_delay,
+        allow_fault_injection: flags.allow_fault_injection,
     })?;
     match exit {
         Exit::Asked => Ok(()),

@@ -1,7 +1,8 @@
 //! `quillmark up`
 
-use crate::target::credentials;
+use crate::{node, target::credentials};
 use anyhow::{Result, ensure};
+use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, parser::ValueSource};
 use quillmark_config::ClusterFile;
 use quillmark_launcher::{LocalCluster, Options};
 use std::{path::PathBuf, time::Duration};
@@ -25,42 +26,43 @@ pub(crate) struct Arguments {
     /// The first node's client port; the others follow it
     #[arg(long, default_value_t = 7101)]
     port: u16,
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = "Passed to every node")]
     node: NodeFlags,
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Passed to every node (see `quillmark node --help`)")]
+/// The node's own flags, checked here and kept as they were typed, to be passed on.
 struct NodeFlags {
-    #[arg(long, value_name = "COUNT")]
-    workers: Option<String>,
-    #[arg(long, value_name = "DURATION")]
-    inject_fsync_delay: Option<String>,
-    #[arg(long, value_name = "DURATION")]
-    inject_delete_delay: Option<String>,
-    #[arg(long, value_name = "DURATION")]
-    repair_after: Option<String>,
-    #[arg(long, value_name = "CERTDIR")]
-    tls: Option<String>,
-    #[arg(long)]
-    insecure: bool,
-    #[arg(long)]
-    allow_fault_injection: bool,
+    parsed: node::Flags,
+    typed: Vec<String>,
 }
 
-impl NodeFlags {
-    fn to_arguments(&self) -> Vec<String> {
-        let valued = |name, value: &Option<String>| Some(format!("--{name}={}", value.as_ref()?));
-        let flags = [
-            valued("workers", &self.workers),
-            valued("inject-fsync-delay", &self.inject_fsync_delay),
-            valued("inject-delete-delay", &self.inject_delete_delay),
-            valued("repair-after", &self.repair_after),
-            valued("tls", &self.tls),
-            self.insecure.then(|| "--insecure".into()),
-            self.allow_fault_injection.then(|| "--allow-fault-injection".into()),
-        ];
-        flags.into_iter().flatten().collect()
+impl Args for NodeFlags {
+    fn augment_args(command: Command) -> Command {
+        node::Flags::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        node::Flags::augment_args_for_update(command)
+    }
+}
+
+impl FromArgMatches for NodeFlags {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<NodeFlags, clap::Error> {
+        let as_typed = |flag: &Arg| {
+            let (id, name) = (flag.get_id().as_str(), flag.get_long()?);
+            let value = matches.get_raw(id)?.next()?.display();
+            let takes_value = flag.get_action().takes_values();
+            (matches.value_source(id)? == ValueSource::CommandLine).then(|| {
+                if takes_value { format!("--{name}={value}") } else { format!("--{name}") }
+            })
+        };
+        let flags = node::Flags::augment_args(Command::new("node"));
+        let typed = flags.get_arguments().filter_map(as_typed).collect();
+        Ok(NodeFlags { parsed: node::Flags::from_arg_matches(matches)?, typed })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        NodeFlags::from_arg_matches(matches).map(|flags| *self = flags)
     }
 }
 
@@ -71,8 +73,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut cluster = LocalCluster::start(Options {
         base_port: Some(port),
-        node_arguments: node.to_arguments(),
-        tls: node.tls.as_ref().map(|path| credentials(path.as_ref())).transpose()?,
+        node_arguments: node.typed,
+        tls: node.parsed.tls.as_deref().map(credentials).transpose()?,
         ..Options::new(std::env::current_exe()?, data, nodes, groups)
     })
     .await?;
@@ -117,5 +119,18 @@ async fn watch(cluster: &mut LocalCluster) -> Result<()> {
             eprintln!("{exit}");
         }
         ensure!(!cluster.running().is_empty(), "every node has exited");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_nodes_flags_that_were_typed_are_passed_on() {
+        let line = "up --inject-fsync-delay 0.5ms --data here --insecure --nodes 5".split(' ');
+        let matches = Arguments::augment_args(Command::new("up")).get_matches_from(line);
+        let typed = Arguments::from_arg_matches(&matches).unwrap().node.typed;
+        assert_eq!(typed, ["--insecure", "--inject-fsync-delay=0.5ms"]);
     }
 }

@@ -59,9 +59,8 @@ async fn a_client_may_use_the_ledger_and_not_change_the_cluster() {
         node.admin().inject_fault(InjectFaultRequest::default()).await.unwrap_err(),
     ];
     assert_eq!(refusals.map(|status| status.code()), [Code::PermissionDenied; 4]);
-    let admin =
-        run(cluster.command("cluster pause-rebalancer --tls").arg(cluster.path("certs"))).await;
-    admin.succeeds();
+    let mut admin = cluster.command("cluster pause-rebalancer");
+    run(admin.arg("--tls").arg(cluster.path("certs"))).await.succeeds();
 }
 
 #[tokio::test]
