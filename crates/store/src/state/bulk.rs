@@ -16,11 +16,18 @@ const BACK_OFF: Duration = Duration::from_millis(10);
 pub(crate) struct Bulk<'a> {
     state: &'a State,
     batch: WriteBatch,
+    /// Whether it waits while flushes are behind.
+    yields: bool,
 }
 
 impl<'a> Bulk<'a> {
     pub(crate) fn new(state: &'a State) -> Bulk<'a> {
-        Bulk { state, batch: WriteBatch::default() }
+        Bulk { state, batch: WriteBatch::default(), yields: false }
+    }
+
+    /// For work that nothing urgent waits for. A checkpoint is not such work: the log does.
+    pub(super) fn yielding(state: &'a State) -> Bulk<'a> {
+        Bulk { yields: true, ..Bulk::new(state) }
     }
 
     pub(crate) fn set(&mut self, key: Key, value: &impl Serialize) {
@@ -48,7 +55,8 @@ impl<'a> Bulk<'a> {
             return;
         }
         self.state.commit(mem::take(&mut self.batch));
-        while self.state.property("rocksdb.num-immutable-mem-table") >= MOST_UNFLUSHED
+        while self.yields
+            && self.state.property("rocksdb.num-immutable-mem-table") >= MOST_UNFLUSHED
             && self.state.property("rocksdb.background-errors") == 0
         {
             thread::sleep(BACK_OFF);

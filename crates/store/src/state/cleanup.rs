@@ -128,7 +128,7 @@ impl State {
     }
 
     fn delete_copy(&self, group: GroupId, copy: CopyId) -> Option<()> {
-        let mut bulk = Bulk::new(self);
+        let mut bulk = Bulk::yielding(self);
         let mut next = Some(Key::Data(group, copy, &[]).encode());
         while let Some(start) = next.take() {
             let mut keys = Vec::new();

@@ -55,6 +55,7 @@ pub(crate) struct Current<A = Applied> {
 
 impl State {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<State, OpenError> {
+        tuning::allow_many_open_files();
         let tuning = tuning::options(options.cache_bytes, directory.is_new)?;
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,

@@ -90,7 +90,7 @@ impl Staging {
     /// Adds a chunk from a [`SnapshotReader`]. Blocks while flushes are behind.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> Result<(), BadChunk> {
         let pairs = chunk::decode(chunk)?;
-        let mut bulk = Bulk::new(&self.state);
+        let mut bulk = Bulk::yielding(&self.state);
         if !self.holds_data {
             // Until it is installed, a restart must find it and clean it up.
             bulk.set(Key::Garbage(self.group, self.copy), &Reason::Unused);

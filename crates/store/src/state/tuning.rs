@@ -1,8 +1,13 @@
 //! RocksDB's settings. What they serve is the log's sync time on a disk that both share.
 
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, Error, LogLevel, Options};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::thread;
 
 const MEBIBYTE: usize = 1 << 20;
+/// RocksDB's own "low priority" is 19. On busy cores that starves flushes, and then writes stall.
+const FLUSH_NICENESS: i32 = 3;
+const COMPACTION_NICENESS: i32 = 8;
 
 pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error> {
     // Closing is a crash, so that the one way of starting up is always exercised.
@@ -62,8 +67,28 @@ fn background_work(options: &mut Options) -> Result<(), Error> {
     // Carries cleanup's deletions down to the data, which is what gives the space back.
     options.add_compact_on_deletion_collector_factory(1024, 1000, 0.5);
     let mut environment = Env::new()?;
-    environment.lower_thread_pool_cpu_priority();
-    environment.lower_high_priority_thread_pool_cpu_priority();
+    with_niceness(FLUSH_NICENESS, || environment.set_high_priority_background_threads(1));
+    with_niceness(COMPACTION_NICENESS, || environment.set_low_priority_background_threads(2));
     options.set_env(&environment);
     Ok(())
+}
+
+/// Threads inherit the niceness of the thread that starts them.
+fn with_niceness(niceness: i32, start_threads: impl FnOnce() + Send) {
+    let start = || {
+        // Elsewhere it would apply to the whole process.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::nice(niceness);
+        }
+        start_threads();
+    };
+    thread::scope(|scope| _ = scope.spawn(start));
+}
+
+/// Every table stays open, and the customary 1,024 files would hold only about 10 GB.
+pub(super) fn allow_many_open_files() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
 }
