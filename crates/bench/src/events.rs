@@ -143,6 +143,7 @@ impl Director<'_> {
         let mut added = self.subject.local()?.lock().await.ids();
         added.retain(|&id| self.subject.map.nodes.iter().all(|founder| founder.id != id));
         let mut admin = self.subject.node(self.plan.stressed).await?.admin();
+        self.subject.retiring.lock().extend(&added);
         for &id in &added {
             admin.change(ChangeRequest { change: Some(Change::Retire(id)) }).await?;
         }

@@ -120,7 +120,7 @@ impl<'a> Conductor<'a> {
         let (slot_ms, sample_ms) = if is_large { (1_000, 2_000) } else { (100, 500) };
         let start = setup.start_at.map_or_else(unix_micros, |seconds| seconds * 1_000_000);
         let timeline = Timeline::new(start, slot_ms);
-        let recorder = Arc::new(Recorder::new(timeline, &plan.nodes));
+        let recorder = Arc::new(Recorder::new(timeline, &plan.nodes, millis(scenario.warm_up)));
         let loads =
             Loads::connect(scenario, plan, &subject.address, books.clone(), recorder.clone())
                 .await?;

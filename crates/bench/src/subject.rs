@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_client::{Client, NodeConnection};
-use quillmark_launcher::{LocalCluster, Options};
+use quillmark_launcher::{Error, LocalCluster, Options};
 use quillmark_proto::{ClusterMap, GetMapRequest};
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 use tempfile::TempDir;
@@ -36,6 +36,8 @@ pub(crate) struct Subject {
     /// The placement at the start.
     pub map: ClusterMap,
     pub bare_sync: Histogram,
+    /// Nodes that were told to retire, and so will exit.
+    pub retiring: parking_lot::Mutex<Vec<u32>>,
     _limits: Vec<MemoryLimit>,
     /// Last, so that it is deleted once nothing writes to it.
     _directory: Option<TempDir>,
@@ -79,7 +81,15 @@ impl Subject {
 
     fn new(system: System, address: Address, map: ClusterMap) -> Subject {
         let bare_sync = Histogram::default();
-        Subject { system, address, map, bare_sync, _limits: Vec::new(), _directory: None }
+        Subject {
+            system,
+            address,
+            map,
+            bare_sync,
+            retiring: Default::default(),
+            _limits: Vec::new(),
+            _directory: None,
+        }
     }
 
     async fn find(scenario: &mut Scenario, seeds: &[String], setup: &Setup) -> Result<Subject> {
@@ -180,6 +190,7 @@ impl Subject {
         loop {
             if let Ok(local) = self.local()
                 && let Err(error) = local.lock().await.check_alive()
+                && !matches!(&error, Error::Exited { node, .. } if self.retiring.lock().contains(node))
             {
                 return error.into();
             }

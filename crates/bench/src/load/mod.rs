@@ -108,8 +108,10 @@ impl Loads {
 
     /// Stops every load, and waits for the answers still to come.
     pub(crate) async fn drain(&mut self) -> Result<()> {
+        if self.streams[QUIET].running.is_some() {
+            self.recorder.close_gaps();
+        }
         self.streams.values_mut().for_each(Stream::stop);
-        self.recorder.close_gaps();
         let began = Instant::now();
         while self.started.iter().any(|shared| Arc::strong_count(shared) > 1) {
             ensure!(began.elapsed() < DRAIN_LIMIT, "some requests were never answered");

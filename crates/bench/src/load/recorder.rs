@@ -56,8 +56,9 @@ struct Gaps {
 }
 
 impl Recorder {
-    pub(crate) fn new(timeline: Timeline, leaders: &[u32]) -> Recorder {
-        let gaps = leaders.iter().map(|&leader| (leader, Gaps::default())).collect();
+    pub(crate) fn new(timeline: Timeline, leaders: &[u32], warm_up_ms: u64) -> Recorder {
+        let gaps = || Gaps { last_success_ms: warm_up_ms, longest: Vec::new() };
+        let gaps = leaders.iter().map(|&leader| (leader, gaps())).collect();
         Recorder {
             timeline,
             series: Mutex::default(),
