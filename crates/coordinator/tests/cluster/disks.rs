@@ -32,6 +32,17 @@ fn a_restarted_node_waits_for_a_missing_witness_until_released() {
 }
 
 #[test]
+fn a_vouch_counts_only_once_the_map_is_as_new_as_the_vouchers() {
+    let mut cluster = Cluster::founded(3);
+    cluster.kill(3);
+    cluster.command(1, Command::PauseRebalancer(true)).unwrap();
+    cluster.host(3).sync_time = SECOND / 2;
+    cluster.start(3);
+    cluster.run_until(3 * SECOND, |cluster| cluster.view(3).is_some_and(|view| view.vouched(0)));
+    assert_eq!(cluster.view(3).unwrap().map().version(), 2);
+}
+
+#[test]
 fn a_member_added_after_a_restart_need_not_vouch() {
     let mut cluster = Cluster::founded(5);
     cluster.cuts.extend([(2, 5), (5, 2)]);

@@ -66,6 +66,36 @@ fn a_founder_wiped_at_any_moment_leaves_one_cluster() {
 }
 
 #[test]
+fn a_map_from_a_founders_dead_boot_is_not_adopted() {
+    let mut cluster = Cluster::new(file(3, 6), 0);
+    let found = |cluster: &mut Cluster| {
+        while !cluster.hosts[&1].disk.values.contains_key("map") {
+            cluster.run_for(SECOND / 10_000);
+        }
+    };
+    // The founder takes 100 ms to store its boot, and as long again to store the map.
+    cluster.host(1).sync_time = SECOND / 10;
+    (1..=3).for_each(|node| cluster.start(node));
+    cluster.run_for(SECOND / 10 + SECOND / 20);
+    cluster.cuts.insert((1, 3));
+    cluster.delays.insert((1, 2), SECOND);
+    found(&mut cluster);
+    cluster.run_for(SECOND / 2);
+
+    // Node 2 takes part in a second founding, and then hears only from the first.
+    cluster.kill(1);
+    (cluster.cuts, cluster.delays) = Default::default();
+    cluster.start_on(1, Disk::default());
+    cluster.run_for(SECOND / 10 + SECOND / 20);
+    cluster.cuts.extend([(1, 2), (3, 2)]);
+    found(&mut cluster);
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.view(2).is_none());
+    cluster.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
 fn a_node_that_no_other_file_lists_joins_while_the_lowest_is_paused() {
     let mut cluster = Cluster::founded(5);
     cluster.pause(1);

@@ -37,6 +37,8 @@ pub(crate) struct Cluster {
     pub(crate) random: StdRng,
     /// Links that lose everything, by sender and receiver.
     pub(crate) cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Links that hold everything up for this long.
+    pub(crate) delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// The chance that a note is lost or comes again much later, or that a reply is unknown.
     pub(crate) unreliability: f64,
     pub(crate) directory_requests: u64,
@@ -60,6 +62,7 @@ impl Cluster {
             hosts: file.nodes.iter().map(|entry| (entry.id, Host::new(file.clone()))).collect(),
             random: StdRng::seed_from_u64(seed),
             cuts: BTreeSet::new(),
+            delays: BTreeMap::new(),
             unreliability: 0.0,
             directory_requests: 0,
             agenda: BTreeMap::new(),
@@ -316,7 +319,8 @@ impl Cluster {
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, bytes: Bytes) {
-        let delay = Duration::from_micros(self.random.random_range(200..500));
+        let usual = Duration::from_micros(self.random.random_range(200..500));
+        let delay = self.delays.get(&(from, to)).copied().unwrap_or(usual);
         if self.cuts.contains(&(from, to)) || self.random.random_bool(self.unreliability) {
             return;
         }
