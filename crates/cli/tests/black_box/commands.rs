@@ -28,7 +28,7 @@ async fn reads_and_writes() {
 #[tokio::test]
 async fn status_shows_every_node_and_a_moved_group() {
     let mut cluster = Cluster::start(4).await;
-    let group = cluster.group_led_by(1);
+    let (group, held) = (cluster.group_led_by(1), cluster.status(4, &[]).await.replicas);
     cluster.shell(&format!("move {group} --from 1 --to 2")).await.fails_with("node 2");
     cluster.shell(&format!("move 0-{GROUPS} --from 1")).await.fails_with("no group 60");
     cluster.shell(&format!("move {group} --from 1 --to 4")).await.succeeds();
@@ -39,7 +39,7 @@ async fn status_shows_every_node_and_a_moved_group() {
     until("the status shows node 3 down", async || {
         let json = cluster.shell("status --json").await.succeeds();
         let nodes = &serde_json::from_str::<Value>(&json).unwrap()["nodes"];
-        assert_eq!(nodes[3]["replicas"], GROUPS * 3 / 4 + 1, "{json}");
+        assert_eq!(nodes[3]["replicas"], held + 1, "{json}");
         assert!(nodes[3]["worker_use"].is_number(), "{json}");
         nodes[0]["health"] == "healthy" && nodes[2]["health"] == "down"
     })

@@ -138,7 +138,7 @@ async fn a_request_past_its_deadline_is_dropped() {
     assert_eq!(reply.refusal().unwrap().reason(), Reason::Expired);
 
     // This one is sent in time, and waits in the socket.
-    cluster.nodes.pause(1).unwrap();
+    cluster.pause(1).await;
     let deadline = unix_micros() + 100_000;
     let (reply, ()) = tokio::join!(pipeline(&leader, put(deadline)), async {
         until("the deadline passes", async || unix_micros() > deadline).await;

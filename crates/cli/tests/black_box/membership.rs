@@ -39,6 +39,10 @@ async fn an_added_node_takes_its_share_and_a_retired_one_gives_it_up() {
     for node in 2..=4 {
         cluster.await_votes(node, GROUPS).await;
     }
+    let mut ghost = quillmark("node --id 1 --cluster");
+    ghost.arg(cluster.nodes.cluster_file_path()).arg("--data").arg(cluster.nodes.data_directory(1));
+    run(&mut ghost).await.fails_with("retired");
+
     // What remains can afford to lose a node, the directory included.
     cluster.kill(2).await;
     cluster.shell("cluster pause-rebalancer").await.succeeds();
@@ -93,12 +97,16 @@ async fn a_node_that_stays_down_is_replaced_and_cannot_return_as_itself() {
         cluster.await_votes(node, GROUPS).await;
     }
     cluster.shell("cluster wait").await.succeeds();
-    assert_ne!(standing(&cluster, 2, 1).await, "active");
+    assert_eq!(standing(&cluster, 2, 1).await, "lost");
 
-    let data = cluster.nodes.data_directory(1);
-    let mut ghost = quillmark("node --id 1 --cluster");
-    ghost.arg(cluster.nodes.cluster_file_path()).arg("--data").arg(data);
-    run(&mut ghost).await.fails_with("retired");
+    // It comes back with none of its old replicas, and is given new ones like any newcomer.
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.nodes.restart(1).await.unwrap();
+    until("node 1 rejoins", async || standing(&cluster, 2, 1).await == "active").await;
+    cluster.await_votes(1, 0).await;
+    assert_eq!(cluster.status(1, &[]).await.replicas, 0);
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    await_even_share(&cluster, &[1, 2, 3, 4]).await;
     load.finish().await;
 }
 

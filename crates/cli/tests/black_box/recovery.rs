@@ -1,6 +1,8 @@
 //! Nodes die, pause and are cut off. That may cost time, and never a write.
 
-use crate::harness::{Cluster, Filling, GROUPS, Load, account_in, pipeline, request, until};
+use crate::harness::{
+    Cluster, Filling, GROUPS, Load, UNTHROTTLED, account_in, pipeline, request, until,
+};
 use quillmark_client::Op;
 use quillmark_proto::{Request, unix_micros};
 
@@ -34,7 +36,7 @@ async fn writes_go_on_while_a_node_is_paused() {
     let mut cluster = Cluster::start(3).await;
     let load = Load::everywhere(&cluster);
     load.advance().await;
-    cluster.nodes.pause(1).unwrap();
+    cluster.pause(1).await;
     load.advance().await;
     cluster.nodes.resume(1).unwrap();
     cluster.await_leader(1, cluster.group_led_by(1)).await;
@@ -63,8 +65,9 @@ async fn a_leader_that_is_cut_off_gives_no_stale_read() {
 }
 
 /// Node 1 misses `mebibytes` of writes. Then it takes its leadership back, and must serve them.
-async fn catch_up(mebibytes: u64) {
-    let mut cluster = Cluster::start(3).await;
+/// Returns how many snapshots that took.
+async fn catch_up(mebibytes: u64) -> u64 {
+    let mut cluster = Cluster::start_with(3, &[UNTHROTTLED]).await;
     let group = cluster.group_led_by(1);
     let before = Filling::write(&cluster, group, 1).await;
     cluster.kill(1).await;
@@ -74,16 +77,17 @@ async fn catch_up(mebibytes: u64) {
     cluster.kill(2).await;
     before.verify(&cluster).await;
     missed.verify(&cluster).await;
+    cluster.inspect(1).await.counters["snapshots_received_total"]
 }
 
 #[tokio::test]
 async fn a_node_that_missed_little_catches_up_from_the_log() {
-    catch_up(1).await;
+    assert_eq!(catch_up(1).await, 0);
 }
 
 #[tokio::test]
 async fn a_node_that_missed_much_catches_up_from_a_snapshot() {
-    catch_up(200).await;
+    assert!(catch_up(200).await > 0);
 }
 
 #[tokio::test]

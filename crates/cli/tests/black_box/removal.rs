@@ -1,6 +1,6 @@
 //! A removal is final, and its cleanup gives the space back without touching a successor.
 
-use crate::harness::{Cluster, Filling, Move, account_in, pipeline, request, until};
+use crate::harness::{Cluster, Filling, Move, UNTHROTTLED, account_in, pipeline, request, until};
 use quillmark_client::Op;
 use quillmark_proto::{refusal::Reason, replica_status::Role};
 use std::{fs, path::Path};
@@ -23,19 +23,21 @@ async fn a_removed_replica_stays_removed_after_a_restart() {
     let mut cluster = Cluster::start_with(4, &["--inject-delete-delay=1h"]).await;
     let group = cluster.group_led_by(1);
     cluster.client.put(account_in(group, "a"), "key", "value").await.unwrap();
+    // A replica that arrived as a snapshot is sure to have its data on disk.
     Move::new(&[group], 1, 4).finish(&cluster).await;
-    assert_refuses(&cluster, 1, group).await;
+    Move::new(&[group], 4, 1).finish(&cluster).await;
+    assert_refuses(&cluster, 4, group).await;
 
-    // Its data is still on disk, and there is nobody to remind it.
+    // That data is still there, and there is nobody to remind the node.
     cluster.nodes.kill_all().await.unwrap();
-    cluster.nodes.restart(1).await.unwrap();
-    until("node 1 has read its disk", async || cluster.client.node(1).await.is_ok()).await;
-    until("node 1 knows", async || cluster.role(1, group).await == Role::Removed).await;
-    assert_refuses(&cluster, 1, group).await;
+    cluster.nodes.restart(4).await.unwrap();
+    until("node 4 listens", async || cluster.client.node(4).await.is_ok()).await;
+    until("node 4 knows", async || cluster.role(4, group).await == Role::Removed).await;
+    assert_refuses(&cluster, 4, group).await;
 
     cluster.restart_all().await;
-    assert_refuses(&cluster, 1, group).await;
-    assert_eq!(cluster.status(1, &[]).await.cleanups_pending, 1);
+    assert_refuses(&cluster, 4, group).await;
+    assert_eq!(cluster.status(4, &[]).await.cleanups_pending, 1);
     assert_eq!(cluster.client.get(account_in(group, "a"), "key").await.unwrap().unwrap(), "value");
 }
 
@@ -81,7 +83,7 @@ async fn a_group_returns_unharmed_while_its_old_copy_awaits_deletion() {
 
 #[tokio::test]
 async fn a_large_group_moves_and_its_disk_space_comes_back() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::start_with(4, &[UNTHROTTLED]).await;
     let (group, data) = (cluster.group_led_by(1), cluster.nodes.data_directory(1));
     let filling = Filling::write(&cluster, group, 200).await;
     until("the data is in tables", async || table_bytes(&data) > 100 << 20).await;

@@ -12,15 +12,17 @@ use quillmark_client::{Client, Op};
 use quillmark_launcher::{LocalCluster, Options};
 use quillmark_proto::{Request, group_of, unix_micros};
 use quillmark_tls::{Identity, Role};
-use std::{path::PathBuf, sync::LazyLock, time::Duration};
+use std::{fs, path::PathBuf, sync::LazyLock, time::Duration};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::transport::ClientTlsConfig;
 
-/// A multiple of the ways to choose three nodes of four or five, and a leader among them.
+/// Enough for every order of every three nodes out of five.
 pub(crate) const GROUPS: u64 = 60;
 /// Not a bar on speed: it only turns a hang into a failure.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(55);
+/// For tests that write hundreds of megabytes to one group.
+pub(crate) const UNTHROTTLED: &str = "--hot-bandwidth=1000";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Tests run in parallel, and each cluster is several processes with many threads.
@@ -84,6 +86,16 @@ impl Cluster {
     pub(crate) async fn kill(&mut self, node: u32) {
         self.assert_alive();
         self.nodes.kill(node).await.unwrap();
+    }
+
+    /// A signal takes time to arrive, so this waits until every thread has stopped.
+    pub(crate) async fn pause(&mut self, node: u32) {
+        self.nodes.pause(node).unwrap();
+        let threads = format!("/proc/{}/task", self.nodes.pid(node).unwrap());
+        let is_stopped = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T "))
+        };
+        until("it stops", async || fs::read_dir(&threads).unwrap().flatten().all(is_stopped)).await;
     }
 
     /// Kills the node if it is running, starts it, and waits until it is ready.
