@@ -105,6 +105,7 @@ impl Subject {
         let mut cluster = LocalCluster::start(Options {
             node_arguments: scenario.cluster.node_args.clone(),
             proxied: scenario.has_event(Event::CutOff),
+            forwarding_proxied: false,
             tls: setup.client.tls.clone(),
             ..options
         })

@@ -204,7 +204,10 @@ impl LocalCluster {
     async fn detour(&mut self, from: u32, to: &NodeEntry) -> Result<NodeEntry, Error> {
         let (outward, back) = ((from, to.id), (to.id, from));
         if !self.detours.contains_key(&outward) {
-            let client = self.proxy(Route { target: to.client.clone(), outward, back }).await?;
+            let client = match self.options.forwarding_proxied {
+                true => self.proxy(Route { target: to.client.clone(), outward, back }).await?,
+                false => to.client.clone(),
+            };
             // Only handshakes and flow control come back on a peer connection. Holding those with
             // the opposite link would turn every one-way cut into a full one.
             let peer =

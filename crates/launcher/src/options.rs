@@ -20,6 +20,9 @@ pub struct Options {
     pub node_arguments: Vec<String>,
     /// Whether nodes reach each other through a [`Network`](crate::Network) that can be cut.
     pub proxied: bool,
+    /// Whether that goes for forwarded requests too. Nodes then name the proxies in their maps,
+    /// so a client that routes by the map is cut off along with the node that it asked.
+    pub forwarding_proxied: bool,
     /// How to ask nodes for their status, if `node_arguments` turns TLS on.
     pub tls: Option<ClientTlsConfig>,
 }
@@ -40,6 +43,7 @@ impl Options {
             base_port: None,
             node_arguments: Vec::new(),
             proxied: false,
+            forwarding_proxied: true,
             tls: None,
         }
     }

@@ -76,7 +76,7 @@ impl Scenario {
             (wave.groups, wave.full) = (scaled(wave.groups), scaled(wave.full));
         }
         self.sized_down = scale < 1.0;
-        self.notes.push(format!("sized to {scale:.3} of the groups, rates and moves"));
+        self.notes.push(format!("sized to {scale:.3} of the groups, data, rates and moves"));
     }
 
     /// Lets the last window run to the end. One that waits for an event keeps its meaning, and
