@@ -45,6 +45,8 @@ pub async fn run(options: &Options) -> Result<Report> {
     let report = run_in(options, &directory).await.with_context(kept)?;
     if report.passed {
         std::fs::remove_dir_all(&directory)?;
+    } else {
+        std::fs::write(directory.join("report.txt"), format!("{report}\n"))?;
     }
     Ok(report)
 }

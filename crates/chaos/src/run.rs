@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quillmark_proto::ClusterMap;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{fmt::Display, path::Path};
+use std::{fmt::Display, fs::File, io::Write, path::Path};
 use tokio::sync::RwLock;
 
 /// How far other machines' clocks may be from this one's.
@@ -28,6 +28,7 @@ pub(crate) struct Run {
     pub(crate) findings: Mutex<Findings>,
     /// Each move holds this shared, so holding it alone keeps moves from starting.
     pub(crate) moves: RwLock<()>,
+    timeline: File,
     start: Instant,
     numbers: AtomicU64,
     answered: AtomicU64,
@@ -59,6 +60,7 @@ impl Run {
             removals: Mutex::new(removals),
             findings: Mutex::default(),
             moves: RwLock::new(()),
+            timeline: File::create(directory.join("timeline.txt"))?,
             start: Instant::now(),
             numbers: AtomicU64::new(1),
             answered: AtomicU64::new(0),
@@ -113,9 +115,11 @@ impl Run {
         self.findings.lock().report(kind, None, detail);
     }
 
-    /// Shows progress, with the time that the history uses.
+    /// Shows progress, with the time that the history uses, and keeps it beside the nodes' logs.
     pub(crate) fn say(&self, what: impl Display) {
         let (seconds, answered) = (self.start.elapsed().as_secs_f64(), self.answered.load(Relaxed));
-        eprintln!("{seconds:9.3} s {answered:>9} answered  {what}");
+        let line = format!("{seconds:9.3} s {answered:>9} answered  {what}\n");
+        eprint!("{line}");
+        (&self.timeline).write_all(line.as_bytes()).expect("the timeline must be writable");
     }
 }
