@@ -5,7 +5,7 @@ use rocksdb::WriteBatch;
 use serde::Serialize;
 use std::{mem, thread, time::Duration};
 
-/// Applies queue behind whichever batch is being written, so batches are small.
+/// Applies wait for the batch being written whenever memtables change, so batches are small.
 const MOST_KEYS: usize = 128;
 const MOST_BYTES: usize = 64 << 10;
 /// With this many memtables waiting to be flushed, the rest are left for applies.

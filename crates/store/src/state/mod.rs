@@ -19,6 +19,7 @@ use bytes::Bytes;
 use cleanup::{Cleanup, Garbage, Reason};
 use flusher::Flusher;
 use keys::COPY_PREFIX_BYTES;
+use parking_lot::{RwLock, RwLockReadGuard};
 use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
 use quillmark_telemetry::Telemetry;
 use rocksdb::{DB, ReadOptions, WriteBatch};
@@ -32,8 +33,10 @@ use std::{
 };
 
 const READ: &str = "read the state store";
+const STRIPES: usize = 251;
 
-/// A handle on the state store. The calls that change one group must not overlap.
+/// A handle on the state store. A call that changes a group must not overlap another such call,
+/// nor a `get` or `scan` of that group. Snapshots may be taken at any time.
 #[derive(Clone)]
 pub struct State(Arc<Inner>);
 
@@ -43,6 +46,8 @@ struct Inner {
     cleanup: Cleanup,
     /// The index of the log's last synced commit.
     synced: AtomicU64,
+    /// By group. Shared while its current copy changes, and exclusive while a snapshot is taken.
+    changing: [RwLock<()>; STRIPES],
 }
 
 /// A group's current copy.
@@ -62,6 +67,7 @@ impl State {
             flusher: Flusher::default(),
             cleanup: Cleanup::new(options.delete_delay),
             synced: AtomicU64::new(0),
+            changing: [const { RwLock::new(()) }; STRIPES],
         }));
         if directory.is_new {
             state.set(Key::Store, &directory.store);
@@ -162,6 +168,15 @@ impl State {
         self.0.database.property_int_value(name).or_fatal(READ).unwrap_or(0)
     }
 
+    fn stripe(&self, group: GroupId) -> &RwLock<()> {
+        &self.0.changing[(group % STRIPES as u64) as usize]
+    }
+
+    /// A snapshot taken in the middle of a write could see only part of it.
+    fn exclude_snapshots(&self, group: GroupId) -> RwLockReadGuard<'_, ()> {
+        self.stripe(group).read()
+    }
+
     fn make_current(&self, batch: &mut WriteBatch, group: GroupId, applied: &Applied) {
         let synced = self.0.synced.load(Ordering::Acquire);
         batch.put(Key::Current(group).encode(), encode(&Current { synced, applied }));
@@ -203,10 +218,12 @@ impl Data for State {
             }
         }
         self.make_current(&mut batch, group, applied);
+        let _changing = self.exclude_snapshots(group);
         self.commit(batch);
     }
 
     fn install(&self, group: GroupId, applied: &Applied) {
+        let _changing = self.exclude_snapshots(group);
         let mut batch = WriteBatch::default();
         self.make_current(&mut batch, group, applied);
         batch.delete(Key::Garbage(group, applied.copy).encode());
@@ -222,6 +239,7 @@ impl Data for State {
 
     /// A replica that has no copy is cleaned up like any other, so call this once per replica.
     fn destroy(&self, group: GroupId) {
+        let _changing = self.exclude_snapshots(group);
         let copy = self.applied(group).map_or_else(fresh_copy, |applied| applied.copy);
         let mut batch = WriteBatch::default();
         batch.delete(Key::Current(group).encode());

@@ -46,7 +46,10 @@ pub struct Staging {
 impl State {
     /// Starts reading the group's current copy, if it has one.
     pub fn snapshot(&self, group: GroupId) -> Option<SnapshotReader> {
-        let frozen = Frozen::new(self.clone(), |state| state.0.database.snapshot());
+        let frozen = Frozen::new(self.clone(), |state| {
+            let _unchanging = state.stripe(group).write();
+            state.0.database.snapshot()
+        });
         let current = frozen.borrow_dependent().get(Key::Current(group).encode()).or_fatal(READ)?;
         let applied = postcard::from_bytes::<Current>(&current).or_fatal(READ).applied;
         let next = Some(Key::Data(group, applied.copy, &[]).encode());

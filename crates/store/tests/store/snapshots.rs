@@ -66,3 +66,24 @@ fn a_restart_keeps_only_the_staged_copy_that_the_log_names() {
     assert_eq!(node.contents(2, named.copy), expected);
     assert!(node.contents(2, CopyId::FOUNDING).is_empty());
 }
+
+#[test]
+fn a_snapshot_never_sees_part_of_a_write() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    let state = &node.state;
+    let write = |index| {
+        let changes: Vec<_> = (0..200).map(|key| (vec![key], Some(payload(index, 15)))).collect();
+        state.write(1, &applied(index), &changes);
+    };
+    write(2);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| (3..1000).for_each(write));
+        while !writer.is_finished() {
+            let mut reader = state.snapshot(1).unwrap();
+            let expected = payload(reader.applied().position.index, 15);
+            let chunk = reader.next_chunk(usize::MAX).unwrap();
+            assert_eq!(memchr::memmem::find_iter(&chunk, &expected).count(), 200);
+        }
+    });
+}
