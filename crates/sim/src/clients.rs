@@ -1,0 +1,120 @@
+//! Clients that follow redirects, resend, and sometimes ask the wrong node on purpose.
+
+use crate::{
+    agenda::{MILLISECOND, Micros, SECOND},
+    node::{EPOCH, Ticket},
+    oracle::{AttemptId, Deposit, Operation},
+    simulation::{Event, Simulation},
+};
+use quillmark_model::{GroupId, NodeId};
+use quillmark_proto::{Reply, refusal::Reason, reply::Outcome};
+use std::collections::BTreeMap;
+
+pub(crate) use crate::oracle::OperationId;
+
+const MOST_ATTEMPTS: u8 = 6;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    /// The node that last answered for each group.
+    leaders: BTreeMap<GroupId, NodeId>,
+    attempts: BTreeMap<OperationId, u8>,
+}
+
+impl Simulation {
+    pub(crate) fn next_operation(&mut self) {
+        let group = self.dice.within(0..self.scenario.groups);
+        let (count, padding) = match self.dice.within(0..100) {
+            0 => (self.dice.within(20..60), 2_000),
+            1..5 => (self.dice.within(2..20), 0),
+            _ => (1, self.dice.pick(&[0, 0, 0, 300])),
+        };
+        for _ in 0..count {
+            let deposit = self.dice.percent(60).then(|| Deposit {
+                amount: self.dice.within(0..200) as i64 - 90,
+                padding,
+                has_id: self.dice.percent(85),
+            });
+            let patience = self.dice.duration(MILLISECOND..8 * SECOND);
+            let patience = self.dice.pick(&[patience, 5 * SECOND]);
+            let operation = self.begin_operation(group, deposit, patience);
+            self.send_attempt(operation, group, 0);
+            if deposit.is_some_and(|deposit| deposit.has_id) && self.dice.percent(15) {
+                let delay = self.dice.duration(100..3 * SECOND);
+                self.send_attempt(operation, group, delay);
+            }
+        }
+        let gap = self.dice.within(0..self.scenario.operation_gap);
+        self.agenda.after(gap, Event::NextOperation);
+    }
+
+    pub(crate) fn begin_operation(
+        &mut self,
+        group: GroupId,
+        deposit: Option<Deposit>,
+        patience: Micros,
+    ) -> OperationId {
+        self.counts.note(if deposit.is_some() {
+            "operations: writes"
+        } else {
+            "operations: reads"
+        });
+        let deadline = EPOCH + self.agenda.now() + patience;
+        self.oracle.history.begin(Operation { group, deposit, deadline })
+    }
+
+    pub(crate) fn attempt(&mut self, operation: OperationId, node: NodeId) {
+        let group = self.oracle.history.operation(operation).group;
+        if self.running(node).is_none() {
+            self.clients.leaders.remove(&group);
+            return self.retry(operation, 0);
+        }
+        let (attempt, request) = self.oracle.history.attempt(operation);
+        trace!(self, "node {node} gets attempt {attempt} of {operation} for group {group}");
+        self.submit(node, group, request, Ticket::Client(attempt));
+    }
+
+    pub(crate) fn answer_client(&mut self, node: NodeId, attempt: AttemptId, reply: Reply) {
+        let id = self.oracle.history.operation_of(attempt);
+        let Operation { group, deposit, .. } = self.oracle.history.operation(id);
+        let reason = reply.refusal().map(|refusal| refusal.reason());
+        trace!(self, "node {node} answers attempt {attempt}: {reason:?} version {}", reply.version);
+        self.oracle.history.answered(attempt, &reply);
+        self.counts.note(match reason {
+            None => "replies: done or aborted",
+            Some(Reason::Busy) => "replies: busy",
+            Some(Reason::Expired) => "replies: expired",
+            Some(Reason::NotLeader) => "replies: not leader",
+            Some(Reason::OutcomeUnknown) => "replies: outcome unknown",
+            Some(other) => panic!("a valid request was refused as {other:?}"),
+        });
+        let Some(Outcome::Refusal(refusal)) = reply.outcome else {
+            self.clients.leaders.insert(group, node);
+            return;
+        };
+        let may_resend = match refusal.reason() {
+            Reason::OutcomeUnknown => deposit.is_some_and(|deposit| deposit.has_id),
+            reason => reason != Reason::Expired,
+        };
+        if may_resend {
+            self.retry(id, refusal.leader);
+        }
+    }
+
+    fn retry(&mut self, operation: OperationId, hint: NodeId) {
+        let attempts = self.clients.attempts.entry(operation).or_default();
+        *attempts += 1;
+        if *attempts < MOST_ATTEMPTS && self.is_raging() {
+            let node = if hint == 0 { self.any_node() } else { hint };
+            let delay = self.dice.duration(200..500 * MILLISECOND);
+            self.agenda.after(delay, Event::Attempt(operation, node));
+        }
+    }
+
+    fn send_attempt(&mut self, operation: OperationId, group: GroupId, delay: Micros) {
+        let known = self.clients.leaders.get(&group).copied().filter(|_| self.dice.percent(75));
+        let node = known.unwrap_or_else(|| self.any_node());
+        self.agenda
+            .after(delay + self.dice.within(0..MILLISECOND), Event::Attempt(operation, node));
+    }
+}

@@ -1,0 +1,82 @@
+//! What survives a crash. A clone is a backup.
+
+use bytes::Bytes;
+use quillmark_ledger::MemoryData;
+use quillmark_model::{Data, DiskId, GroupId, LogRecord, NodeId, Stored, Witness};
+use std::collections::{BTreeMap, btree_map::Entry};
+
+pub(crate) enum Write {
+    Record(GroupId, LogRecord),
+    Values(Vec<(String, Option<Bytes>)>),
+}
+
+#[derive(Default, Clone)]
+pub(crate) struct Disk {
+    /// The identity that the coordinator keeps among the values.
+    pub(crate) id: Option<DiskId>,
+    pub(crate) values: BTreeMap<String, Bytes>,
+    pub(crate) witnesses: BTreeMap<NodeId, Witness>,
+    /// How many syncs held more than witnesses.
+    pub(crate) syncs: u64,
+    /// The state store as it was last flushed.
+    pub(crate) flushed: MemoryData,
+    checkpoint: BTreeMap<GroupId, LogRecord>,
+    log: Vec<(GroupId, LogRecord)>,
+}
+
+impl Disk {
+    pub(crate) fn commit(&mut self, writes: Vec<Write>, witnesses: Vec<Witness>) {
+        let is_empty = |write: &Write| matches!(write, Write::Values(values) if values.is_empty());
+        self.syncs += u64::from(!writes.iter().all(is_empty));
+        self.witnesses.extend(witnesses.into_iter().map(|witness| (witness.node, witness)));
+        for write in writes {
+            match write {
+                Write::Record(group, record) => self.log.push((group, record)),
+                Write::Values(values) => values.into_iter().for_each(|value| self.set(value)),
+            }
+        }
+    }
+
+    /// Folds the log into the state store, dropping whatever `data` has applied.
+    pub(crate) fn checkpoint(&mut self, data: &MemoryData) {
+        for (group, record) in self.log.drain(..) {
+            match self.checkpoint.entry(group) {
+                Entry::Occupied(mut folded) => folded.get_mut().absorb(record),
+                Entry::Vacant(place) => drop(place.insert(record)),
+            }
+        }
+        for (&group, record) in &mut self.checkpoint {
+            data.applied(group).iter().for_each(|applied| record.prune(applied));
+        }
+        self.flushed = data.clone();
+    }
+
+    /// The state store of a starting node, and what it finds of each of `groups`.
+    pub(crate) fn recover(
+        &mut self,
+        groups: impl Iterator<Item = GroupId>,
+    ) -> (MemoryData, BTreeMap<GroupId, Stored>) {
+        let data = self.flushed.clone();
+        self.checkpoint(&data);
+        let mut found = BTreeMap::new();
+        for group in groups {
+            let (mut applied, record) = (data.applied(group), self.checkpoint.get(&group).cloned());
+            if let Some(LogRecord::Tombstone(gone)) = record
+                && applied.take_if(|applied| applied.replica <= gone).is_some()
+            {
+                data.destroy(group);
+            }
+            if applied.is_some() || record.is_some() {
+                found.insert(group, Stored { applied, record });
+            }
+        }
+        (data, found)
+    }
+
+    fn set(&mut self, (name, value): (String, Option<Bytes>)) {
+        match value {
+            Some(value) => self.values.insert(name, value),
+            None => self.values.remove(&name),
+        };
+    }
+}

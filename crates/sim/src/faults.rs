@@ -1,0 +1,184 @@
+//! What goes wrong. Each fault ends by itself, and any number may overlap.
+
+use crate::{
+    agenda::{MILLISECOND, Micros, SECOND},
+    network::{Packet, Weather},
+    scenario::DiskLoss,
+    simulation::{Event, Simulation},
+};
+use quillmark_model::NodeId;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Crash,
+    CrashSeveral,
+    CrashAll,
+    Terminate,
+    Pause,
+    Isolate,
+    Split,
+    CutLinks,
+    CutOneWay,
+    ResetLink,
+    BadWeather,
+    SlowDisk,
+    StallDisk,
+    ClockJump,
+    /// A wipe, a rollback or a long death, as the scenario allows.
+    LoseDisk,
+}
+
+impl Fault {
+    /// Some come twice, to be drawn more often.
+    pub(crate) const ALL: [Fault; 19] = [
+        Fault::Crash,
+        Fault::Crash,
+        Fault::CrashSeveral,
+        Fault::CrashAll,
+        Fault::Terminate,
+        Fault::Pause,
+        Fault::Pause,
+        Fault::Isolate,
+        Fault::Split,
+        Fault::CutLinks,
+        Fault::CutOneWay,
+        Fault::ResetLink,
+        Fault::BadWeather,
+        Fault::BadWeather,
+        Fault::SlowDisk,
+        Fault::StallDisk,
+        Fault::ClockJump,
+        Fault::LoseDisk,
+        Fault::LoseDisk,
+    ];
+
+    fn name(self) -> &'static str {
+        match self {
+            Fault::Crash => "faults: crash of one",
+            Fault::CrashSeveral => "faults: crash of several",
+            Fault::CrashAll => "faults: crash of all",
+            Fault::Terminate => "faults: SIGTERM",
+            Fault::Pause => "faults: pause",
+            Fault::Isolate | Fault::Split => "faults: full partition",
+            Fault::CutLinks => "faults: partial partition",
+            Fault::CutOneWay => "faults: one-way partition",
+            Fault::ResetLink => "faults: connection reset",
+            Fault::BadWeather => "faults: loss, delay and duplication",
+            Fault::SlowDisk => "faults: slow disk",
+            Fault::StallDisk => "faults: stalled disk",
+            Fault::ClockJump => "faults: clock jump",
+            Fault::LoseDisk => "faults: attempt on a disk",
+        }
+    }
+}
+
+impl Simulation {
+    pub(crate) fn next_fault(&mut self) {
+        let (fault, node) = (self.dice.pick(&self.scenario.faults), self.any_node());
+        self.inflict(fault, node);
+        self.agenda.after(self.dice.within(0..self.scenario.fault_gap), Event::NextFault);
+    }
+
+    /// May bring a fault on a node that is in the middle of a vote, a hand-over or a move.
+    pub(crate) fn tempt_fate(&mut self, node: NodeId) {
+        if self.dice.percent(self.scenario.ambushes) {
+            let any = self.dice.pick(&self.scenario.faults);
+            let fault = self.dice.pick(&[Fault::Crash, Fault::Isolate, any]);
+            self.agenda.after(self.dice.duration(10..20 * MILLISECOND), Event::Fault(fault, node));
+        }
+    }
+
+    pub(crate) fn inflict(&mut self, fault: Fault, node: NodeId) {
+        if self.running(node).is_none() {
+            return;
+        }
+        let until = self.end_of_fault();
+        trace!(self, "fault: {fault:?} at node {node}, until {}", until as f64 / 1e6);
+        self.counts.note(fault.name());
+        match fault {
+            Fault::Crash => self.crash(node),
+            Fault::CrashSeveral => self.some_nodes().into_iter().for_each(|node| self.crash(node)),
+            Fault::CrashAll => self.nodes().for_each(|node| self.crash(node)),
+            Fault::Terminate => self.terminate(node),
+            Fault::Pause => self.process(node).paused_until = until,
+            Fault::Isolate => self.separate(&[node], until),
+            Fault::Split => {
+                let side = self.some_nodes();
+                self.separate(&side, until);
+            }
+            Fault::CutLinks | Fault::CutOneWay => self.cut_links(fault, node, until),
+            Fault::ResetLink => {
+                let (to, packet) = (self.any_node(), Packet::Reset);
+                self.agenda.after(0, Event::Arrival { from: node, to, packet });
+            }
+            Fault::BadWeather => self.network.weather = self.draw_weather(until),
+            Fault::SlowDisk => {
+                let sync = self.dice.duration(10 * MILLISECOND..400 * MILLISECOND);
+                self.machine(node).slowness = (sync, until);
+            }
+            Fault::StallDisk => self.machine(node).stalled_until = until,
+            Fault::ClockJump => {
+                let jump = self.dice.duration(10 * MILLISECOND..7_200 * SECOND) as i64;
+                self.machine(node).clock_error = self.dice.pick(&[jump, -jump, 0]);
+            }
+            Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::ByAccident => {
+                self.cause_accident(node);
+            }
+            Fault::LoseDisk if self.dead.is_none() => {
+                self.counts.note("faults: long death");
+                self.dead = Some(node);
+                self.halt(node);
+            }
+            Fault::LoseDisk => {}
+        }
+    }
+
+    pub(crate) fn crash(&mut self, node: NodeId) {
+        if self.running(node).is_some() && !self.is_only_witness(node) {
+            self.halt(node);
+            let restart = self.end_of_fault();
+            self.agenda.at(restart, Event::Start(node));
+        }
+    }
+
+    fn end_of_fault(&mut self) -> Micros {
+        let shortest = self.dice.pick(&[2 * MILLISECOND, 400 * MILLISECOND]);
+        (self.agenda.now() + self.dice.duration(shortest..8 * SECOND)).min(self.scenario.faults_end)
+    }
+
+    fn some_nodes(&mut self) -> Vec<NodeId> {
+        self.nodes().filter(|_| self.dice.percent(45)).collect()
+    }
+
+    fn separate(&mut self, side: &[NodeId], until: Micros) {
+        for other in self.nodes().filter(|other| !side.contains(other)) {
+            for &node in side {
+                self.network.cut(node, other, until);
+                self.network.cut(other, node, until);
+            }
+        }
+    }
+
+    fn cut_links(&mut self, fault: Fault, node: NodeId, until: Micros) {
+        let outwards = self.dice.percent(50);
+        for other in self.some_nodes() {
+            trace!(self, "  cuts {node} and {other}, outwards {outwards}");
+            if fault == Fault::CutLinks || outwards {
+                self.network.cut(node, other, until);
+            }
+            if fault == Fault::CutLinks || !outwards {
+                self.network.cut(other, node, until);
+            }
+        }
+    }
+
+    fn draw_weather(&mut self, until: Micros) -> Weather {
+        Weather {
+            loss: self.dice.pick(&[0, 5, 20, 50]),
+            duplication: self.dice.pick(&[0, 10, 40]),
+            straggling: self.dice.pick(&[0, 10, 60]),
+            spares_notes: self.dice.percent(50),
+            until,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Links that lose, delay, repeat and reorder, or are cut in one direction or both.
+
+use crate::{
+    agenda::{MILLISECOND, Micros, SECOND},
+    dice::Dice,
+    node::Transfer,
+    scenario::MOST_NODES,
+    simulation::{Event, Simulation},
+};
+use bytes::Bytes;
+use quillmark_coordinator::Event as Control;
+use quillmark_model::{Body, DIRECTORY, Envelope, NodeId, Stamp, Urgency, World};
+use quillmark_replica::Input;
+
+const NODES: usize = MOST_NODES as usize + 1;
+
+#[derive(Clone)]
+pub(crate) enum Packet {
+    Note(Bytes),
+    Message(Stamp, Envelope),
+    Snapshot(Box<Transfer>),
+    /// The connection has closed.
+    Reset,
+}
+
+/// Chances in a hundred, for each packet.
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct Weather {
+    pub(crate) loss: u64,
+    pub(crate) duplication: u64,
+    pub(crate) straggling: u64,
+    /// Heartbeats then keep every node looking healthy, while replicas lose their messages.
+    pub(crate) spares_notes: bool,
+    pub(crate) until: Micros,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub(crate) weather: Weather,
+    /// By sender, and then receiver.
+    cut_until: [[Micros; NODES]; NODES],
+}
+
+impl Network {
+    pub(crate) fn cut(&mut self, from: NodeId, to: NodeId, until: Micros) {
+        let cut_until = &mut self.cut_until[from as usize][to as usize];
+        *cut_until = until.max(*cut_until);
+    }
+
+    /// How long each copy of `packet` that arrives takes to.
+    fn journeys(
+        &self,
+        (from, to): (NodeId, NodeId),
+        packet: &Packet,
+        now: Micros,
+        dice: &mut Dice,
+    ) -> [Option<Micros>; 2] {
+        let weather = self.weather;
+        let cut_until = self.cut_until[from as usize][to as usize];
+        if cut_until > now {
+            // A connection that outlives the cut delivers what it had buffered.
+            return [dice.percent(5).then(|| cut_until - now + dice.duration(100..SECOND)), None];
+        }
+        if weather.until <= now || (weather.spares_notes && matches!(packet, Packet::Note(_))) {
+            return [Some(dice.within(100..MILLISECOND)), None];
+        }
+        let repeats = !matches!(packet, Packet::Snapshot(_)) && dice.percent(weather.duplication);
+        [!dice.percent(weather.loss), repeats].map(|arrives| {
+            let longest = if dice.percent(weather.straggling) { 4 * SECOND } else { MILLISECOND };
+            arrives.then(|| dice.duration(100..longest))
+        })
+    }
+}
+
+impl Simulation {
+    /// Returns whether the packet will arrive.
+    pub(crate) fn transmit(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        packet: Packet,
+        wait: Micros,
+    ) -> bool {
+        if !self.process(from).addresses.contains(&to) {
+            return false;
+        }
+        let now = self.agenda.now();
+        let [first, second] = self.network.journeys((from, to), &packet, now, &mut self.dice);
+        if let Some(delay) = second {
+            self.agenda.after(wait + delay, Event::Arrival { from, to, packet: packet.clone() });
+        }
+        if let Some(delay) = first {
+            self.agenda.after(wait + delay, Event::Arrival { from, to, packet });
+        }
+        first.is_some()
+    }
+
+    pub(crate) fn send(&mut self, node: NodeId, envelope: Envelope, urgency: Urgency) {
+        self.oracle.sent(&envelope);
+        if envelope.body != Body::NotLeading {
+            self.check_not_rolled_back(node, envelope.group);
+        }
+        // The directory's members ask once a second whether they lead it.
+        let routine =
+            matches!(envelope.body, Body::Doubt | Body::Check { .. } | Body::Checked { .. });
+        if !(routine && envelope.group == DIRECTORY) {
+            self.last_activity = self.agenda.now();
+        }
+        if matches!(envelope.body, Body::Vote { trial: false, .. } | Body::TakeOver) {
+            self.tempt_fate(node);
+        }
+        let wait = if urgency == Urgency::Lazy { self.dice.within(0..5 * MILLISECOND) } else { 0 };
+        let (to, stamp) = (envelope.to.node(), self.stamp(node));
+        trace!(self, "node {node} sends {}", describe(&envelope));
+        if !self.transmit(node, to, Packet::Message(stamp, envelope), wait) {
+            trace!(self, "  which is lost");
+        }
+    }
+
+    pub(crate) fn arrive(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        match packet {
+            Packet::Snapshot(transfer) => self.receive_snapshot(from, to, transfer),
+            _ if self.running(to).is_none() => {}
+            Packet::Note(bytes) => self.coordinate(to, Control::Note { from, bytes }),
+            Packet::Reset => self.coordinate(to, Control::LinkReset(from)),
+            Packet::Message(stamp, envelope) => {
+                let view = self.process(to).view.as_ref();
+                if view.is_some_and(|view| view.assignment(envelope.group).is_some())
+                    && self.process(to).admit(from, stamp)
+                {
+                    self.post(to, envelope.group, Input::Message(envelope));
+                } else {
+                    trace!(self, "node {to} shuts out {}", describe(&envelope));
+                }
+            }
+        }
+    }
+}
+
+/// An envelope without the bytes of its entries.
+pub(crate) fn describe(Envelope { group, from, to, term, body }: &Envelope) -> String {
+    let body = match body {
+        Body::Append { previous, entries, commit, settled } => format!(
+            "Append {{ {} after {}/{}, commit: {commit}, settled: {settled} }}",
+            entries.len(),
+            previous.index,
+            previous.term
+        ),
+        other => format!("{other:?}"),
+    };
+    format!("group {} {from:?}>{to:?} term {term} {body}", *group as i64)
+}

@@ -1,0 +1,162 @@
+//! The log's group commit, and the state store's flushes.
+
+use super::Step;
+use crate::{
+    agenda::{MILLISECOND, Micros, SECOND},
+    disk::Write,
+    simulation::Simulation,
+};
+use quillmark_coordinator::{DiskReport, Event};
+use quillmark_model::{EntryKind, Envelope, GroupId, LogRecord, NodeId, Urgency, Witness};
+use quillmark_replica::Input;
+use std::{mem, time::Duration};
+
+const RECENT_SYNCS: usize = 9;
+
+/// Who waits for a write.
+pub(super) enum Then {
+    Replica(GroupId, Vec<Envelope>),
+    Coordinator(u64),
+}
+
+struct Job {
+    write: Write,
+    urgency: Urgency,
+    then: Then,
+    submitted: Micros,
+}
+
+#[derive(Default)]
+pub(super) struct Log {
+    waiting: Vec<Job>,
+    /// The sync under way.
+    syncing: Vec<Job>,
+    witnesses: Vec<Witness>,
+    began: Micros,
+    /// How long the last few took.
+    recent: [Micros; RECENT_SYNCS],
+}
+
+impl Job {
+    fn owner(&self) -> Option<GroupId> {
+        if let Write::Record(group, _) = self.write { Some(group) } else { None }
+    }
+}
+
+impl Simulation {
+    pub(super) fn write(&mut self, node: NodeId, write: Write, urgency: Urgency, then: Then) {
+        let submitted = self.agenda.now();
+        if let Write::Record(_, record) = &write {
+            self.last_activity = submitted;
+            self.counts.add("replicas: paced writes", u64::from(urgency == Urgency::Backlogged));
+            if is_delicate(record) {
+                self.tempt_fate(node);
+            }
+        }
+        let log = &mut self.process(node).log;
+        log.waiting.push(Job { write, urgency, then, submitted });
+        if log.waiting.len() == 1 && log.syncing.is_empty() {
+            self.soon(node, Step::BeginSync);
+        }
+    }
+
+    /// Quiet jobs all go. Others may be held back, along with all that their owner wrote later.
+    pub(super) fn begin_sync(&mut self, node: NodeId) {
+        let (now, mut room) = (self.agenda.now(), self.dice.pick(&[1, usize::MAX, usize::MAX]));
+        let process = self.process(node);
+        let mut held_back = Vec::new();
+        let goes = |job: &mut Job| {
+            let is_quiet = job.urgency == Urgency::Quiet;
+            if held_back.contains(&job.owner()) || (!is_quiet && room == 0) {
+                held_back.push(job.owner());
+                return false;
+            }
+            room -= usize::from(!is_quiet);
+            true
+        };
+        process.log.syncing = process.log.waiting.extract_if(.., goes).collect();
+        (process.log.witnesses, process.log.began) = (process.gate.take_changed(), now);
+
+        let machine = self.machine(node);
+        let ((slow_sync, slow_until), stalled_until) = (machine.slowness, machine.stalled_until);
+        let usual = self.dice.duration(100..self.scenario.sync);
+        let duration = if now < slow_until { slow_sync } else { usual };
+        self.later(node, duration + stalled_until.saturating_sub(now), Step::EndSync);
+    }
+
+    pub(super) fn end_sync(&mut self, node: NodeId) {
+        let now = self.agenda.now();
+        let log = &mut self.process(node).log;
+        log.recent.rotate_left(1);
+        log.recent[0] = now - log.began;
+        for (then, urgency) in self.make_durable(node) {
+            match then {
+                Then::Replica(group, then_send) => {
+                    self.post(node, group, Input::Persisted);
+                    then_send.into_iter().for_each(|envelope| self.send(node, envelope, urgency));
+                }
+                Then::Coordinator(token) => self.tell(node, Event::Stored(token)),
+            }
+        }
+        if !self.process(node).log.waiting.is_empty() {
+            self.soon(node, Step::BeginSync);
+        }
+    }
+
+    /// Loses the sync under way, or all but a prefix of it.
+    pub(super) fn tear_log(&mut self, node: NodeId) {
+        let unsynced = self.process(node).log.syncing.len();
+        let kept = self.dice.within(0..unsynced as u64 + 1) as usize;
+        let lost = unsynced - kept + self.process(node).log.waiting.len();
+        self.counts.add("faults: unsynced writes lost", lost as u64);
+        if kept > 0 {
+            self.process(node).log.syncing.truncate(kept);
+            self.make_durable(node);
+        }
+    }
+
+    pub(super) fn disk_report(&mut self, node: NodeId) -> DiskReport {
+        let (now, syncs) = (self.agenda.now(), self.machine(node).disk.syncs);
+        let log = &self.process(node).log;
+        let oldest = log.syncing.first().or(log.waiting.first()).map_or(now, |job| job.submitted);
+        let mut recent = log.recent;
+        DiskReport {
+            syncs,
+            oldest_unsynced: Duration::from_micros(now - oldest),
+            recent_sync: Duration::from_micros(*recent.select_nth_unstable(RECENT_SYNCS / 2).1),
+        }
+    }
+
+    pub(super) fn flush_now_and_then(&mut self, node: NodeId) {
+        let data = self.process(node).data.clone();
+        match self.dice.percent(50) {
+            true => self.machine(node).disk.checkpoint(&data),
+            false => self.machine(node).disk.flushed = data,
+        }
+        if self.is_raging() {
+            self.back_up(node);
+            let delay = self.dice.duration(100 * MILLISECOND..10 * SECOND);
+            self.later(node, delay, Step::Flush);
+        }
+    }
+
+    fn make_durable(&mut self, node: NodeId) -> Vec<(Then, Urgency)> {
+        let log = &mut self.process(node).log;
+        let (jobs, witnesses) = (mem::take(&mut log.syncing), mem::take(&mut log.witnesses));
+        let (writes, done): (Vec<_>, _) =
+            jobs.into_iter().map(|job| (job.write, (job.then, job.urgency))).unzip();
+        for write in &writes {
+            if let Write::Record(group, record) = write {
+                self.oracle.synced(*group, record);
+            }
+        }
+        self.machine(node).disk.commit(writes, witnesses);
+        done
+    }
+}
+
+/// Whether the record is a step of a move.
+fn is_delicate(record: &LogRecord) -> bool {
+    let LogRecord::Tail(tail) = record else { return true };
+    tail.restore.is_some() || tail.entries.iter().any(|entry| entry.kind == EntryKind::Membership)
+}

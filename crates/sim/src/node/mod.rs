@@ -1,0 +1,212 @@
+//! A node's threads, each as a step that takes no time but may wait any time to run.
+//!
+//! The files here mirror the wiring of the real node, and must be kept in step with it.
+
+mod appliers;
+mod control;
+mod log;
+mod snapshots;
+mod workers;
+
+pub(crate) use snapshots::Transfer;
+pub(crate) use workers::Ticket;
+
+use crate::{
+    agenda::{MILLISECOND, Micros, SECOND},
+    disk::Disk,
+    network::Packet,
+    rollback::Backup,
+    simulation::{Event, Simulation},
+};
+use quillmark_coordinator::{Coordinator, Gate, Settings, StartError, StopReason, View};
+use quillmark_ledger::MemoryData;
+use quillmark_model::{BootId, ClusterId, DiskId, GroupId, Moment, NodeId, Stamp, Stored};
+use quillmark_replica::{Budget, Effects, Input, SnapshotOrder};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// The true wall clock when a simulation begins.
+pub(crate) const EPOCH: Micros = 1_800_000_000 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Machine {
+    pub(crate) disk: Disk,
+    pub(crate) backups: Vec<Backup>,
+    pub(crate) process: Option<Process>,
+    /// Whatever has happened to the disk.
+    pub(crate) boots: u64,
+    pub(crate) clock_error: i64,
+    /// How long a sync takes, and until when.
+    pub(crate) slowness: (Micros, Micros),
+    pub(crate) stalled_until: Micros,
+    pub(crate) retired: bool,
+}
+
+pub(crate) struct Process {
+    pub(crate) boot: BootId,
+    started_at: Micros,
+    pub(crate) paused_until: Micros,
+    pub(crate) coordinator: Coordinator,
+    tick_at: Option<Micros>,
+    gate: Arc<Gate>,
+    /// The latest stamps let through the gate, whether or not they have been stored.
+    pub(crate) admitted: BTreeMap<NodeId, Stamp>,
+    pub(crate) addresses: BTreeSet<NodeId>,
+    pub(crate) view: Option<Arc<View>>,
+    pub(crate) budget: Budget,
+    pub(crate) data: MemoryData,
+    unloaded: BTreeMap<GroupId, Stored>,
+    pub(crate) replicas: BTreeMap<GroupId, workers::Seat>,
+    appliers: BTreeMap<GroupId, appliers::Seat>,
+    log: log::Log,
+    /// What has yet to be answered, and since when.
+    pub(crate) unanswered: BTreeMap<Ticket, Micros>,
+    pub(crate) leaving: bool,
+}
+
+pub(crate) enum Step {
+    Tick,
+    Control(quillmark_coordinator::Event),
+    Post(GroupId, Input<Ticket>),
+    Timer(GroupId),
+    Turn(GroupId),
+    EndTurn(GroupId, Box<Effects<Ticket>>),
+    Apply(GroupId),
+    BeginSync,
+    EndSync,
+    Flush,
+    SendSnapshot(GroupId, SnapshotOrder),
+    StageSnapshot(Box<Transfer>),
+    /// After SIGTERM: exit if nothing is led here any more, or if this time has come.
+    Leave(Micros),
+}
+
+impl Process {
+    pub(crate) fn admit(&mut self, from: NodeId, stamp: Stamp) -> bool {
+        let admitted = self.gate.admit(from, stamp);
+        if admitted {
+            let latest = self.admitted.entry(from).or_insert(stamp);
+            *latest = std::cmp::max_by_key(*latest, stamp, |&stamp| age_of(stamp));
+        }
+        admitted
+    }
+}
+
+/// Orders the stamps of one machine. Its boots are numbered in the low bits of their ids.
+pub(crate) fn age_of(stamp: Stamp) -> (u64, u64) {
+    (stamp.boot.0 & 0xffff, stamp.syncs)
+}
+
+impl Simulation {
+    pub(crate) fn add_machine(&mut self) {
+        self.machines.push(Machine::default());
+        let delay = self.dice.duration(MILLISECOND..300 * MILLISECOND);
+        self.agenda.after(delay, Event::Start(self.machines.len() as NodeId));
+    }
+
+    pub(crate) fn start(&mut self, node: NodeId) {
+        if self.running(node).is_some() || self.dead == Some(node) {
+            return;
+        }
+        self.restore_backup(node);
+        let machine = &mut self.machines[node as usize - 1];
+        machine.boots += 1;
+        let settings = Settings {
+            node,
+            file: self.scenario.file_of(node),
+            repair_after: self.scenario.repair_after(),
+            boot: BootId(self.dice.any() << 16 | machine.boots),
+            disk: DiskId(self.dice.any()),
+            cluster: ClusterId(self.dice.any()),
+        };
+        let (boot, disk) = (settings.boot, &mut machine.disk);
+        if disk.values.is_empty() {
+            disk.id = Some(settings.disk);
+        }
+        let witnesses = disk.witnesses.values().copied();
+        let started =
+            Coordinator::start(settings, disk.values.clone(), witnesses, disk.syncs, Moment(0));
+        let coordinator = match started {
+            Err(StartError::Barred(StopReason::Retired)) => return machine.retired = true,
+            started => started.expect("a node starts on its own disk"),
+        };
+        let (data, unloaded) = disk.recover(self.scenario.all_groups());
+        machine.process = Some(Process {
+            boot,
+            started_at: self.agenda.now(),
+            paused_until: 0,
+            gate: coordinator.gate(),
+            coordinator,
+            tick_at: None,
+            admitted: BTreeMap::new(),
+            addresses: BTreeSet::new(),
+            view: None,
+            budget: Budget::new(self.scenario.limits),
+            data,
+            unloaded,
+            replicas: BTreeMap::new(),
+            appliers: BTreeMap::new(),
+            log: log::Log::default(),
+            unanswered: BTreeMap::new(),
+            leaving: false,
+        });
+        trace!(self, "node {node} starts");
+        self.later(node, SECOND, Step::Flush);
+        self.carry_out_actions(node);
+    }
+
+    /// Ends the process as a power cut would, except that its peers may be told.
+    pub(crate) fn halt(&mut self, node: NodeId) {
+        trace!(self, "node {node} halts");
+        self.tear_log(node);
+        if self.dice.percent(60) {
+            for peer in self.nodes().filter(|&peer| peer != node) {
+                self.transmit(node, peer, Packet::Reset, 0);
+            }
+        }
+        self.machine(node).process = None;
+    }
+
+    pub(crate) fn later(&mut self, node: NodeId, delay: Micros, step: Step) {
+        let boot = self.process(node).boot;
+        self.agenda.after(delay, Event::Step(node, boot, step));
+    }
+
+    /// Takes `step` once its thread gets to run.
+    fn soon(&mut self, node: NodeId, step: Step) {
+        let longest = if self.dice.percent(80) { 50 } else { self.scenario.scheduling };
+        let delay = self.dice.duration(5..longest);
+        self.later(node, delay, step);
+    }
+
+    pub(crate) fn step(&mut self, node: NodeId, step: Step) {
+        match step {
+            Step::Tick => self.tick(node),
+            Step::Control(event) => self.coordinate(node, event),
+            Step::Post(group, input) => self.post(node, group, input),
+            Step::Timer(group) => self.ring(node, group),
+            Step::Turn(group) => self.take_turn(node, group),
+            Step::EndTurn(group, effects) => self.end_turn(node, group, *effects),
+            Step::Apply(group) => self.apply(node, group),
+            Step::BeginSync => self.begin_sync(node),
+            Step::EndSync => self.end_sync(node),
+            Step::Flush => self.flush_now_and_then(node),
+            Step::SendSnapshot(group, order) => self.send_snapshot(node, group, order),
+            Step::StageSnapshot(transfer) => self.stage_snapshot(node, *transfer),
+            Step::Leave(deadline) => self.leave(node, deadline),
+        }
+    }
+
+    pub(crate) fn stamp(&mut self, node: NodeId) -> Stamp {
+        Stamp { boot: self.process(node).boot, syncs: self.machine(node).disk.syncs }
+    }
+
+    /// The node's monotonic clock, and its wall clock.
+    fn clocks(&mut self, node: NodeId) -> (Moment, u64) {
+        let now = self.agenda.now();
+        let wall = (EPOCH + now).saturating_add_signed(self.machine(node).clock_error);
+        (Moment(now - self.process(node).started_at), wall)
+    }
+}

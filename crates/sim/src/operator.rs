@@ -1,0 +1,109 @@
+//! An operator who reshapes the cluster whatever state it is in, and then tests each removal.
+
+use crate::{
+    agenda::SECOND,
+    node::Ticket,
+    scenario::MOST_NODES,
+    simulation::{Event, Simulation},
+};
+use bytes::Bytes;
+use quillmark_coordinator::Event as Control;
+use quillmark_model::{
+    Applied, Body, CopyId, DIRECTORY, Envelope, GroupId, Membership, NodeId, Position, ReplicaId,
+};
+use quillmark_placement::Command;
+use quillmark_replica::{Input, Snapshot};
+
+/// Later than any real term or index, so that a replica that still listened would have to answer.
+const FAR_AHEAD: Position = Position { index: 1 << 30, term: 1 << 30 };
+
+impl Simulation {
+    pub(crate) fn next_command(&mut self) {
+        let node = self.any_node();
+        match self.dice.within(0..100) {
+            0..70 => self.move_groups(),
+            70..77 => self.command("commands: drain", Command::Drain(node)),
+            77..87 => self.command("commands: resume", Command::Resume(node)),
+            87..92 => self.command("commands: retire", Command::Retire(node)),
+            _ if self.machines.len() < MOST_NODES as usize => {
+                self.counts.note("commands: add");
+                self.add_machine();
+            }
+            _ => {}
+        }
+        let removed = self.dice.pick_from(self.oracle.maps.removed());
+        removed.into_iter().for_each(|(group, replica)| self.probe(group, replica));
+        self.agenda.after(self.dice.within(0..self.scenario.command_gap), Event::NextCommand);
+    }
+
+    pub(crate) fn command(&mut self, name: &'static str, command: Command) {
+        let node = self.any_node();
+        if self.running(node).is_some() {
+            self.counts.note(name);
+            let token = self.dice.any();
+            trace!(self, "node {node} gets command {token}: {command:?}");
+            self.open_ticket(node, Ticket::Operator(token));
+            self.tell(node, Control::Command { token, command });
+        }
+    }
+
+    /// Sends a removed replica all that it would once have answered, past the door and the gate.
+    pub(crate) fn probe(&mut self, group: GroupId, replica: ReplicaId) {
+        let node = replica.node();
+        if self.running(node).is_none_or(|process| process.view.is_none()) {
+            return;
+        }
+        self.counts.note("removals: probed");
+        let from = ReplicaId::new(node % MOST_NODES + 1, 1);
+        let (term, last) = (FAR_AHEAD.term, FAR_AHEAD);
+        let bodies = [
+            Body::Canvass { trial: true, handover: false, last, commit: Position::FOUNDING },
+            Body::Canvass { trial: false, handover: true, last, commit: Position::FOUNDING },
+            Body::Append { previous: Position::FOUNDING, entries: vec![], commit: 1, settled: 0 },
+            Body::Check { commit: 1, round: 1 },
+        ];
+        for body in bodies {
+            self.post(
+                node,
+                group,
+                Input::Message(Envelope { group, from, to: replica, term, body }),
+            );
+        }
+        let applied = Applied {
+            replica,
+            copy: CopyId(self.dice.any()),
+            position: last,
+            membership: Membership::founding([from, replica].into_iter().collect()),
+            summary: Bytes::new(),
+        };
+        self.post(node, group, Input::Snapshot(Box::new(Snapshot { from, term, applied })));
+        if group != DIRECTORY {
+            let read = self.begin_operation(group, None, SECOND);
+            let (attempt, request) = self.oracle.history.attempt(read);
+            self.open_ticket(node, Ticket::Client(attempt));
+            self.post(node, group, Input::Request(Box::new(request), Ticket::Client(attempt)));
+        }
+    }
+
+    fn move_groups(&mut self) {
+        let (from, to) = (self.any_node(), self.any_node());
+        let Some(map) = self.oracle.maps.latest() else { return };
+        let to = if self.dice.percent(30) { 0 } else { to };
+        let fits =
+            |group| map.replica_on(group, from).is_some() && map.replica_on(group, to).is_none();
+        let groups: Vec<_> = (0..self.scenario.groups)
+            .filter(|&group| fits(group) && self.dice.percent(70))
+            .collect();
+        if !groups.is_empty() {
+            self.command("commands: move", Command::Move { groups, from, to, move_id: None });
+        }
+    }
+
+    /// Declares sound the disks that wait for the word of a node that is not coming back.
+    pub(crate) fn release(&mut self, node: NodeId) {
+        if self.running(node).is_some_and(|process| !process.coordinator.waiting().is_empty()) {
+            self.counts.note("commands: release");
+            self.tell(node, Control::Release);
+        }
+    }
+}

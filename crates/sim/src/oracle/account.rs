@@ -1,0 +1,57 @@
+//! What a group's one account should hold, worked out without the ledger.
+
+use bytes::Bytes;
+use quillmark_proto::{Aborted, Done, Op, OpResult, Reply, aborted::Reason, reply::Outcome};
+
+pub(super) const NAME: &str = "account";
+const BALANCE: &str = "balance";
+const RECEIPT: &str = "receipt";
+
+/// The balance and the last receipt at each version after 0.
+#[derive(Default)]
+pub(super) struct Account(Vec<(i64, Bytes)>);
+
+/// Changes the balance unless that would overdraw it, and leaves a receipt.
+pub(super) fn deposit_ops(amount: i64, receipt: Bytes) -> [Op; 2] {
+    [Op::add(BALANCE, amount, Some(0)), Op::put(RECEIPT, receipt)]
+}
+
+pub(super) fn read_ops() -> [Op; 2] {
+    [Op::get(BALANCE), Op::get(RECEIPT)]
+}
+
+impl Account {
+    pub(super) fn version(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub(super) fn deposit(&mut self, amount: i64, receipt: Bytes) -> Reply {
+        let before = self.0.last().map(|&(balance, _)| balance);
+        let balance = before.unwrap_or(0) + amount;
+        if balance < 0 {
+            let (reason, current) = (Reason::BelowFloor.into(), before.map(text));
+            let outcome = Some(Outcome::Aborted(Aborted { reason, op: 0, current }));
+            return Reply { tag: 0, outcome, version: self.version() };
+        }
+        self.0.push((balance, receipt));
+        done([Some(text(balance)), None], self.version())
+    }
+
+    /// The answer to a read at `version`, if there has been such a version.
+    pub(super) fn read(&self, version: u64) -> Option<Reply> {
+        let Some(place) = version.checked_sub(1) else { return Some(done([None, None], 0)) };
+        let (balance, receipt) = self.0.get(place as usize)?;
+        Some(done([Some(text(*balance)), Some(receipt.clone())], version))
+    }
+}
+
+fn text(balance: i64) -> Bytes {
+    balance.to_string().into()
+}
+
+/// Every request ends by looking up a key that does not exist, so there is one more result.
+fn done(values: [Option<Bytes>; 2], version: u64) -> Reply {
+    let result = |value| OpResult { value, ..OpResult::default() };
+    let results = values.into_iter().chain([None]).map(result).collect();
+    Reply { tag: 0, outcome: Some(Outcome::Done(Done { results })), version }
+}

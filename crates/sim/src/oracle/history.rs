@@ -1,0 +1,222 @@
+//! What clients are promised.
+//!
+//! An operation begins when its first attempt reaches a node, and ends when an answer leaves one.
+//! No real client could see a narrower interval, so none could catch more.
+
+use super::account::{self, Account};
+use bytes::Bytes;
+use quillmark_ledger::{Batch, Ledger, MemoryData};
+use quillmark_model::{Applied, GroupId};
+use quillmark_proto::{Op, Reply, Request, op::Kind, refusal::Reason, reply::Outcome};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) type OperationId = usize;
+pub(crate) type AttemptId = usize;
+
+/// A write, or without `deposit` a read.
+#[derive(Clone, Copy)]
+pub(crate) struct Operation {
+    pub(crate) group: GroupId,
+    pub(crate) deposit: Option<Deposit>,
+    pub(crate) deadline: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Deposit {
+    pub(crate) amount: i64,
+    pub(crate) padding: usize,
+    pub(crate) has_id: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    operations: Vec<Record>,
+    attempts: Vec<Attempt>,
+    groups: BTreeMap<GroupId, Group>,
+    repeats: u64,
+}
+
+struct Record {
+    operation: Operation,
+    /// The newest version that anyone had been told of when it began.
+    floor: Option<u64>,
+    /// What came of the one time that it ran.
+    outcome: Option<Reply>,
+    complete: bool,
+}
+
+#[derive(Default)]
+struct Attempt {
+    operation: OperationId,
+    proposed: bool,
+    fate: Option<Fate>,
+    /// It was told that it had no effect and never would.
+    refused: bool,
+}
+
+/// What the log makes of an attempt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Ran,
+    Repeated,
+    TooLate,
+}
+
+#[derive(Default)]
+struct Group {
+    account: Account,
+    /// The account's version as of each entry that holds requests.
+    versions: BTreeMap<u64, u64>,
+    newest_told: u64,
+    /// The outcomes that must still be remembered, by deadline.
+    remembered: BTreeSet<(u64, OperationId)>,
+    latest_forgotten: u64,
+}
+
+impl History {
+    pub(crate) fn begin(&mut self, operation: Operation) -> OperationId {
+        self.operations.push(Record { operation, floor: None, outcome: None, complete: false });
+        self.operations.len() - 1
+    }
+
+    pub(crate) fn operation(&self, id: OperationId) -> Operation {
+        self.operations[id].operation
+    }
+
+    pub(crate) fn operation_of(&self, attempt: AttemptId) -> OperationId {
+        self.attempts[attempt].operation
+    }
+
+    pub(crate) fn is_complete(&self, id: OperationId) -> bool {
+        self.operations[id].complete
+    }
+
+    pub(super) fn repeats(&self) -> u64 {
+        self.repeats
+    }
+
+    /// One more copy of an operation's request reaches a node.
+    pub(crate) fn attempt(&mut self, id: OperationId) -> (AttemptId, Request) {
+        let Operation { group, deposit, deadline } = self.operation(id);
+        self.operations[id].floor.get_or_insert(self.groups.entry(group).or_default().newest_told);
+        let attempt = self.attempts.len();
+        self.attempts.push(Attempt { operation: id, ..Attempt::default() });
+        let ops = deposit.map_or_else(account::read_ops, |deposit| {
+            account::deposit_ops(deposit.amount, receipt(id, deposit))
+        });
+        let mut request = Request { deadline_unix_micros: deadline, ..request(ops, attempt) };
+        if deposit.is_some_and(|deposit| deposit.has_id) {
+            request.request_id = Bytes::copy_from_slice(&(id as u128).to_be_bytes());
+        }
+        (attempt, request)
+    }
+
+    pub(super) fn proposed(&mut self, batch: &Batch, leaders_clock: u64) {
+        for request in &batch.requests {
+            let id = attempt_in(request);
+            assert!(
+                request.deadline_unix_micros > leaders_clock,
+                "attempt {id} was proposed after its deadline"
+            );
+            assert!(!self.attempts[id].proposed, "attempt {id} was proposed twice");
+            self.attempts[id].proposed = true;
+        }
+    }
+
+    pub(super) fn committed(&mut self, group: GroupId, index: u64, batch: &Batch) {
+        let state = self.groups.entry(group).or_default();
+        while let Some(&(deadline, _)) = state.remembered.first()
+            && deadline < batch.unix_micros
+        {
+            state.remembered.pop_first();
+            state.latest_forgotten = state.latest_forgotten.max(deadline);
+        }
+        for id in batch.requests.iter().map(attempt_in) {
+            let attempt = &mut self.attempts[id];
+            assert!(attempt.proposed && attempt.fate.is_none(), "attempt {id} came from nowhere");
+            assert!(!attempt.refused, "attempt {id} was refused, and then committed");
+            let fate = state.run(attempt.operation, &mut self.operations[attempt.operation]);
+            attempt.fate = Some(fate);
+            self.repeats += u64::from(fate == Fate::Repeated);
+        }
+        state.versions.insert(index, state.account.version());
+    }
+
+    pub(crate) fn answered(&mut self, id: AttemptId, reply: &Reply) {
+        let attempt = &mut self.attempts[id];
+        if let Some(refusal) = reply.refusal() {
+            attempt.refused = refusal.reason() != Reason::OutcomeUnknown;
+            let has_effect = attempt.fate.is_some_and(|fate| fate != Fate::TooLate);
+            return assert!(!(attempt.refused && has_effect), "attempt {id} ran, but was refused");
+        }
+        let record = &mut self.operations[attempt.operation];
+        let state = self.groups.entry(record.operation.group).or_default();
+        let writes = record.operation.deposit.is_some();
+        let expected = match attempt.fate {
+            _ if !writes => state.account.read(reply.version),
+            Some(Fate::Ran | Fate::Repeated) => record.outcome.clone(),
+            Some(Fate::TooLate) | None => None,
+        };
+        assert!(
+            expected.as_ref() == Some(reply),
+            "attempt {id} got a wrong answer: {reply:?}, not {expected:?}"
+        );
+        let advances = writes && matches!(reply.outcome, Some(Outcome::Done(_)));
+        let floor = record.floor.expect("it was attempted");
+        assert!(
+            reply.version >= floor + u64::from(advances),
+            "attempt {id} is not linearizable: it saw version {}, though {floor} was already told",
+            reply.version
+        );
+        state.newest_told = state.newest_told.max(reply.version);
+        record.complete = true;
+    }
+
+    /// Checks that a copy holds what the log up to its position should have left.
+    pub(super) fn check_copy(&mut self, group: GroupId, applied: &Applied, data: &MemoryData) {
+        let (state, index) = (self.groups.entry(group).or_default(), applied.position.index);
+        let version = state.versions.range(..=index).next_back().map_or(0, |(_, &it)| it);
+        let ledger = Ledger::open(data, group, applied.copy, &applied.summary);
+        let found = ledger.read(&request(account::read_ops(), 0));
+        assert!(
+            state.account.read(version).as_ref() == Some(&found),
+            "group {group} has wrong contents at {index}: version {}, where {version} is due",
+            found.version
+        );
+    }
+}
+
+impl Group {
+    fn run(&mut self, id: OperationId, record: &mut Record) -> Fate {
+        let Operation { deposit, deadline, .. } = record.operation;
+        let deposit = deposit.expect("only writes enter the log");
+        if self.remembered.contains(&(deadline, id)) {
+            return Fate::Repeated;
+        }
+        if deposit.has_id && deadline <= self.latest_forgotten {
+            return Fate::TooLate;
+        }
+        assert!(record.outcome.is_none(), "operation {id} ran twice");
+        record.outcome = Some(self.account.deposit(deposit.amount, receipt(id, deposit)));
+        self.remembered.extend(deposit.has_id.then_some((deadline, id)));
+        Fate::Ran
+    }
+}
+
+fn receipt(id: OperationId, deposit: Deposit) -> Bytes {
+    [&id.to_be_bytes()[..], &vec![0; deposit.padding]].concat().into()
+}
+
+/// The last operation tells the copies of a request apart in the log, and changes no outcome.
+fn request(ops: [Op; 2], attempt: AttemptId) -> Request {
+    let marker = Op::get(attempt.to_be_bytes().to_vec());
+    let ops = ops.into_iter().chain([marker]).collect();
+    Request { account: account::NAME.into(), ops, ..Request::default() }
+}
+
+fn attempt_in(request: &Request) -> AttemptId {
+    let Some(Op { kind: Some(Kind::Get(marker)) }) = request.ops.last() else {
+        panic!("no client sent {request:?}")
+    };
+    AttemptId::from_be_bytes(marker.key[..].try_into().expect("a marker is a number"))
+}

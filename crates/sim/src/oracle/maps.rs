@@ -1,0 +1,83 @@
+//! That there is one history of the map, and that removals are final.
+
+use quillmark_coordinator::View;
+use quillmark_model::{DIRECTORY, GroupId, MapVersion, NodeId, ReplicaId, World};
+use quillmark_placement::{Map, Standing};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Default)]
+pub(crate) struct Maps {
+    versions: BTreeMap<MapVersion, Arc<Map>>,
+    /// The newest map that each node has ever said it enforces.
+    enforced: BTreeMap<NodeId, MapVersion>,
+    /// Every replica that any map has listed.
+    listed: BTreeSet<(GroupId, ReplicaId)>,
+    /// Those whose removal an operator could have seen acknowledged.
+    removed: BTreeSet<(GroupId, ReplicaId)>,
+}
+
+impl Maps {
+    pub(crate) fn latest(&self) -> Option<&Arc<Map>> {
+        self.versions.values().next_back()
+    }
+
+    /// Whether more than one node has had a map on its disk.
+    pub(crate) fn has_spread(&self) -> bool {
+        self.enforced.len() > 1
+    }
+
+    pub(crate) fn was_lost(&self, node: NodeId) -> bool {
+        let mut records = self.versions.values().filter_map(|map| map.node(node));
+        records.any(|record| record.standing == Standing::Lost)
+    }
+
+    pub(crate) fn removed(&self) -> impl Iterator<Item = (GroupId, ReplicaId)> {
+        self.removed.iter().copied()
+    }
+
+    /// Returns whether its map is news.
+    pub(crate) fn published(&mut self, view: &View) -> bool {
+        let map = view.map();
+        let earlier = self.versions.insert(map.version(), map.clone());
+        assert!(earlier.as_ref().is_none_or(|it| it == map), "two maps are {}", map.version());
+        if earlier.is_none() {
+            for group in (0..map.groups()).chain([DIRECTORY]) {
+                self.listed.extend(replicas(map, group).map(|replica| (group, replica)));
+            }
+        }
+        let enforced = self.enforced.entry(view.node()).or_default();
+        if view.enforced_map_version() > *enforced {
+            *enforced = view.enforced_map_version();
+            let map = &self.versions[enforced];
+            let is_gone = |&&(group, replica): &&(GroupId, ReplicaId)| {
+                replica.node() == view.node()
+                    && replica.version() <= map.version()
+                    && !replicas(map, group).any(|listed| listed == replica)
+            };
+            self.removed.extend(self.listed.iter().filter(is_gone));
+        }
+        earlier.is_none()
+    }
+
+    pub(crate) fn check_not_removed(&self, group: GroupId, replica: ReplicaId) {
+        assert!(
+            !self.removed.contains(&(group, replica)),
+            "{replica:?} spoke in group {group} after its removal was acknowledged"
+        );
+    }
+
+    pub(crate) fn check_may_serve(&self, group: GroupId, node: NodeId) {
+        let mut listed = self.listed.range((group, ReplicaId(0))..=(group, ReplicaId(u64::MAX)));
+        assert!(
+            listed.any(|place| place.1.node() == node && !self.removed.contains(place)),
+            "node {node} served group {group} after its removal was acknowledged"
+        );
+    }
+}
+
+fn replicas(map: &Map, group: GroupId) -> impl Iterator<Item = ReplicaId> {
+    map.assignment(group).into_iter().flat_map(|assignment| assignment.replicas())
+}

@@ -1,0 +1,191 @@
+//! What the cluster must achieve once the faults have stopped.
+
+use crate::{
+    agenda::{MILLISECOND, Micros, SECOND},
+    node::{Process, Ticket},
+    oracle::Deposit,
+    simulation::Simulation,
+};
+use quillmark_model::{DIRECTORY, Data, GroupId, NodeId};
+use quillmark_placement::{Command, Map, REPLICAS, Standing};
+use quillmark_replica::{Role, Status};
+use std::sync::Arc;
+
+/// For each goal. Without clients, the last of five candidates waits over a minute for its turn.
+const PATIENCE: Micros = 120 * SECOND;
+const POLL: Micros = 250 * MILLISECOND;
+/// How long nothing may happen before the cluster counts as quiet.
+const SILENCE: Micros = 2 * SECOND;
+
+/// What is still amiss, if anything.
+type Progress = Result<(), String>;
+
+macro_rules! require {
+    ($condition:expr, $($complaint:tt)+) => {
+        if !$condition {
+            return Err(format!($($complaint)+));
+        }
+    };
+}
+
+impl Simulation {
+    pub(crate) fn demand_recovery(&mut self) {
+        trace!(self, "the faults stop");
+        for node in self.nodes() {
+            self.machine(node).clock_error = 0;
+        }
+        self.await_goal("settle without clients", Simulation::is_settled);
+        for group in 0..self.scenario.groups {
+            self.await_goal("take a write", |simulation| simulation.serves(group));
+        }
+        let removed: Vec<_> = self.oracle.maps.removed().collect();
+        removed.into_iter().for_each(|(group, replica)| self.probe(group, replica));
+        self.run_for(POLL);
+        self.await_goal("fall quiet", |simulation| {
+            simulation.is_settled()?;
+            simulation.has_converged()?;
+            simulation.is_quiet()
+        });
+    }
+
+    fn await_goal(&mut self, goal: &str, mut check: impl FnMut(&mut Simulation) -> Progress) {
+        let deadline = self.agenda.now() + PATIENCE;
+        while let Err(complaint) = check(self) {
+            assert!(self.agenda.now() < deadline, "the cluster did not {goal}: {complaint}");
+            self.tidy_up();
+            self.run_for(POLL);
+        }
+        trace!(self, "the cluster did {goal}");
+    }
+
+    /// Does what only an operator can.
+    fn tidy_up(&mut self) {
+        let map = self.oracle.maps.latest().cloned();
+        for node in self.nodes() {
+            let record = map.as_ref().and_then(|map| map.node(node));
+            if record.is_some_and(|record| record.standing == Standing::Drained) {
+                self.command("commands: resume", Command::Resume(node));
+            }
+        }
+        let Some(dead) = self.dead else { return };
+        if map.is_some_and(|map| self.can_do_without(dead, &map)) {
+            self.nodes().for_each(|node| self.release(node));
+        } else {
+            self.dead = None;
+            self.start(dead);
+        }
+    }
+
+    /// Whether `dead` is the only loss, and enough nodes are left to make up for it.
+    fn can_do_without(&self, dead: NodeId, map: &Map) -> bool {
+        let others = map.nodes().iter().filter(|(node, it)| **node != dead && it.standing.stays());
+        self.oracle.maps.has_spread()
+            && others.count() >= REPLICAS
+            && self.void_replicas(map).all(|replica| replica.node() == dead)
+    }
+
+    /// Whether every move is done, and every group is led by the node that it prefers.
+    fn is_settled(&mut self) -> Progress {
+        let map = self.map()?;
+        self.nodes().try_for_each(|node| self.is_in_place(node, &map))?;
+        require!(self.void_replicas(&map).next().is_none(), "a lost replica is not replaced");
+        for group in self.scenario.all_groups() {
+            let assignment = map.assignment(group).expect("the map has every group");
+            let status = |node| self.status(node, group);
+            let statuses = || self.nodes().map(|node| (node, status(node))).collect::<Vec<_>>();
+            require!(assignment.moving.is_none(), "group {group} is still moving");
+            let preferred = assignment.wanted[0].node();
+            let leads = |node| status(node).is_some_and(|status| status.role == Role::Leader);
+            require!(
+                self.nodes().filter(|&node| leads(node)).eq([preferred]),
+                "group {group} is not led by node {preferred} alone: {:?}",
+                statuses()
+            );
+        }
+        require!(!map.is_rebalancing(), "the rebalancer has not finished");
+        Ok(())
+    }
+
+    fn is_in_place(&self, node: NodeId, map: &Map) -> Progress {
+        let (machine, record) = (&self.machines[node as usize - 1], map.node(node));
+        let standing = record.map(|record| record.standing);
+        if self.dead == Some(node) {
+            require!(standing.is_none_or(Standing::is_gone), "dead node {node} is not given up on");
+        } else if standing == Some(Standing::Retired) {
+            require!(machine.process.is_none(), "retired node {node} still runs");
+        } else {
+            require!(standing == Some(Standing::Active), "node {node} is {standing:?}");
+            let process = machine.process.as_ref().filter(|process| !process.leaving);
+            let view = process.and_then(|process| process.view.as_ref());
+            let Some(view) = view else { return Err(format!("node {node} has no view")) };
+            require!(view.enforced_map_version() == map.version(), "node {node} has an old map");
+            require!(view.waiting().is_empty(), "node {node} waits: {:?}", view.waiting());
+        }
+        Ok(())
+    }
+
+    /// Whether the preferred node acknowledges a write, and then answers a read.
+    fn serves(&mut self, group: GroupId) -> Progress {
+        let node = self.map()?.assignment(group).expect("a data group").wanted[0].node();
+        let write = Deposit { amount: 1, padding: 0, has_id: true };
+        for deposit in [Some(write), None] {
+            let operation = self.begin_operation(group, deposit, SECOND);
+            self.attempt(operation, node);
+            let deadline = self.agenda.now() + SECOND;
+            while !self.oracle.history.is_complete(operation) {
+                require!(self.agenda.now() < deadline, "group {group} does not answer");
+                self.run_for(5 * MILLISECOND);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether each replica has applied all that was ever committed, and nothing else is left.
+    fn has_converged(&self) -> Progress {
+        let map = self.map()?;
+        for (node, process) in self.processes() {
+            for group in self.scenario.all_groups() {
+                let copy = process.data.applied(group).map(|it| (it.replica, it.position.index));
+                let last = self.oracle.last_committed(group);
+                let expected = map.replica_on(group, node).map(|replica| (replica, last));
+                require!(copy == expected, "group {group} is at {copy:?}, not {expected:?}");
+            }
+            let held = process.budget.entry_bytes();
+            require!(held == 0, "node {node} still holds {held} bytes of entries");
+        }
+        Ok(())
+    }
+
+    fn is_quiet(&self) -> Progress {
+        let now = self.agenda.now();
+        for (node, process) in self.processes() {
+            // The directory has its routine, so a request and its timer may be caught in passing.
+            let is_routine = |(ticket, since): (&Ticket, &Micros)| {
+                matches!(ticket, Ticket::Coordinator(_)) && now - since < POLL
+            };
+            let unanswered = &process.unanswered;
+            require!(unanswered.iter().all(is_routine), "node {node} owes answers: {unanswered:?}");
+            for (&group, seat) in &process.replicas {
+                let excused = group == DIRECTORY && !unanswered.is_empty();
+                require!(
+                    seat.timer.is_none() || excused,
+                    "group {group} has a timer on node {node}"
+                );
+            }
+        }
+        require!(now - self.last_activity >= SILENCE, "replicas keep talking");
+        Ok(())
+    }
+
+    fn map(&self) -> Result<Arc<Map>, String> {
+        self.oracle.maps.latest().cloned().ok_or_else(|| "there is no cluster".into())
+    }
+
+    fn processes(&self) -> impl Iterator<Item = (NodeId, &Process)> {
+        self.nodes().filter_map(|node| Some((node, self.running(node)?)))
+    }
+
+    fn status(&self, node: NodeId, group: GroupId) -> Option<Status> {
+        Some(self.running(node)?.replicas.get(&group)?.replica.status())
+    }
+}

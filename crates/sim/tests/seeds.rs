@@ -1,0 +1,37 @@
+//! Every promise holds, and the cluster recovers, whatever the seed.
+
+use std::{num::NonZero, thread};
+
+#[test]
+fn two_thousand_seeds_keep_every_promise() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let report = quillmark_sim::run_all(0..2_000, threads);
+    println!("{}", report.counts);
+    assert_eq!(report.failures, []);
+
+    let exercised = [
+        "faults: crash of all",
+        "faults: rollback",
+        "faults: wipe",
+        "nodes: rebuilt after being given up on",
+        "nodes: retired",
+        "removals: acknowledged",
+        "removals: probed",
+        "replicas: paced writes",
+        "replicas: snapshots received",
+        "replies: busy",
+        "replies: expired",
+        "replies: outcome unknown",
+        "writes: committed again",
+    ];
+    for name in exercised {
+        assert!(report.counts.get(name) > 0, "no seed reached `{name}`");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        assert_eq!(quillmark_sim::run(seed), quillmark_sim::run(seed));
+    }
+}
