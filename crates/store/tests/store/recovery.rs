@@ -128,3 +128,30 @@ fn crash_often(seed: u64) {
         "the log was never cut"
     );
 }
+
+#[test]
+fn a_checkpoint_cut_short_is_not_replayed_into() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    (2..=21).for_each(|index| node.append(1, index, 10));
+    // Folding entry 21 into the record that this leaves would make a gap.
+    node.append(1, 8, 20);
+    let ballast: Bytes = (0..600_000).map(|_| rand::random::<u8>()).collect();
+    node.sync(Write::Values(vec![("ballast".into(), Some(ballast))]));
+    eventually(|| {
+        node.flush();
+        size(directory.path().join("state"), ".sst") > 600_000
+    });
+    drop(node);
+
+    // As if the records had been flushed, but not the position that follows them.
+    let database = rocksdb::DB::open_default(directory.path().join("state")).unwrap();
+    database.put(b"\0checkpoint", [20]).unwrap();
+    database.flush().unwrap();
+    drop(database);
+
+    let node = Node::open(&directory);
+    let sizes: Vec<_> =
+        node.recovered_tail(1).entries.iter().map(|entry| entry.data.len()).collect();
+    assert_eq!(sizes, [10, 10, 10, 10, 10, 10, 20]);
+}
