@@ -7,7 +7,7 @@ use super::{
 use comfy_table::{Table, presets};
 use std::fmt::{self, Display, Formatter};
 
-const NODE_COLUMNS: [&str; 12] = [
+const NODE_COLUMNS: [&str; 13] = [
     "NODE",
     "ADDRESS",
     "STANDING",
@@ -15,6 +15,7 @@ const NODE_COLUMNS: [&str; 12] = [
     "REPLICAS",
     "LEADERS",
     "ELECTIONS",
+    "HANDOVERS",
     "CLEANUPS",
     "QUIET P99",
     "WORKERS",
@@ -72,7 +73,8 @@ fn figure_cells(figures: &Figures) -> Vec<String> {
     cells([
         &figures.replicas,
         &figures.leaders,
-        &figures.elections,
+        &figures.elections.saturating_sub(figures.handovers),
+        &figures.handovers,
         &figures.cleanups_pending,
         &or_dash(figures.quiet_p99_micros.map(|micros| format!("{:.1} ms", micros as f64 / 1e3))),
         &or_dash(figures.worker_use.map(percent)),

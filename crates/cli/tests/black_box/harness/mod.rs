@@ -65,6 +65,8 @@ impl Cluster {
         let room = ROOM.acquire().await.unwrap();
         let directory = scratch();
         let mut options = Options::new(QUILLMARK, directory.path(), nodes, GROUPS);
+        // Or the map would lead the client through the proxies, and cuts would hit it too.
+        options.forwarding_proxied = false;
         adjust(&mut options);
         let tls = options.tls.clone();
         let mut nodes = LocalCluster::start(options).await.unwrap();
