@@ -121,7 +121,7 @@ impl Applier {
                 Task::Apply { index, entry, tickets } => {
                     assert_eq!(index, applied.position.index + 1, "group {group} skipped an entry");
                     applied.position = Position { index, term: entry.term };
-                    budget.release(memory_of(&entry));
+                    budget.finish_applying(memory_of(&entry));
                     if entry.kind == EntryKind::Membership {
                         applied.membership = decode_membership(&entry.data);
                         continue;

@@ -13,7 +13,8 @@ pub struct Limits {
     pub group_log_bytes: usize,
     /// Beyond this, no group keeps entries for an absent member.
     pub retained_bytes: usize,
-    /// Beyond this, the node takes no more entries until it has applied some.
+    /// Beyond this, the node takes no more requests. It takes no more entries from other leaders
+    /// once those waiting to be applied fill the room above `retained_bytes`.
     pub entry_bytes: usize,
     /// What all backlogged groups together may propose and read.
     pub backlog_bytes_per_second: u64,
@@ -34,7 +35,8 @@ impl Default for Limits {
 #[derive(Debug, Default)]
 pub struct Budget {
     pub(crate) limits: Limits,
-    entry_bytes: AtomicUsize,
+    log_bytes: AtomicUsize,
+    applying_bytes: AtomicUsize,
     backlog_booked_until: AtomicU64,
 }
 
@@ -49,15 +51,23 @@ impl Budget {
 
     /// Memory held by entries, in logs and on their way to being applied.
     pub fn entry_bytes(&self) -> usize {
-        self.entry_bytes.load(Relaxed)
+        self.log_bytes.load(Relaxed) + self.applying_bytes.load(Relaxed)
     }
 
     pub(crate) fn hold(&self, bytes: usize) {
-        self.entry_bytes.fetch_add(bytes, Relaxed);
+        self.log_bytes.fetch_add(bytes, Relaxed);
     }
 
     pub(crate) fn release(&self, bytes: usize) {
-        self.entry_bytes.fetch_sub(bytes, Relaxed);
+        self.log_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    pub(crate) fn begin_applying(&self, bytes: usize) {
+        self.applying_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub(crate) fn finish_applying(&self, bytes: usize) {
+        self.applying_bytes.fetch_sub(bytes, Relaxed);
     }
 
     pub(crate) fn may_retain(&self) -> bool {
@@ -66,6 +76,13 @@ impl Budget {
 
     pub(crate) fn is_exhausted(&self) -> bool {
         self.entry_bytes() >= self.limits.entry_bytes
+    }
+
+    /// Whether to ignore other leaders' entries for now. Only memory that frees itself may count:
+    /// nodes full of uncommitted entries would otherwise wait for each other for ever.
+    pub(crate) fn is_behind_with_applying(&self) -> bool {
+        let room = self.limits.entry_bytes.saturating_sub(self.limits.retained_bytes);
+        self.applying_bytes.load(Relaxed) > room
     }
 
     /// Books the next free slot for `bytes` of backlogged work, and returns its end. Each group

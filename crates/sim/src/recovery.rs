@@ -6,7 +6,7 @@ use crate::{
     oracle::Deposit,
     simulation::Simulation,
 };
-use quillmark_model::{DIRECTORY, Data, GroupId, NodeId};
+use quillmark_model::{DIRECTORY, Data, GroupId, NodeId, ReplicaId};
 use quillmark_placement::{Command, Map, REPLICAS, Standing};
 use quillmark_replica::{Role, Status};
 use std::sync::Arc;
@@ -67,12 +67,15 @@ impl Simulation {
                 self.command("commands: resume", Command::Resume(node));
             }
         }
-        let Some(dead) = self.dead else { return };
-        if map.is_some_and(|map| self.can_do_without(dead, &map)) {
-            self.nodes().for_each(|node| self.release(node));
-        } else {
+        if let Some(dead) = self.dead
+            && !map.as_ref().is_some_and(|map| self.can_do_without(dead, map))
+        {
             self.dead = None;
             self.start(dead);
+        }
+        let is_retired = |replica: ReplicaId| self.machines[replica.node() as usize - 1].retired;
+        if self.dead.is_some() || map.is_some_and(|map| self.void_replicas(&map).any(is_retired)) {
+            self.nodes().for_each(|node| self.release(node));
         }
     }
 
@@ -110,14 +113,18 @@ impl Simulation {
         let (machine, record) = (&self.machines[node as usize - 1], map.node(node));
         let standing = record.map(|record| record.standing);
         if self.dead == Some(node) {
-            require!(standing.is_none_or(Standing::is_gone), "dead node {node} is not given up on");
+            let needed = self.scenario.all_groups().any(|it| map.replica_on(it, node).is_some());
+            require!(!needed, "dead node {node} is not given up on");
         } else if standing == Some(Standing::Retired) {
             require!(machine.process.is_none(), "retired node {node} still runs");
         } else {
             require!(standing == Some(Standing::Active), "node {node} is {standing:?}");
             let process = machine.process.as_ref().filter(|process| !process.leaving);
             let view = process.and_then(|process| process.view.as_ref());
-            let Some(view) = view else { return Err(format!("node {node} has no view")) };
+            let Some(view) = view else {
+                let waiting = process.map(|process| process.coordinator.waiting());
+                return Err(format!("node {node} has no view: {waiting:?}"));
+            };
             require!(view.enforced_map_version() == map.version(), "node {node} has an old map");
             require!(view.waiting().is_empty(), "node {node} waits: {:?}", view.waiting());
         }

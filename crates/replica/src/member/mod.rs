@@ -18,7 +18,7 @@ use followers::Followers;
 use handover::Handover;
 use pace::Pace;
 use quillmark_model::{
-    Body, BootId, Envelope, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
+    Body, BootId, DIRECTORY, Envelope, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
 };
 use quillmark_proto::{Refusal, Request};
 use requests::Requests;
@@ -113,7 +113,8 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn enqueue(&mut self, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
-        if turn.budget.is_exhausted() {
+        // The directory must go on, since it may take a repair to free the memory.
+        if turn.budget.is_exhausted() && turn.group != DIRECTORY {
             return turn.refuse(ticket, Refusal::busy(100_000));
         }
         self.requests.enqueue(request, ticket);
@@ -159,7 +160,7 @@ impl<T> Member<T> {
 
     fn hand_committed(&mut self, turn: &mut Turn<'_, T>) {
         while let Some((index, entry)) = self.consensus.hand_next() {
-            turn.budget.hold(memory_of(&entry));
+            turn.budget.begin_applying(memory_of(&entry));
             let tickets = self.requests.take_proposal(Position { index, term: entry.term });
             turn.hand_to_applier(Task::Apply { index, entry, tickets });
         }

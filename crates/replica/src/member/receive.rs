@@ -21,7 +21,7 @@ impl<T> Member<T> {
             }
             Body::Append { entries, .. } => {
                 let has_data = entries.iter().any(|entry| !entry.data.is_empty());
-                if has_data && turn.budget.is_exhausted() {
+                if has_data && turn.budget.is_behind_with_applying() {
                     return;
                 }
                 self.lasting.pace.note(envelope.cost(), turn.now);
