@@ -66,13 +66,18 @@ struct Reader<'a> {
 impl Reader<'_> {
     async fn read_back(&self, account: &Account) -> Result<Checks, Trouble> {
         let mut tally = account.tally.lock().clone();
-        let (results, version) = self.get(account, vec![Op::get(BALANCE)]).await?;
-        let balance = balance(results.first())?;
-        tally.read(Seen { balance, version, known_before: tally.highest })?;
-
         let kept = |entry: &u32| *entry >= tally.deleted_below;
         let doubtful: Vec<u32> = tally.doubtful.iter().copied().filter(kept).collect();
-        let applied = self.count_present(account, &doubtful).await?;
+        // A doubtful posting may still commit, so the entries count only between equal versions.
+        let mut before = self.read_balance(account, &mut tally).await?;
+        let (balance, applied) = loop {
+            let applied = self.count_present(account, &doubtful).await?;
+            let after = if doubtful.is_empty() { before } else { self.read_balance(account, &mut tally).await? };
+            if after == before {
+                break (after.0, applied);
+            }
+            before = after;
+        };
         let least = tally.acknowledged + applied;
         let most = least + tally.doubts - doubtful.len() as u32;
         if !(least..=most).contains(&balance) {
@@ -97,6 +102,14 @@ impl Reader<'_> {
             unknown_resolved: doubtful.len() as u64,
             ..Checks::default()
         })
+    }
+
+    /// The balance, and the version that it was read at.
+    async fn read_balance(&self, account: &Account, tally: &mut Tally) -> Result<(u32, u64), Trouble> {
+        let (results, version) = self.get(account, vec![Op::get(BALANCE)]).await?;
+        let balance = balance(results.first())?;
+        tally.read(Seen { balance, version, known_before: tally.highest })?;
+        Ok((balance, version))
     }
 
     /// Counts the entries that exist, each of which must hold what was written.
