@@ -27,7 +27,7 @@ pub type Change = (Vec<u8>, Option<Bytes>);
 /// the right answer stops the node.
 ///
 /// Writes need not be durable on return, because the log can replay them. They are atomic, and
-/// a group's become durable in the order they were made.
+/// they become durable in the order they were made.
 pub trait Data {
     /// The group's current copy, if it has one here.
     fn applied(&self, group: GroupId) -> Option<Applied>;

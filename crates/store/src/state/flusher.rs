@@ -81,7 +81,6 @@ impl Watch {
         }
         let arrived = mem::take(&mut *arrivals.wait_for(POLL, |_| false)?);
         if !arrived.is_empty() {
-            self.state.0.write_behind.settle_all();
             self.generation += 1;
             self.state.set(Key::Generation, &self.generation);
             self.waiters.extend(arrived.into_iter().map(|waiter| (self.generation, waiter)));

@@ -9,7 +9,6 @@ mod flusher;
 mod keys;
 mod snapshot;
 mod tuning;
-mod write_behind;
 
 pub(crate) use bulk::Bulk;
 pub(crate) use keys::{Key, Table};
@@ -32,7 +31,6 @@ use std::{
     },
     thread::JoinHandle,
 };
-use write_behind::WriteBehind;
 
 const READ: &str = "read the state store";
 const STRIPES: usize = 251;
@@ -44,7 +42,6 @@ pub struct State(Arc<Inner>);
 
 struct Inner {
     database: DB,
-    write_behind: WriteBehind,
     flusher: Flusher,
     cleanup: Cleanup,
     /// The index of the log's last synced commit.
@@ -67,7 +64,6 @@ impl State {
         let tuning = tuning::options(options.cache_bytes, directory.is_new)?;
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,
-            write_behind: WriteBehind::new(),
             flusher: Flusher::default(),
             cleanup: Cleanup::new(options.delete_delay),
             synced: AtomicU64::new(0),
@@ -86,12 +82,6 @@ impl State {
 
     pub(crate) fn start_threads(&self) -> Vec<JoinHandle<()>> {
         let mut threads = vec![self.start_flusher()];
-        for lane in 0..write_behind::LANES {
-            let state = self.clone();
-            let commit_next =
-                move || state.0.write_behind.commit_next(lane, |batch| state.commit(batch));
-            threads.push(signal::repeat("state-writer", commit_next));
-        }
         for _ in 0..cleanup::THREADS {
             let state = self.clone();
             threads.push(signal::repeat("cleanup", move || state.clean_next()));
@@ -100,7 +90,6 @@ impl State {
     }
 
     pub(crate) fn close(&self) {
-        self.0.write_behind.close();
         self.0.flusher.close();
         self.0.cleanup.close();
     }
@@ -188,20 +177,18 @@ impl State {
         self.stripe(group).read()
     }
 
-    /// The value of [`Key::Current`].
-    fn current(&self, applied: &Applied) -> Vec<u8> {
-        encode(&Current { synced: self.0.synced.load(Ordering::Acquire), applied })
+    fn make_current(&self, batch: &mut WriteBatch, group: GroupId, applied: &Applied) {
+        let synced = self.0.synced.load(Ordering::Acquire);
+        batch.put(Key::Current(group).encode(), encode(&Current { synced, applied }));
     }
 }
 
 impl Data for State {
     fn applied(&self, group: GroupId) -> Option<Applied> {
-        self.0.write_behind.settle(group);
         self.read::<Current>(Key::Current(group)).or_fatal(READ).map(|current| current.applied)
     }
 
     fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
-        self.0.write_behind.settle(group);
         let value = self.0.database.get_pinned(Key::Data(group, copy, key).encode());
         value.or_fatal(READ).map(|value| Bytes::copy_from_slice(&value))
     }
@@ -215,7 +202,6 @@ impl Data for State {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
         if start < end {
-            self.0.write_behind.settle(group);
             let [start, end] = [start, end].map(|key| Key::Data(group, copy, key).encode());
             let visit = |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
             self.walk(ReadOptions::default(), start, end, visit).or_fatal(READ);
@@ -223,19 +209,23 @@ impl Data for State {
     }
 
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
-        let current = self.current(applied);
-        let data = changes
-            .iter()
-            .map(|(key, value)| (Key::Data(group, applied.copy, key).encode(), value.as_deref()));
-        let changes: Vec<_> =
-            data.chain([(Key::Current(group).encode(), Some(&current[..]))]).collect();
-        self.0.write_behind.write(group, &changes);
+        let mut batch = WriteBatch::with_capacity_bytes(128 * (changes.len() + 1));
+        for (key, value) in changes {
+            let key = Key::Data(group, applied.copy, key).encode();
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        self.make_current(&mut batch, group, applied);
+        let _changing = self.exclude_snapshots(group);
+        self.commit(batch);
     }
 
     fn install(&self, group: GroupId, applied: &Applied) {
         let _changing = self.exclude_snapshots(group);
         let mut batch = WriteBatch::default();
-        batch.put(Key::Current(group).encode(), self.current(applied));
+        self.make_current(&mut batch, group, applied);
         batch.delete(Key::Garbage(group, applied.copy).encode());
         match self.applied(group).filter(|old| old.copy != applied.copy) {
             Some(old) => {

@@ -46,7 +46,6 @@ pub struct Staging {
 impl State {
     /// Starts reading the group's current copy, if it has one.
     pub fn snapshot(&self, group: GroupId) -> Option<SnapshotReader> {
-        self.0.write_behind.settle(group);
         let frozen = Frozen::new(self.clone(), |state| {
             let _unchanging = state.stripe(group).write();
             state.0.database.snapshot()

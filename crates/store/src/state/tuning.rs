@@ -49,6 +49,9 @@ fn memtables(options: &mut Options) {
     // Every posting looks up a key that is not there.
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.02);
+    // Otherwise a quiet group's write waits for every hot batch that it is grouped with. The price
+    // is that a write is not atomic to readers, which `State::exclude_snapshots` makes up for.
+    options.set_unordered_write(true);
     // Waiting writers would spin on cores that the workers need.
     options.set_enable_write_thread_adaptive_yield(false);
 }
