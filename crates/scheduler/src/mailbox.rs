@@ -61,6 +61,16 @@ impl<M> Mailbox<M> {
         self.leave_idle(now)
     }
 
+    /// Adds mail that can wait until `due`, or until other mail comes. Returns the timer that `due`
+    /// replaces, if it does. A group that is not idle will find the mail by itself.
+    #[must_use]
+    pub(crate) fn defer(&mut self, message: M, cost: u32, due: Instant) -> Option<Option<Instant>> {
+        self.mail.push_back((message, cost));
+        self.cost += u64::from(cost);
+        let needs_timer = self.phase == Phase::Idle && self.timer.is_none_or(|timer| timer > due);
+        needs_timer.then(|| self.replace_timer(Some(due)))
+    }
+
     pub(crate) fn pop(&mut self) -> Option<(M, u32)> {
         self.mail.pop_front().inspect(|&(_, cost)| self.cost -= u64::from(cost))
     }
@@ -84,7 +94,9 @@ impl<M> Mailbox<M> {
     #[must_use]
     pub(crate) fn fire(&mut self, due: Instant, now: Instant) -> Option<Class> {
         self.timer.take_if(|timer| *timer == due)?;
-        self.leave_idle(now)
+        let class = self.leave_idle(now)?;
+        // An idle group can hold only deferred mail.
+        Some(if class == Class::Quiet && !self.mail.is_empty() { Class::Unhurried } else { class })
     }
 
     pub(crate) fn begin_turn(&mut self) {

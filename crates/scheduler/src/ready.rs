@@ -5,17 +5,25 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// While both kinds wait, a backlogged group gets a turn after this many batches of quiet ones.
 const QUIET_BATCHES_IN_A_ROW: u32 = 3;
+const UNHURRIED_BATCH: usize = 32;
 
-/// Which of the two queues a ready group joins.
+/// Which queue a ready group joins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
     Quiet,
-    Backlogged { last_turn_cost: u32 },
+    /// Nobody waits for its mail, so it is run in large batches that wake few workers.
+    Unhurried,
+    Backlogged {
+        last_turn_cost: u32,
+    },
 }
 
 pub(crate) struct ReadyQueue<T> {
     config: Config,
     quiet: VecDeque<T>,
+    unhurried: VecDeque<T>,
+    /// Unhurried and backlogged groups take it in turns.
+    unhurried_is_next: bool,
     /// By virtual time, then by arrival. A group is put as far past `virtual_time` as its last turn
     /// cost, so groups share cost evenly even if one message costs many budgets.
     backlogged: BTreeMap<(u64, u64), T>,
@@ -30,6 +38,8 @@ impl<T> ReadyQueue<T> {
         ReadyQueue {
             config,
             quiet: VecDeque::new(),
+            unhurried: VecDeque::new(),
+            unhurried_is_next: false,
             backlogged: BTreeMap::new(),
             virtual_time: 0,
             arrivals: 0,
@@ -40,6 +50,7 @@ impl<T> ReadyQueue<T> {
     pub(crate) fn push(&mut self, group: T, class: Class) {
         match class {
             Class::Quiet => self.quiet.push_back(group),
+            Class::Unhurried => self.unhurried.push_back(group),
             Class::Backlogged { last_turn_cost } => {
                 self.arrivals += 1;
                 let start = self.virtual_time + u64::from(last_turn_cost);
@@ -48,25 +59,36 @@ impl<T> ReadyQueue<T> {
         }
     }
 
-    /// Adds to `batch` either a share of the quiet groups or one backlogged group. The two never
-    /// mix, because nothing in a batch is finished until all of it is.
+    /// Adds to `batch` a share of the quiet groups, or one backlogged group, or some unhurried ones.
+    /// They never mix, because nothing in a batch is finished until all of it is.
     pub(crate) fn take(&mut self, other_free_workers: usize, batch: &mut Vec<T>) {
-        if (self.quiet.is_empty() || self.quiet_streak >= QUIET_BATCHES_IN_A_ROW)
-            && let Some(((start, _), group)) = self.backlogged.pop_first()
-        {
-            self.virtual_time = start;
+        let others_wait = !(self.backlogged.is_empty() && self.unhurried.is_empty());
+        if others_wait && (self.quiet.is_empty() || self.quiet_streak >= QUIET_BATCHES_IN_A_ROW) {
             self.quiet_streak = 0;
-            return batch.push(group);
+            return self.take_others(batch);
         }
         let share = self.quiet.len().div_ceil(other_free_workers + 1);
         let size = share.clamp(self.config.min_batch, self.config.max_batch).min(self.quiet.len());
         batch.extend(self.quiet.drain(..size));
-        self.quiet_streak += u32::from(!self.backlogged.is_empty());
+        self.quiet_streak += u32::from(others_wait);
+    }
+
+    fn take_others(&mut self, batch: &mut Vec<T>) {
+        if (self.unhurried.is_empty() || !self.unhurried_is_next)
+            && let Some(((start, _), group)) = self.backlogged.pop_first()
+        {
+            (self.virtual_time, self.unhurried_is_next) = (start, true);
+            return batch.push(group);
+        }
+        self.unhurried_is_next = false;
+        batch.extend(self.unhurried.drain(..UNHURRIED_BATCH.min(self.unhurried.len())));
     }
 
     /// How many workers it would be worth waking for what is queued.
     pub(crate) fn workers_wanted(&self) -> usize {
-        self.quiet.len().div_ceil(self.config.min_batch) + self.backlogged.len()
+        self.quiet.len().div_ceil(self.config.min_batch)
+            + self.backlogged.len()
+            + self.unhurried.len().div_ceil(UNHURRIED_BATCH)
     }
 }
 

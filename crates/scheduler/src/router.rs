@@ -5,10 +5,14 @@ use crate::{
 };
 use dashmap::DashMap;
 use rustc_hash::FxBuildHasher;
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// Enough that growing one shard of the table pauses its users for only microseconds.
 const SHARDS: usize = 1024;
+const UNHURRIED_PERIOD: Duration = Duration::from_millis(4);
 
 pub(crate) struct Group<S, M> {
     pub(crate) key: u64,
@@ -34,6 +38,7 @@ pub(crate) struct Shared<S, M> {
     pub(crate) config: Config,
     pub(crate) dispatcher: Dispatcher<Ready<S, M>>,
     pub(crate) timers: Timers,
+    origin: Instant,
     groups: DashMap<u64, Arc<Group<S, M>>, FxBuildHasher>,
 }
 
@@ -56,6 +61,7 @@ impl<S, M> Router<S, M> {
             config,
             dispatcher: Dispatcher::new(config),
             timers: Timers::default(),
+            origin: Instant::now(),
             groups: DashMap::with_hasher_and_shard_amount(FxBuildHasher, SHARDS),
         }))
     }
@@ -76,6 +82,19 @@ impl<S, M> Router<S, M> {
             mailbox.push(message, cost, now)
         });
         result
+    }
+
+    /// Like [`send`](Self::send), for mail that nobody waits for. Unless other mail comes first, it is
+    /// read a few milliseconds later along with all other such mail, which saves most wake-ups.
+    pub fn send_unhurried(&self, key: u64, message: M, cost: u32) {
+        self.update(key, |mailbox, now| {
+            let into_period = (now - self.0.origin).as_nanos() % UNHURRIED_PERIOD.as_nanos();
+            let due = now + UNHURRIED_PERIOD - Duration::from_nanos(into_period as u64);
+            if let Some(replaced) = mailbox.defer(message, cost, due) {
+                self.0.timers.replace(key, replaced, Some(due));
+            }
+            None
+        });
     }
 
     /// Gives the group a turn that begins after this call, even if it has no mail.

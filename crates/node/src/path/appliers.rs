@@ -16,7 +16,12 @@ impl Node {
     /// Entries are bounded by the node's budget, and reads by the gateway's credits.
     pub(crate) fn apply(&self, group: GroupId, task: Task<Waiter>) {
         let cost = task.cost() as u32;
-        self.appliers.send(group, task, cost);
+        match &task {
+            Task::Apply { tickets, .. } if tickets.is_empty() => {
+                self.appliers.send_unhurried(group, task, cost)
+            }
+            _ => self.appliers.send(group, task, cost),
+        }
     }
 }
 
