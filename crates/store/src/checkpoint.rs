@@ -2,13 +2,12 @@
 
 use crate::{
     Options, Write,
-    error::OrFatal,
     log::{Commit, Stream},
     signal::Signal,
     state::{Bulk, Key, State},
 };
 use bytes::Bytes;
-use quillmark_model::{Data, GroupId, LogRecord, NodeId, Witness};
+use quillmark_model::{Data, GroupId, HardState, LogRecord, NodeId, ReplicaId, Witness};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
@@ -20,7 +19,7 @@ const WAKE_BYTES: usize = 128 << 10;
 /// Beyond this much, the log waits for the checkpointer.
 const MOST_BACKLOG_BYTES: usize = 192 << 20;
 /// A group's record is pruned each time it has grown by this much.
-const PRUNE_BYTES: usize = 1024;
+const PRUNE_BYTES: usize = 8 << 10;
 /// How long a checkpoint waits for a flush that would happen anyway.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -80,6 +79,8 @@ pub(crate) struct Checkpointer {
     interval: u64,
     /// The groups written to since, and those whose saved records still hold entries or a snapshot.
     groups: FxHashMap<GroupId, Folded>,
+    /// Of the saved records that have one, so that most need be neither read nor written again.
+    ballots: FxHashMap<GroupId, Ballot>,
     values: BTreeMap<String, Option<Bytes>>,
     witnesses: BTreeMap<NodeId, Witness>,
     /// The last commit folded in.
@@ -89,13 +90,24 @@ pub(crate) struct Checkpointer {
 
 impl Checkpointer {
     pub(crate) fn new(state: State, stream: Arc<Stream>, options: &Options) -> Checkpointer {
-        let (groups, values, witnesses) = Default::default();
+        let (groups, ballots, values, witnesses) = Default::default();
         let interval = options.checkpoint_bytes;
-        Checkpointer { state, stream, interval, groups, values, witnesses, index: 0, bytes: 0 }
+        Checkpointer {
+            state,
+            stream,
+            interval,
+            groups,
+            ballots,
+            values,
+            witnesses,
+            index: 0,
+            bytes: 0,
+        }
     }
 
     /// Takes up a saved record, if later records must be folded into it rather than replace it.
     pub(crate) fn resume(&mut self, group: GroupId, record: &LogRecord) {
+        self.ballots.extend(Ballot::of(record).map(|ballot| (group, ballot)));
         if !is_settled(record) {
             self.groups.insert(group, Folded { record: record.clone(), growth: 0 });
         }
@@ -155,8 +167,12 @@ impl Checkpointer {
         groups.sort_unstable_by_key(|(group, _)| *group);
         for (group, mut folded) in groups {
             folded.prune(group, state);
-            let saved = state.read::<Saved>(Key::Record(group)).or_fatal("read the checkpoint");
-            if !saved.is_some_and(|saved| is_equivalent(&saved.record, &folded.record)) {
+            let ballot = Ballot::of(&folded.record);
+            let before = match ballot {
+                Some(ballot) => self.ballots.insert(group, ballot),
+                None => self.ballots.remove(&group),
+            };
+            if ballot.is_none() || ballot != before {
                 bulk.set(Key::Record(group), &Saved { through, record: folded.record.clone() });
             }
             if !is_settled(&folded.record) {
@@ -199,14 +215,23 @@ fn is_settled(record: &LogRecord) -> bool {
     }
 }
 
-/// Whether a replica would restart the same from either. With nothing left to apply, the applied
-/// index stands in for the commit index.
-fn is_equivalent(saved: &LogRecord, next: &LogRecord) -> bool {
-    match (saved, next) {
-        (LogRecord::Tail(old), LogRecord::Tail(new)) if is_settled(saved) && is_settled(next) => {
-            let (before, after) = (old.hard_state, new.hard_state);
-            (old.replica, before.term, before.vote) == (new.replica, after.term, after.vote)
+/// All that matters of a replica's record once nothing in it waits to be applied: the applied index
+/// then stands in for the commit index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Ballot {
+    replica: ReplicaId,
+    term: u64,
+    vote: Option<ReplicaId>,
+}
+
+impl Ballot {
+    fn of(record: &LogRecord) -> Option<Ballot> {
+        match record {
+            LogRecord::Tail(tail) if is_settled(record) => {
+                let HardState { term, vote, .. } = tail.hard_state;
+                Some(Ballot { replica: tail.replica, term, vote })
+            }
+            _ => None,
         }
-        _ => saved == next,
     }
 }

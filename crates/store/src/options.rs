@@ -28,7 +28,7 @@ impl Options {
             sync_delay: Duration::ZERO,
             delete_delay: Duration::ZERO,
             log_file_bytes: 32 << 20,
-            checkpoint_bytes: 128 << 20,
+            checkpoint_bytes: 256 << 20,
             cache_bytes: 256 << 20,
         }
     }
