@@ -6,6 +6,7 @@
 mod batch;
 mod keys;
 mod memory;
+mod numbers;
 mod operations;
 mod outcomes;
 mod overlay;
@@ -14,6 +15,7 @@ mod tests;
 
 pub use batch::Batch;
 pub use memory::MemoryData;
+pub use numbers::Numbers;
 
 use bytes::Bytes;
 use outcomes::{Outcomes, Recall};
@@ -37,12 +39,18 @@ pub struct Ledger<'a> {
 
 impl<'a> Ledger<'a> {
     /// Opens a copy, given the summary that [`Ledger::close`] last returned for it.
-    pub fn open(data: &'a dyn Data, group: GroupId, copy: CopyId, summary: &[u8]) -> Ledger<'a> {
+    pub fn open(
+        data: &'a dyn Data,
+        group: GroupId,
+        copy: CopyId,
+        summary: &[u8],
+        numbers: &'a mut Numbers,
+    ) -> Ledger<'a> {
         let summary = match summary {
             [] => Summary::default(),
             _ => postcard::from_bytes(summary).expect("a checksummed summary decodes"),
         };
-        Ledger { overlay: Overlay::new(data, group, copy), summary }
+        Ledger { overlay: Overlay::new(data, group, copy, numbers), summary }
     }
 
     /// Applies a committed batch, and passes each request's reply to `answer` in order.

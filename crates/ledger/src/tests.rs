@@ -1,4 +1,4 @@
-use crate::{Batch, Ledger, MemoryData};
+use crate::{Batch, Ledger, MemoryData, Numbers};
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
 use quillmark_proto::{Op, OpResult, Reply, Request, aborted, refusal, reply::Outcome};
@@ -7,11 +7,13 @@ use quillmark_proto::{Op, OpResult, Reply, Request, aborted, refusal, reply::Out
 struct Group {
     data: MemoryData,
     summary: Bytes,
+    numbers: Numbers,
 }
 
 impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
-        let mut ledger = Ledger::open(&self.data, 0, CopyId::FOUNDING, &self.summary);
+        let mut ledger =
+            Ledger::open(&self.data, 0, CopyId::FOUNDING, &self.summary, &mut self.numbers);
         let mut replies = Vec::new();
         let batch = Batch::from_bytes(Batch { unix_micros, requests }.to_bytes());
         ledger.apply(&batch, |reply| replies.push(reply));
@@ -119,4 +121,18 @@ fn a_forgotten_write_is_refused_even_if_the_clock_goes_back() {
         assert_eq!(reply.refusal().unwrap().reason(), refusal::Reason::Expired);
     }
     assert_eq!(group.apply(1, vec![deposit(701, 900)])[0].version, 701);
+}
+
+#[test]
+fn a_remembered_number_follows_every_change() {
+    let mut group = Group::default();
+    for (op, expected) in [
+        (Op::add("balance", 5, None), Some("5")),
+        (Op::put("balance", "text"), Some("text")),
+        (Op::put("balance", "7"), Some("7")),
+        (Op::delete("balance"), None),
+    ] {
+        group.run([op]);
+        assert_eq!(last_result(group.run([Op::get("balance")])).value, expected.map(Bytes::from));
+    }
 }

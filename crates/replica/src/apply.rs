@@ -5,7 +5,7 @@ use crate::{
     consensus::{decode_membership, memory_of},
 };
 use prost::Message;
-use quillmark_ledger::{Batch, Ledger};
+use quillmark_ledger::{Batch, Ledger, Numbers};
 use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, Position};
 use quillmark_proto::{Reply, Request};
 
@@ -63,6 +63,7 @@ pub enum Outcome<T> {
 pub struct Applier {
     /// Read from the store when first needed.
     applied: Option<Box<Applied>>,
+    numbers: Numbers,
 }
 
 impl Applier {
@@ -80,11 +81,11 @@ impl Applier {
             match task {
                 Task::Install(applied) => {
                     data.install(group, &applied);
-                    self.applied = Some(applied);
+                    *self = Applier { applied: Some(applied), numbers: Numbers::default() };
                 }
                 Task::Destroy => {
                     data.destroy(group);
-                    self.applied = None;
+                    *self = Applier::default();
                 }
                 Task::SendSnapshot(order) => emit(Outcome::SendSnapshot(order)),
                 Task::Enforced(version) => emit(Outcome::Enforced(version)),
@@ -110,7 +111,8 @@ impl Applier {
         let load = || Box::new(data.applied(group).expect("a copy is installed before it is used"));
         let applied = self.applied.get_or_insert_with(load);
         let before = applied.position;
-        let mut ledger = Ledger::open(data, group, applied.copy, &applied.summary);
+        let mut ledger =
+            Ledger::open(data, group, applied.copy, &applied.summary, &mut self.numbers);
         let mut reply_bytes = 0;
         let mut answer = |ticket: T, reply: Reply| {
             reply_bytes += reply.encoded_len();

@@ -72,7 +72,11 @@ impl Reader<'_> {
         let mut before = self.read_balance(account, &mut tally).await?;
         let (balance, applied) = loop {
             let applied = self.count_present(account, &doubtful).await?;
-            let after = if doubtful.is_empty() { before } else { self.read_balance(account, &mut tally).await? };
+            let after = if doubtful.is_empty() {
+                before
+            } else {
+                self.read_balance(account, &mut tally).await?
+            };
             if after == before {
                 break (after.0, applied);
             }
@@ -105,7 +109,11 @@ impl Reader<'_> {
     }
 
     /// The balance, and the version that it was read at.
-    async fn read_balance(&self, account: &Account, tally: &mut Tally) -> Result<(u32, u64), Trouble> {
+    async fn read_balance(
+        &self,
+        account: &Account,
+        tally: &mut Tally,
+    ) -> Result<(u32, u64), Trouble> {
         let (results, version) = self.get(account, vec![Op::get(BALANCE)]).await?;
         let balance = balance(results.first())?;
         tally.read(Seen { balance, version, known_before: tally.highest })?;

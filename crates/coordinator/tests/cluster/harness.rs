@@ -349,7 +349,9 @@ impl Cluster {
             return Refusal::not_leader(leader).into();
         }
         let mut reply = Reply::default();
-        let mut ledger = Ledger::open(&self.directory, DIRECTORY, CopyId::FOUNDING, &[]);
+        let mut numbers = quillmark_ledger::Numbers::default();
+        let mut ledger =
+            Ledger::open(&self.directory, DIRECTORY, CopyId::FOUNDING, &[], &mut numbers);
         ledger.apply(&Batch { unix_micros: self.now.0, requests: vec![request] }, |it| reply = it);
         let (summary, changes) = ledger.close();
         let applied = Applied {
