@@ -34,3 +34,19 @@ scripted node on loopback. One 3 s run each on a shared 32-core machine; p50 / p
 changing the allocator alone removed it. A request is allocated on one thread and freed on others.
 The scripted node shares the process, so part of the gain is its own. Above about 100,000
 requests/s, an application should use jemalloc or its like, as the `quillmark` binary does.
+
+**Failover, against real nodes.** Five nodes, 60 groups, 2,000 writes/s open loop, node 1 hit half a
+second in; four runs each, on a machine busy with other work. None of the 96,000 writes failed.
+
+| Fault | The slowest write of each run, ms |
+|---|---|
+| SIGTERM | 7, 36, 56, 121 |
+| kill -9 | 50, 59, 127, 138 |
+| SIGSTOP | 441, 449, 459, 664 |
+| Cut off from its peers, but not from the client | 421, 422, 503, 505 |
+
+At first some runs of the last row never recovered. The client was not at fault: it had taken its
+map from the node about to be cut off, and that map named the test's proxies, so the cut hit the
+client too. Tests that route by the map now leave client ports unproxied. The episode shows a real
+limit, though: the client only ever talks to leaders, so a group is unavailable to it while its
+leader is reachable by the other nodes and not by the client.
