@@ -48,15 +48,20 @@ fn choose(run: &Run, mover: u64, random: &mut SmallRng) -> Option<MoveRequest> {
 
 /// Asks until every removal is acknowledged, or the move is refused.
 async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
-    for &group in &request.groups {
-        run.removals.lock().lift(group, request.to, run.now());
+    let MoveRequest { groups, from, to, .. } = &request;
+    run.note(format_args!("moving {groups:?} from node {from} to node {to}"));
+    for &group in groups {
+        let undone = run.removals.lock().follow_group(&run.routing.map(), group);
+        run.count("removals undone by repair or rebalancing", undone);
+        run.removals.lock().lift(group, *to, run.now());
     }
     let mut waiting: BTreeSet<u64> = request.groups.iter().copied().collect();
     let mut asked_before = false;
     while !waiting.is_empty() {
         let node = run.routing.any_node(random);
         let error = ask(run, node, &request, &mut waiting).await.err();
-        if error.is_some_and(|status| is_refusal(&status)) {
+        if let Some(status) = error.filter(is_refusal) {
+            run.note(format_args!("the move of {groups:?} was refused: {}", status.message()));
             if asked_before {
                 // An earlier copy may yet arrive, and be allowed by then.
                 run.removals.lock().expect_unasked_moves();
@@ -83,6 +88,7 @@ async fn ask(
     let mut reports = briefly(node.cluster().r#move(request.clone())).await?;
     while let Ok(report) = tokio::time::timeout(SILENCE_LIMIT, reports.message()).await {
         let Some(removed) = report? else { break };
+        run.note(format_args!("removed {:?} from node {}", removed.groups, request.from));
         for group in removed.groups.into_iter().filter(|group| waiting.remove(group)) {
             run.removals.lock().acknowledge(group, request.from, run.now());
             run.count("removals acknowledged", 1);

@@ -73,6 +73,15 @@ impl Removals {
         before - self.standing.len()
     }
 
+    /// Like [`Removals::follow`] with a current map, for one group that is about to move again.
+    ///
+    /// A repair can bring a group back before its removal is even reported, if the report is held
+    /// up. No later map then shows the removal.
+    pub(crate) fn follow_group(&mut self, map: &ClusterMap, group: u64) -> usize {
+        let wanted = holders(map, group).iter().filter(|_| self.unasked_moves);
+        wanted.filter_map(|&node| self.standing.remove(&(group, node))).count()
+    }
+
     /// The group and node of every removal that still stands, and when it was acknowledged.
     pub(crate) fn standing(&self) -> impl Iterator<Item = (u64, u32, Micros)> {
         self.standing.iter().map(|(&(group, node), standing)| (group, node, standing.acknowledged))
@@ -115,5 +124,15 @@ mod tests {
         assert_eq!(removals.follow(&map([1, 2, 3]), false), 0);
         assert_eq!(removals.follow(&map([4, 2, 3]), false), 0);
         assert_eq!(removals.follow(&map([4, 2, 1]), false), 1);
+    }
+
+    #[test]
+    fn a_return_before_the_report_needs_the_same_cause() {
+        let mut removals = Removals::default();
+        removals.acknowledge(7, 1, 10);
+        assert_eq!(removals.follow_group(&map([1, 2, 3]), 7), 0);
+        removals.expect_unasked_moves();
+        assert_eq!(removals.follow_group(&map([4, 2, 3]), 7), 0);
+        assert_eq!(removals.follow_group(&map([1, 2, 3]), 7), 1);
     }
 }

@@ -110,16 +110,21 @@ impl Run {
     }
 
     pub(crate) fn report(&self, kind: Violation, detail: impl Display) {
-        self.say(format_args!("VIOLATION: {kind}"));
+        self.say(format_args!("VIOLATION: {kind}: {detail}"));
         let detail = format!("at {:.3} s, {detail}", self.start.elapsed().as_secs_f64());
         self.findings.lock().report(kind, None, detail);
     }
 
     /// Shows progress, with the time that the history uses, and keeps it beside the nodes' logs.
     pub(crate) fn say(&self, what: impl Display) {
+        eprint!("{}", self.note(what));
+    }
+
+    /// Adds a line to the timeline only, and returns it.
+    pub(crate) fn note(&self, what: impl Display) -> String {
         let (seconds, answered) = (self.start.elapsed().as_secs_f64(), self.answered.load(Relaxed));
         let line = format!("{seconds:9.3} s {answered:>9} answered  {what}\n");
-        eprint!("{line}");
         (&self.timeline).write_all(line.as_bytes()).expect("the timeline must be writable");
+        line
     }
 }

@@ -104,6 +104,9 @@ impl Nemesis {
     /// returns false, if that takes too long.
     pub(crate) async fn await_whole(&mut self) -> bool {
         let run = self.run.clone();
+        if run.findings.lock().violations.contains_key(&Violation::Stuck) {
+            return false;
+        }
         run.say("waiting for moves and rebuilds to finish");
         let end = Instant::now() + run.patience();
         let held = tokio::time::timeout_at(end, run.moves.write()).await;
