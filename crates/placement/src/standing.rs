@@ -6,7 +6,7 @@ use crate::{
     survey::Survey,
     validate::is_admissible,
 };
-use quillmark_model::{Assignment, DIRECTORY, DiskId, NodeId};
+use quillmark_model::{Assignment, DIRECTORY, DiskId, NodeId, ReplicaId};
 
 /// Counting the retired, whose records stay.
 const MOST_NODES: usize = 1 << 16;
@@ -135,12 +135,30 @@ impl Draft<'_> {
         let mut survey = Survey::of(self);
         let mut edits = Vec::new();
         for span in self.map.spans().filter(|span| span.assignment.moving.is_some()) {
-            if wanted_on(&span.assignment, lost).is_some() {
+            if wanted_on(&span.assignment, lost).is_none() {
+                continue;
+            }
+            if survey.successor(span, lost).is_none()
+                && let Some(assignment) = self.recalling(&span.assignment, lost)
+            {
+                edits.push(survey.reassign(span.clone(), assignment));
+            } else {
                 edits.extend(survey.scatter(span.clone(), lost, survey.piece())?);
             }
         }
         self.overwrite(edits);
         Ok(())
+    }
+
+    /// `old`, with a replica that was leaving in the place of the one on `lost`. In a small cluster
+    /// its node may be the only one left. It has forgotten nothing, so it can be a member again.
+    fn recalling(&self, old: &Assignment, lost: NodeId) -> Option<Assignment> {
+        let stays = |id: &ReplicaId| self.standing(id.node()).is_ok_and(Standing::stays);
+        let recalled = old.leaving.iter().copied().filter(stays).find(|&id| !self.map.is_void(id))?;
+        let wanted = old.wanted.iter().map(|&id| if id.node() == lost { recalled } else { id });
+        let mut new = self.wanting(old, wanted.collect());
+        new.leaving.retain(|id| *id != recalled);
+        Some(new)
     }
 
     fn check_enough_stay(&self) -> Result<(), Refused> {

@@ -120,7 +120,7 @@ impl Map {
             new.moving == Some(self.version) || same_wanted && (same_move || new.moving.is_none());
         let sound = marked
             && old.wanted.iter().all(|&id| new.replicas().any(|kept| kept == id))
-            && new.wanted.iter().all(|id| is_new(id) || old.wanted.contains(id))
+            && new.wanted.iter().all(|id| is_new(id) || old.replicas().any(|known| known == *id))
             && new.leaving.iter().all(|&id| old.replicas().any(|known| known == id));
         require(sound, Invalid::Change(group))
     }

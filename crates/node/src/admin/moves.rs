@@ -35,7 +35,7 @@ pub(super) async fn start(node: Arc<Node>, request: MoveRequest) -> Result<Remov
     };
     let watch = Watch { node, from, version, pending, done: Vec::new(), connection: None };
     let reports =
-        futures::stream::unfold(watch, async |mut watch| Some((Ok(watch.next().await?), watch)));
+        futures::stream::unfold(watch, async |mut watch| Some((watch.next().await?, watch)));
     Ok(reports.boxed())
 }
 
@@ -76,7 +76,7 @@ struct Watch {
 
 impl Watch {
     /// The next removals that are final, or `None` once all have been reported.
-    async fn next(&mut self) -> Option<Removed> {
+    async fn next(&mut self) -> Option<Result<Removed, Status>> {
         while !(self.pending.is_empty() && self.done.is_empty()) {
             if let Some(view) =
                 self.node.view.load_full().filter(|view| view.map().version() >= self.version)
@@ -87,12 +87,26 @@ impl Watch {
                 let finished = self.done.extract_if(.., |(_, version)| *version <= enforced);
                 let groups: Vec<_> = finished.map(|(group, _)| group).collect();
                 if !groups.is_empty() {
-                    return Some(Removed { groups });
+                    return Some(Ok(Removed { groups }));
+                }
+                if let Some(group) = self.called_off(view.map()).filter(|_| self.done.is_empty()) {
+                    self.pending.clear();
+                    let reason = format!("group {group} stays where it is: its target was lost");
+                    return Some(Err(Status::aborted(reason)));
                 }
             }
             sleep(POLL).await;
         }
         None
+    }
+
+    /// A group whose replica is wanted again.
+    fn called_off(&self, map: &Map) -> Option<GroupId> {
+        let is_wanted = |removal: &&Removal| {
+            let wanted = map.assignment(removal.group).map(|assignment| &assignment.wanted);
+            wanted.zip(removal.replica).is_some_and(|(wanted, replica)| wanted.contains(&replica))
+        };
+        self.pending.iter().find(is_wanted).map(|removal| removal.group)
     }
 
     fn note_done(&mut self, map: &Map) {

@@ -58,7 +58,10 @@ fn losing_the_target_of_a_move_redirects_it() {
 
     let mut cluster = Cluster::new(4, 2400, 0);
     cluster.run(moving(&[0], 1, 4)).unwrap();
-    assert_eq!(cluster.run(Command::Lose(4)), Err(Refused::NowhereToPut(0)));
+    cluster.run(Command::Lose(4)).unwrap();
+    let assignment = cluster.map.assignment(0).unwrap();
+    assert_eq!(assignment.wanted[0], ReplicaId::new(1, 1), "there is nowhere else to go");
+    assert_eq!(assignment.leaving[..], [ReplicaId::new(4, 2)]);
 }
 
 #[test]
