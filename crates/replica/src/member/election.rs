@@ -17,6 +17,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(150);
 const URGENT_POLL: Duration = Duration::from_millis(10);
 /// How long requests wait here for an election.
 const HOLD: Duration = Duration::from_millis(500);
+/// How long a leader that is being moved away may be silent before it is asked if it still leads.
+const DEPARTURE_POLL: Duration = Duration::from_secs(2);
 
 /// Whether a client is waiting for a leader.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +36,7 @@ pub(super) struct Election {
     attempted_at: Moment,
     attempts: u8,
     holding_since: Option<Moment>,
+    doubt_at: Option<Moment>,
 }
 
 impl Election {
@@ -82,14 +85,14 @@ impl Election {
         consensus: &mut Consensus,
         demand: Demand,
         disk_idle: bool,
-        turn: &Turn<'_, T>,
+        turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         if self.live_leader(turn.world).is_some() || !consensus.membership().votes(consensus.id()) {
             if consensus.is_campaigning() {
                 consensus.stand_down();
             }
             self.campaign_at = None;
-            return None;
+            return self.watch_departure(consensus, turn);
         }
         let planned = self.plan(consensus, demand, turn);
         let mut at = self.campaign_at.map_or(planned, |at| at.min(planned));
@@ -144,6 +147,19 @@ impl Election {
                 None
             }
         }
+    }
+
+    /// A voter that stops leading campaigns again, which tells the others. One that has lost its
+    /// vote says so only once, and that word may be lost or overtaken.
+    fn watch_departure<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let leader = self.live_leader(turn.world)?;
+        if turn.world.assignment(turn.group)?.wanted.contains(&leader) {
+            return None;
+        }
+        if self.doubt_at.take_if(|at| *at <= turn.now).is_some() {
+            turn.send(consensus.id(), leader, consensus.term(), Body::Doubt, Urgency::Lazy);
+        }
+        Some(*self.doubt_at.get_or_insert(turn.now + DEPARTURE_POLL))
     }
 
     fn plan<T>(&self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {
