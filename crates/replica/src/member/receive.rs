@@ -82,12 +82,15 @@ impl<T> Member<T> {
         }
     }
 
-    /// A member in a later term answers this in a way that deposes the sender.
+    /// A replica in a later term answers this in a way that deposes the sender. It need not be a
+    /// member as far as is known here: a stale leader has missed the newest members' arrival.
     fn assert_leadership(&self, to: ReplicaId, turn: &mut Turn<'_, T>) {
-        if self.consensus.membership().members().any(|member| member == to) {
-            let notice = self.consensus.notice(to, self.lasting.settled);
-            turn.send(self.id(), to, self.consensus.term(), notice, Urgency::Quiet);
-        }
+        let notice = if self.consensus.membership().members().any(|member| member == to) {
+            self.consensus.notice(to, self.lasting.settled)
+        } else {
+            Body::Notice { commit: 0, settled: 0 }
+        };
+        turn.send(self.id(), to, self.consensus.term(), notice, Urgency::Quiet);
     }
 
     /// Takes up a snapshot, unless the log already reaches as far.
