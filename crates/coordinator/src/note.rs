@@ -14,7 +14,7 @@ pub(crate) struct Header {
     pub(crate) cluster: Option<ClusterId>,
     /// That map's version, or 0.
     pub(crate) version: MapVersion,
-    /// Where to answer, for as long as its map does not say.
+    /// Where to answer. The receiver's map may not say, or it may have lost its map.
     pub(crate) address: Option<String>,
 }
 

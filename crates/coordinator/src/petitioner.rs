@@ -59,12 +59,6 @@ impl Petitioner {
         }
     }
 
-    /// This node's own address, unless `map` has its location right.
-    pub(crate) fn unmapped_address(&self, map: &Map) -> Option<&String> {
-        let mapped = map.node(self.node).map(|own| &own.location);
-        (mapped != Some(&self.location)).then_some(&self.location.peer)
-    }
-
     pub(crate) fn forward(
         &mut self,
         token: u64,
@@ -150,7 +144,9 @@ impl Petitioner {
     fn join(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Command> {
         let disk = monitor.history().disk();
         let replaces = map.node(self.node).map(|own| own.disk);
-        let recorded = replaces == Some(disk) && self.unmapped_address(map).is_none();
+        let recorded = map
+            .node(self.node)
+            .is_some_and(|own| own.disk == disk && own.location == self.location);
         if recorded || now < self.next_join || self.errands.is_running(Purpose::Join) {
             return None;
         }

@@ -154,7 +154,8 @@ impl Draft<'_> {
     /// its node may be the only one left. It has forgotten nothing, so it can be a member again.
     fn recalling(&self, old: &Assignment, lost: NodeId) -> Option<Assignment> {
         let stays = |id: &ReplicaId| self.standing(id.node()).is_ok_and(Standing::stays);
-        let recalled = old.leaving.iter().copied().filter(stays).find(|&id| !self.map.is_void(id))?;
+        let recalled =
+            old.leaving.iter().copied().filter(stays).find(|&id| !self.map.is_void(id))?;
         let wanted = old.wanted.iter().map(|&id| if id.node() == lost { recalled } else { id });
         let mut new = self.wanting(old, wanted.collect());
         new.leaving.retain(|id| *id != recalled);

@@ -3,7 +3,7 @@
 use super::{Coordinator, Phase};
 use crate::{
     Action, StopReason, identity,
-    note::{Body, Header, Ticket},
+    note::{Body, Ticket},
     outbox::Storing,
     view::shares,
     vouching::Vouching,
@@ -54,11 +54,8 @@ impl Coordinator {
         if let Err(reason) = identity::check(&self.settings, &map) {
             return self.stop(reason);
         }
-        self.outbox.header = Header {
-            cluster: Some(map.cluster()),
-            version: map.version(),
-            address: self.petitioner.unmapped_address(&map).cloned(),
-        };
+        self.outbox.header.cluster = Some(map.cluster());
+        self.outbox.header.version = map.version();
         self.addresses.follow_map(&map, &mut self.outbox);
         self.monitor.follow_map(map.version(), &self.neighbours(&map));
         self.monitor.set_duty(match map.node(self.identity.node).map(|own| own.standing) {

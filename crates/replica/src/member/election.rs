@@ -151,7 +151,11 @@ impl Election {
 
     /// A voter that stops leading campaigns again, which tells the others. One that has lost its
     /// vote says so only once, and that word may be lost or overtaken.
-    fn watch_departure<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) -> Option<Moment> {
+    fn watch_departure<T>(
+        &mut self,
+        consensus: &Consensus,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
         let leader = self.live_leader(turn.world)?;
         if turn.world.assignment(turn.group)?.wanted.contains(&leader) {
             return None;
