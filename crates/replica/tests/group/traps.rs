@@ -1,0 +1,224 @@
+//! Ways in which the Raft library, used without ticks, goes wrong or gets stuck.
+
+use crate::fixture::{Group, envelope, id};
+use quillmark_model::{Body, Envelope, LogRecord, Position};
+use quillmark_replica::{Input, Limits, Role};
+use std::time::Duration;
+
+const A_WHILE: Duration = Duration::from_secs(5);
+
+fn is_append(envelope: &Envelope) -> bool {
+    matches!(envelope.body, Body::Append { .. })
+}
+
+/// A group in which one write has been answered.
+fn written_once() -> Group {
+    let mut group = Group::new();
+    group.write(1);
+    group.deliver_all();
+    assert_eq!(group.versions(), [Some(1)]);
+    group.replies.clear();
+    group
+}
+
+#[test]
+fn an_entry_that_only_the_leader_holds_is_not_committed() {
+    let mut group = written_once();
+    group.write(1);
+    let early = group.deliver(is_append);
+    group.write(1);
+    group.in_flight.clear();
+    group.in_flight.extend(early);
+    group.deliver(|envelope| !is_append(envelope));
+    assert_eq!(group.versions(), [Some(2)]);
+}
+
+#[test]
+fn the_leader_answers_only_after_its_own_sync() {
+    let mut group = written_once();
+    group.node(1).stalled = true;
+    group.write(1);
+    group.deliver_all();
+    assert_eq!(group.versions(), []);
+    group.node(1).stalled = false;
+    group.turn(1, None);
+    assert_eq!(group.versions(), [Some(2)]);
+}
+
+#[test]
+fn an_answer_from_before_parking_confirms_no_later_read() {
+    let mut group = written_once();
+    group.read(1);
+    let answers = group.deliver(|envelope| matches!(envelope.body, Body::Check { .. }));
+    for _ in 0..2 {
+        answers.iter().for_each(|answer| group.receive(answer.clone()));
+        assert_eq!(group.versions(), [Some(1)]);
+        group.read(1);
+    }
+}
+
+#[test]
+fn a_read_waits_for_the_first_commit_of_the_term() {
+    let mut group = written_once();
+    group.boots[1] = None;
+    group.read(2);
+    group.deliver(|envelope| envelope.to != id(1) && !is_append(envelope));
+    assert_eq!((group.status(2).role, group.versions()), (Role::Leader, vec![]));
+    group.wait(A_WHILE);
+    group.deliver_all();
+    assert_eq!(group.versions(), [Some(1)]);
+}
+
+#[test]
+fn a_lost_check_is_repeated() {
+    let mut group = written_once();
+    group.read(1);
+    group.in_flight.clear();
+    group.wait(A_WHILE);
+    group.deliver_all();
+    assert_eq!(group.versions(), [Some(1)]);
+}
+
+#[test]
+fn a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again() {
+    let mut group = Group::new();
+    group.node(1).stalled = true;
+    group.write(1);
+    group.deliver_all();
+    group.restart(1);
+    group.turn(1, None);
+    assert_eq!(group.status(1).role, Role::Follower);
+
+    // Its node never looked absent, so only the new boot can free the followers' votes.
+    group.review();
+    for _ in 0..10 {
+        group.deliver_all();
+        group.wait(A_WHILE);
+    }
+    group.read(1);
+    group.deliver_all();
+    assert!(group.status(1).term > 1);
+    assert_eq!(group.versions(), [Some(1)]);
+}
+
+#[test]
+fn votes_are_asked_for_only_once_the_own_vote_is_durable() {
+    let mut group = written_once();
+    group.node(2).stalled = true;
+    group.receive(envelope(1, 2, 1, Body::TakeOver));
+    assert_eq!(group.in_flight, []);
+    group.node(2).stalled = false;
+    group.turn(2, None);
+    assert!(matches!(group.in_flight[0].body, Body::Canvass { trial: false, .. }));
+}
+
+#[test]
+fn neither_a_learner_nor_an_empty_place_campaigns() {
+    let mut group = written_once();
+    group.move_away(3);
+    group.receive(envelope(1, 4, 1, Body::TakeOver));
+    assert_eq!(group.status(4).role, Role::Absent);
+    group.deliver_all();
+    group.send_snapshot();
+    group.receive(envelope(1, 4, 1, Body::TakeOver));
+    group.boots[1] = None;
+    group.write(4);
+    group.wait(10 * A_WHILE);
+    assert_eq!(group.status(4).role, Role::Learner);
+}
+
+#[test]
+fn a_commit_index_beyond_the_log_is_ignored() {
+    let mut group = Group::new();
+    group.receive(envelope(1, 2, 1, Body::Check { commit: 9, round: 1 }));
+    group.receive(envelope(1, 2, 2, Body::Notice { commit: 9, settled: 9 }));
+    assert_eq!((group.status(2).applied, group.in_flight.len()), (1, 0));
+}
+
+#[test]
+fn a_replica_restarts_with_more_applied_than_its_log_calls_committed() {
+    let mut group = written_once();
+    let Some(LogRecord::Tail(tail)) = &group.node(2).record else { panic!("nothing is stored") };
+    assert_eq!(tail.hard_state.commit, 1);
+    assert_eq!(group.status(2).applied, 2, "the last commit is announced without being asked for");
+    group.restart(2);
+    group.write(1);
+    group.deliver_all();
+    assert_eq!(group.status(2).applied, 3);
+}
+
+#[test]
+fn a_move_finishes_without_clients_and_despite_a_lost_snapshot() {
+    let mut group = written_once();
+    group.move_away(3);
+    group.deliver_all();
+    assert!(group.orders.pop().is_some());
+    group.turn(1, Some(Input::SnapshotEnded(id(4))));
+    group.wait(A_WHILE);
+    group.send_snapshot();
+    group.deliver_all();
+    assert_eq!(group.sealed.first(), Some(&(0, 2)));
+}
+
+#[test]
+fn a_leader_is_moved_away_with_writes_in_flight() {
+    let mut group = written_once();
+    group.move_away(1);
+    group.deliver_all();
+    group.send_snapshot();
+    let mut writes = 0;
+    while group.sealed.is_empty() {
+        let leader = if group.status(4).role == Role::Leader { 4 } else { 1 };
+        group.write(leader);
+        writes += 1;
+        assert!(writes < 100, "the move is stuck");
+        std::mem::take(&mut group.in_flight).into_iter().for_each(|it| group.receive(it));
+    }
+    group.deliver_all();
+    assert_eq!(group.replies.len(), writes);
+    let versions: Vec<_> = group.versions().into_iter().flatten().collect();
+    assert!(versions.iter().copied().eq(2..versions.len() as u64 + 2), "{versions:?}");
+}
+
+#[test]
+fn a_late_mismatch_does_not_set_a_follower_back() {
+    let mut group = written_once();
+    group.write(1);
+    group.in_flight.clear();
+    group.wait(A_WHILE);
+    group.receive(envelope(2, 1, 1, Body::Mismatch { index: 2, hint: Position::FOUNDING }));
+    group.deliver(|envelope| envelope.to != id(3));
+    assert_eq!((group.versions(), group.orders.len()), (vec![Some(2)], 0));
+}
+
+#[test]
+fn nodes_that_are_full_of_uncommitted_entries_still_commit() {
+    let limits = Limits { retained_bytes: 0, entry_bytes: 1, ..Limits::default() };
+    let mut group = Group::with_limits(limits);
+    group.write(1);
+    group.deliver(is_append);
+    assert!(group.node(2).budget.entry_bytes() > limits.entry_bytes);
+    group.wait(A_WHILE);
+    group.deliver_all();
+    assert_eq!(group.versions(), [Some(1)]);
+}
+
+#[test]
+fn a_stale_leader_lets_a_stranger_depose_it() {
+    let mut group = written_once();
+    let last = Position { index: 9, term: 5 };
+    let canvass = Body::Canvass { trial: true, handover: false, last, commit: last };
+    group.receive(envelope(4, 1, 6, canvass));
+    assert_eq!(group.in_flight, [envelope(1, 4, 1, Body::Notice { commit: 0, settled: 0 })]);
+    group.receive(envelope(4, 1, 5, Body::Appended { index: 0 }));
+    assert_eq!(group.status(1).role, Role::Follower);
+}
+
+#[test]
+fn a_leader_that_is_being_moved_away_is_asked_whether_it_still_leads() {
+    let mut group = written_once();
+    group.move_away(1);
+    group.in_flight.clear();
+    group.wait(A_WHILE);
+    assert!(group.in_flight.contains(&envelope(2, 1, 1, Body::Doubt)));
+}
