@@ -15,7 +15,7 @@ pub(crate) use membership::decode_membership;
 use crate::{Role, Status};
 use log::Log;
 use quillmark_model::{
-    Entry, EntryKind, Envelope, GroupId, HardState, Membership, Position, ReplicaId, Tail,
+    Body, Entry, EntryKind, Envelope, GroupId, HardState, Membership, Position, ReplicaId, Tail,
 };
 use raft::{
     Raft, StateRole,
@@ -97,7 +97,10 @@ impl Consensus {
 
     /// Whether a correct peer could have sent this.
     pub(crate) fn is_plausible(&self, envelope: &Envelope) -> bool {
-        wire::is_plausible(envelope, self.last_index(), self.term())
+        // Votes are asked for only once the log is durable, and the library panics if it wins sooner.
+        let unasked = matches!(envelope.body, Body::Vote { trial: false, granted: true, .. })
+            && self.raft.raft_log.persisted < self.last_index();
+        !unasked && wire::is_plausible(envelope, self.last_index(), self.term())
     }
 
     /// Handles a plausible message.
