@@ -29,7 +29,7 @@ pub enum Body {
     /// The sender leads, and has committed up to `commit`. Needs no answer.
     Notice { commit: u64, settled: u64 },
     /// The leader asks whether it still leads, on behalf of a round of reads.
-    Check { commit: u64, round: u64 },
+    Check { commit: u64, settled: u64, round: u64 },
     /// It does.
     Checked { round: u64 },
     /// Asks for a vote, or with `trial` whether one would be given.

@@ -60,7 +60,7 @@ impl Simulation {
             Body::Canvass { trial: true, handover: false, last, commit: Position::FOUNDING },
             Body::Canvass { trial: false, handover: true, last, commit: Position::FOUNDING },
             Body::Append { previous: Position::FOUNDING, entries: vec![], commit: 1, settled: 0 },
-            Body::Check { commit: 1, round: 1 },
+            Body::Check { commit: 1, settled: 0, round: 1 },
         ];
         for body in bodies {
             self.post(

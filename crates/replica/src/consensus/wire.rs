@@ -83,7 +83,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
             message.commit = commit;
             MessageType::MsgHeartbeat
         }
-        Body::Check { commit, round } => {
+        Body::Check { commit, round, .. } => {
             (message.commit, message.context) = (commit, round_to_context(round));
             MessageType::MsgHeartbeat
         }
@@ -126,7 +126,7 @@ pub(super) fn from_raft(message: Message, group: GroupId, settled: u64) -> Optio
         },
         MessageType::MsgAppendResponse => Body::Appended { index: message.index },
         MessageType::MsgHeartbeat => {
-            Body::Check { commit: commit.index, round: round_of_context(&message.context) }
+            Body::Check { commit: commit.index, settled, round: round_of_context(&message.context) }
         }
         // Without a round it answers a notice, which wants no answer.
         MessageType::MsgHeartbeatResponse if message.context.is_empty() => return None,

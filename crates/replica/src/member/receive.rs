@@ -37,8 +37,9 @@ impl<T> Member<T> {
     fn step(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
         let Envelope { from, term, .. } = envelope;
         let (from_leader, settled) = match envelope.body {
-            Body::Append { settled, .. } | Body::Notice { settled, .. } => (true, settled),
-            Body::Check { .. } => (true, 0),
+            Body::Append { settled, .. }
+            | Body::Notice { settled, .. }
+            | Body::Check { settled, .. } => (true, settled),
             _ => (false, 0),
         };
         let canvassing = matches!(envelope.body, Body::Canvass { trial: false, .. });

@@ -130,7 +130,7 @@ fn neither_a_learner_nor_an_empty_place_campaigns() {
 #[test]
 fn a_commit_index_beyond_the_log_is_ignored() {
     let mut group = Group::new();
-    group.receive(envelope(1, 2, 1, Body::Check { commit: 9, round: 1 }));
+    group.receive(envelope(1, 2, 1, Body::Check { commit: 9, settled: 9, round: 1 }));
     group.receive(envelope(1, 2, 2, Body::Notice { commit: 9, settled: 9 }));
     assert_eq!((group.status(2).applied, group.in_flight.len()), (1, 0));
 }
