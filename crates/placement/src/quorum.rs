@@ -1,7 +1,7 @@
 //! Whether a group can count on a majority, as far as the map can tell.
 
 use crate::{Map, REPLICAS, Refused, draft::Draft, map::is_arriving};
-use quillmark_model::{Assignment, DIRECTORY, NodeId, ReplicaId};
+use quillmark_model::{Assignment, DIRECTORY, NodeId, ReplicaId, Replicas};
 
 /// Whether a majority of a data group's voters are `sound`. In mid-move the map cannot know who
 /// the voters are, so this must hold for every set that they may have passed through.
@@ -13,8 +13,26 @@ pub(crate) fn has_majority(assignment: &Assignment, sound: impl Fn(ReplicaId) ->
     sound_throughout.count() * 2 > REPLICAS || unsound_nodes.all(|node| Some(node) == first)
 }
 
-/// Whether a majority of the wanted replicas are `sound`. That is enough to ask of the directory,
-/// whose present voters prove their majority by committing the delta.
+/// The same for the directory, which has three voters or five. Committing the delta proves nothing,
+/// since the voters that commit it may be the very ones that it gives up on.
+fn directory_has_majority(directory: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
+    // The voters as of `version` were the wanted replicas of that age, and some that now leave.
+    let held_at = |version| {
+        let tally = |replicas: &Replicas| {
+            let existing = || replicas.iter().filter(|id| id.version() <= version);
+            (existing().count(), existing().filter(|&&id| !sound(id)).count())
+        };
+        let (wanted, unsound_wanted) = tally(&directory.wanted);
+        let (leaving, unsound_leaving) = tally(&directory.leaving);
+        let mut sizes =
+            [REPLICAS, 5].into_iter().filter(|size| (wanted..=wanted + leaving).contains(size));
+        sizes.all(|size| (unsound_wanted + unsound_leaving.min(size - wanted)) * 2 < size)
+    };
+    wants_majority(directory, &sound)
+        && (directory.moving.is_none() || directory.replicas().map(ReplicaId::version).all(held_at))
+}
+
+/// Whether a majority of the wanted replicas are `sound`.
 pub(crate) fn wants_majority(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
     assignment.wanted.iter().filter(|&&id| sound(id)).count() * 2 > assignment.wanted.len()
 }
@@ -30,7 +48,7 @@ impl Draft<'_> {
         for (group, assignment) in self.map.assignments() {
             let safe = !holds(&self.map, assignment, node)
                 || match group {
-                    DIRECTORY => wants_majority(assignment, sound),
+                    DIRECTORY => directory_has_majority(assignment, sound),
                     _ => has_majority(assignment, sound),
                 };
             if !safe {

@@ -86,3 +86,12 @@ fn a_lost_node_returns_only_with_a_new_disk_and_a_retired_one_never() {
     let retired = Refused::WrongStanding { node: 5, standing: Standing::Retired };
     assert_eq!(cluster.run(cluster.joining(5)), Err(retired));
 }
+
+#[test]
+fn a_moving_directory_keeps_a_majority_of_its_old_voters() {
+    let mut cluster = Cluster::new(9, 1, 0);
+    cluster.run(Command::Lose(4)).unwrap();
+    cluster.run(Command::Lose(5)).unwrap();
+    let refused = cluster.run(Command::Lose(1));
+    assert!(matches!(refused, Err(Refused::CostsMajority { group: u64::MAX, .. })), "{refused:?}");
+}
