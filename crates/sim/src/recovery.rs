@@ -46,6 +46,12 @@ impl Simulation {
             simulation.has_converged()?;
             simulation.is_quiet()
         });
+        // This comes last, since a write would hide what the directory's followers had missed.
+        self.await_goal("edit the map", |simulation| {
+            simulation.command("commands: pause", Command::PauseRebalancer(true));
+            require!(simulation.map()?.is_paused(), "the directory takes no write");
+            Ok(())
+        });
     }
 
     fn await_goal(&mut self, goal: &str, mut check: impl FnMut(&mut Simulation) -> Progress) {
