@@ -103,6 +103,11 @@ impl<T> Replica<T> {
         }
     }
 
+    /// Whether an earlier turn found that the occupant has forgotten nothing.
+    pub fn is_vouched(&self) -> bool {
+        self.vouched
+    }
+
     fn read_disk(&mut self, turn: &mut Turn<'_, T>) {
         let Occupant::Unread(stored) = &mut self.occupant else { return };
         self.occupant = match recover(mem::take(stored), turn) {

@@ -2,11 +2,12 @@
 
 use crate::Node;
 use quillmark_coordinator::View;
+use quillmark_model::World;
 use quillmark_placement::{Map, Standing};
 use quillmark_proto::{
     self as proto, ClusterMap, Inspection, NodeStatus, NodeView, ReplicaStatus, replica_status,
 };
-use quillmark_replica::{Replica, Role};
+use quillmark_replica::Role;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(super) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
@@ -27,7 +28,12 @@ pub(super) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
 }
 
 fn describe(node: &Node, group: u64) -> ReplicaStatus {
-    let Some(status) = node.replicas.inspect(group, Replica::status) else {
+    // A disk that nobody has vouched for may hold replicas that were removed long ago.
+    let is_vouched = || node.view.load().as_ref().is_some_and(|view| view.vouched(group));
+    let found = node.replicas.inspect(group, |replica| (replica.status(), replica.is_vouched()));
+    let Some((status, _)) =
+        found.filter(|&(status, vouched)| vouched || status.role == Role::Removed || is_vouched())
+    else {
         return ReplicaStatus {
             group,
             role: replica_status::Role::Absent.into(),
