@@ -12,6 +12,7 @@ use crate::{
     },
 };
 use quillmark_model::NodeId;
+use socket2::{SockRef, Socket};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -26,6 +27,9 @@ const BULK_LIMIT: usize = 128;
 const REASSEMBLY_BUDGET: usize = 256 << 20;
 /// After reading this much, a link lets the others on its thread have a turn.
 const TURN_BYTES: usize = 32 << 10;
+/// A link carries data one way, so the kernel would answer each frame with a packet of its own.
+/// It can be told to acknowledge several at once, but forgets that whenever the link falls silent.
+const READS_PER_REMINDER: u64 = 16;
 /// A failure to accept usually means that descriptors ran out, which takes time to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -74,6 +78,7 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 impl Door {
     async fn serve(&self, socket: TcpStream) -> io::Result<()> {
         let options = &self.shared.options;
+        let twin = SockRef::from(&socket).try_clone()?;
         let identified = identify(socket, self.shared.node, options);
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await??;
         let bulk_slot = (hello.purpose == Purpose::Bulk)
@@ -82,7 +87,7 @@ impl Door {
             .map_err(|_| io::ErrorKind::ResourceBusy)?;
         timeout(options.handshake_timeout, say(&mut stream, hello.answer())).await??;
         match hello.purpose {
-            Purpose::Link => match self.read_link(stream, hello.from).await? {},
+            Purpose::Link => match self.read_link(stream, &twin, hello.from).await? {},
             Purpose::Bulk => {
                 let bulk = Bulk::new(stream, options.bulk_timeout, bulk_slot);
                 self.shared.inbound().bulk(hello.from, bulk);
@@ -91,13 +96,23 @@ impl Door {
         }
     }
 
-    async fn read_link(&self, mut stream: Stream, from: NodeId) -> io::Result<Infallible> {
+    async fn read_link(
+        &self,
+        mut stream: Stream,
+        socket: &Socket,
+        from: NodeId,
+    ) -> io::Result<Infallible> {
+        let trial = std::env::var_os("TRIAL_ACK").is_some();
         // The dialer closes an idle link. This end only clears away those whose dialer vanished.
         let patience = self.shared.options.idle_timeout * 3;
         let mut deframer = Deframer::new(Lane::payload_limit());
         let mut reassembly = Reassembly::new(self.budget.clone());
-        let mut this_turn = 0;
+        let (mut this_turn, mut reads) = (0, 0_u64);
         loop {
+            if trial && reads.is_multiple_of(READS_PER_REMINDER) {
+                socket.set_tcp_quickack(false)?;
+            }
+            reads += 1;
             let count = read_more(&mut stream, &mut deframer, patience).await?;
             self.shared.metrics.bytes_received.add(count as u64);
             while let Some(payload) = deframer.pop()? {

@@ -54,7 +54,8 @@ impl FoundingRecord {
 impl Map {
     /// Version 1 of a cluster's map. The order of `founders` makes no difference.
     pub fn found(cluster: ClusterId, groups: u64, founders: &[Founder]) -> Result<Map, Invalid> {
-        Map::found_with_peers(cluster, groups, founders, DEFAULT_PEERS)
+        let peers = if std::env::var_os("TRIAL_PEERS").is_some() { 12 } else { DEFAULT_PEERS };
+        Map::found_with_peers(cluster, groups, founders, peers)
     }
 
     /// The same, with each node sharing data groups with at most `peers` others: 6 or 12.
