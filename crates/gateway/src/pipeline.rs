@@ -40,18 +40,9 @@ pub(crate) fn open<B: Backend>(
         refusals: Vec::new(),
     };
     let reading = AbortOnDropHandle::new(tokio::spawn(reader.run(call.into_inner())));
-    let trial = std::env::var_os("TRIAL_REPLY").is_some();
-    let mut rest = Box::pin(tokio::time::sleep(std::time::Duration::ZERO));
     Ok(stream::poll_fn(move |cx| {
         let _kept_while_the_client_listens = (&permit, &reading);
-        if trial {
-            std::task::ready!(rest.as_mut().poll(cx));
-        }
-        let batch = std::task::ready!(outbox.poll_batch(cx));
-        if trial {
-            rest.as_mut().reset(tokio::time::Instant::now() + std::time::Duration::from_micros(1));
-        }
-        std::task::Poll::Ready(batch)
+        outbox.poll_batch(cx)
     }))
 }
 

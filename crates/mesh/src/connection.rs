@@ -37,9 +37,6 @@ pub(crate) async fn dial(address: &str, hello: Hello, options: &Options) -> io::
     let socket = timeout(options.stall_timeout, connect(address)).await??;
     socket.set_nodelay(true)?;
     if hello.purpose == Purpose::Link {
-        if std::env::var_os("TRIAL_CUBIC").is_some() {
-            SockRef::from(&socket).set_tcp_congestion(b"cubic")?;
-        }
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_LIMIT)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(options.stall_timeout))?;
     }

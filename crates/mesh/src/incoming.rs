@@ -78,6 +78,7 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 impl Door {
     async fn serve(&self, socket: TcpStream) -> io::Result<()> {
         let options = &self.shared.options;
+        // The stream hides its socket, whose options a link must keep setting.
         let twin = SockRef::from(&socket).try_clone()?;
         let identified = identify(socket, self.shared.node, options);
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await??;
@@ -102,14 +103,13 @@ impl Door {
         socket: &Socket,
         from: NodeId,
     ) -> io::Result<Infallible> {
-        let trial = std::env::var_os("TRIAL_ACK").is_some();
         // The dialer closes an idle link. This end only clears away those whose dialer vanished.
         let patience = self.shared.options.idle_timeout * 3;
         let mut deframer = Deframer::new(Lane::payload_limit());
         let mut reassembly = Reassembly::new(self.budget.clone());
         let (mut this_turn, mut reads) = (0, 0_u64);
         loop {
-            if trial && reads.is_multiple_of(READS_PER_REMINDER) {
+            if reads.is_multiple_of(READS_PER_REMINDER) {
                 socket.set_tcp_quickack(false)?;
             }
             reads += 1;

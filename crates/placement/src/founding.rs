@@ -54,8 +54,7 @@ impl FoundingRecord {
 impl Map {
     /// Version 1 of a cluster's map. The order of `founders` makes no difference.
     pub fn found(cluster: ClusterId, groups: u64, founders: &[Founder]) -> Result<Map, Invalid> {
-        let peers = if std::env::var_os("TRIAL_PEERS").is_some() { 12 } else { DEFAULT_PEERS };
-        Map::found_with_peers(cluster, groups, founders, peers)
+        Map::found_with_peers(cluster, groups, founders, DEFAULT_PEERS)
     }
 
     /// The same, with each node sharing data groups with at most `peers` others: 6 or 12.
