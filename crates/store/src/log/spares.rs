@@ -17,7 +17,7 @@ use std::{
 
 const EXTENSION: &str = "spare";
 /// Enough for all that one checkpoint frees.
-const MOST_SPARES: usize = 8;
+const MOST_SPARES: usize = 12;
 const FILL_STEP: usize = 256 << 10;
 const FILL_PAUSE: Duration = Duration::from_millis(2);
 

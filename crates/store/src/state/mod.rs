@@ -7,6 +7,7 @@ mod chunk;
 mod cleanup;
 mod flusher;
 mod keys;
+mod reclaimer;
 mod snapshot;
 mod tuning;
 
@@ -22,6 +23,7 @@ use keys::COPY_PREFIX_BYTES;
 use parking_lot::{RwLock, RwLockReadGuard};
 use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
 use quillmark_telemetry::Telemetry;
+use reclaimer::Reclaimer;
 use rocksdb::{DB, ReadOptions, WriteBatch};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -43,6 +45,7 @@ pub struct State(Arc<Inner>);
 struct Inner {
     database: DB,
     flusher: Flusher,
+    reclaimer: Reclaimer,
     cleanup: Cleanup,
     /// The index of the log's last synced commit.
     synced: AtomicU64,
@@ -65,6 +68,7 @@ impl State {
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,
             flusher: Flusher::default(),
+            reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(options.delete_delay),
             synced: AtomicU64::new(0),
             changing: [const { RwLock::new(()) }; STRIPES],
@@ -81,7 +85,7 @@ impl State {
     }
 
     pub(crate) fn start_threads(&self) -> Vec<JoinHandle<()>> {
-        let mut threads = vec![self.start_flusher()];
+        let mut threads = vec![self.start_flusher(), self.start_reclaimer()];
         for _ in 0..cleanup::THREADS {
             let state = self.clone();
             threads.push(signal::repeat("cleanup", move || state.clean_next()));
@@ -91,6 +95,7 @@ impl State {
 
     pub(crate) fn close(&self) {
         self.0.flusher.close();
+        self.0.reclaimer.0.close();
         self.0.cleanup.close();
     }
 
