@@ -125,7 +125,8 @@ impl Draft<'_> {
         self.redirect_moves(node)?;
         self.mend_directory();
         if wanted_on(&self.map.directory, node).is_some() {
-            return Err(Refused::NowhereToPut(DIRECTORY));
+            let recalled = self.recalling(&self.map.directory, node);
+            self.map.directory = recalled.ok_or(Refused::NowhereToPut(DIRECTORY))?;
         }
         self.map.rebalancer.has_work = true;
         Ok(())
