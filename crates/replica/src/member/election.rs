@@ -72,10 +72,19 @@ impl Election {
             (now, if as_candidate { self.attempts.max(1) } else { 1 });
     }
 
-    /// A candidate cannot win with its log, so this member need not wait for it.
-    pub(super) fn outrank(&mut self, now: Moment) {
-        if self.attempts == 0 || now - self.attempted_at > FIRST_BACKOFF {
-            self.campaign_at = Some(now);
+    /// `laggard` cannot win with its log, so this member need not wait for it. The others learn that
+    /// at the same moment, and would split the vote if they did not still take turns.
+    pub(super) fn outrank<T>(
+        &mut self,
+        laggard: ReplicaId,
+        consensus: &Consensus,
+        turn: &Turn<'_, T>,
+    ) {
+        if self.attempts == 0 || turn.now - self.attempted_at > FIRST_BACKOFF {
+            let others = candidates(consensus, turn).into_iter().filter(|&id| id != laggard);
+            let rank = others.take_while(|&id| id != consensus.id()).count();
+            let at = turn.now + URGENT_STAGGER * rank as u32;
+            self.campaign_at = Some(self.campaign_at.map_or(at, |planned| planned.min(at)));
         }
     }
 

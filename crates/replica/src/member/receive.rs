@@ -17,7 +17,7 @@ impl<T> Member<T> {
             }
             Body::Canvass { handover: false, .. } if self.is_loyal(from, turn) => return,
             Body::Canvass { trial: true, last, .. } if self.consensus.is_ahead_of(*last) => {
-                self.lasting.election.outrank(turn.now);
+                self.lasting.election.outrank(from, &self.consensus, turn);
             }
             Body::Append { entries, .. } => {
                 let has_data = entries.iter().any(|entry| !entry.data.is_empty());
