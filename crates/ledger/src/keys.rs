@@ -1,5 +1,6 @@
 //! How a group's keys are laid out.
 
+use crate::outcomes::Record;
 use quillmark_proto::account_hash;
 
 const ACCOUNTS: u8 = b'a';
@@ -36,11 +37,13 @@ impl Account {
     }
 }
 
-/// Outcomes sort by deadline, which is the order they are forgotten in.
-pub(crate) fn outcome(deadline: u64, id: &[u8]) -> Vec<u8> {
-    [&[OUTCOMES][..], &deadline.to_be_bytes(), id].concat()
+/// Records of outcomes sort by deadline, which is the order they are forgotten in.
+pub(crate) fn outcomes((latest, serial): Record) -> Vec<u8> {
+    [&[OUTCOMES][..], &latest.to_be_bytes(), &serial.to_be_bytes()].concat()
 }
 
-pub(crate) fn deadline_of_outcome(key: &[u8]) -> u64 {
-    u64::from_be_bytes(*key[1..].first_chunk().expect("an outcome's key holds its deadline"))
+/// The reverse.
+pub(crate) fn record_of(key: &[u8]) -> Record {
+    let (latest, serial) = key[1..].split_first_chunk().expect("the key holds a deadline");
+    (u64::from_be_bytes(*latest), u32::from_be_bytes(serial.try_into().expect("and a serial")))
 }

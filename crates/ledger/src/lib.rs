@@ -15,10 +15,10 @@ mod tests;
 
 pub use batch::Batch;
 pub use memory::MemoryData;
-pub use numbers::Numbers;
 
 use bytes::Bytes;
-use outcomes::{Outcomes, Recall};
+use numbers::Numbers;
+use outcomes::{Index, Outcomes, Recall};
 use overlay::Overlay;
 use quillmark_model::{Change, CopyId, Data, GroupId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, reply::Outcome};
@@ -31,10 +31,19 @@ struct Summary {
     outcomes: Outcomes,
 }
 
+/// What a copy keeps in memory between turns. It can be dropped at any time, and must be if the copy
+/// changes other than through a [`Ledger`].
+#[derive(Default)]
+pub struct Cache {
+    numbers: Numbers,
+    outcomes: Option<Box<Index>>,
+}
+
 /// One group's accounts, with changes that have not yet been written to the store.
 pub struct Ledger<'a> {
     overlay: Overlay<'a>,
     summary: Summary,
+    index: &'a mut Option<Box<Index>>,
 }
 
 impl<'a> Ledger<'a> {
@@ -44,21 +53,24 @@ impl<'a> Ledger<'a> {
         group: GroupId,
         copy: CopyId,
         summary: &[u8],
-        numbers: &'a mut Numbers,
+        cache: &'a mut Cache,
     ) -> Ledger<'a> {
         let summary = match summary {
             [] => Summary::default(),
             _ => postcard::from_bytes(summary).expect("a checksummed summary decodes"),
         };
-        Ledger { overlay: Overlay::new(data, group, copy, numbers), summary }
+        Ledger { overlay: Overlay::new(data, group, copy, &mut cache.numbers), summary, index: &mut cache.outcomes }
     }
 
     /// Applies a committed batch, and passes each request's reply to `answer` in order.
     pub fn apply(&mut self, batch: &Batch, mut answer: impl FnMut(Reply)) {
-        self.summary.outcomes.forget_before(batch.unix_micros, &mut self.overlay);
+        let mut index = self.index.take().map_or_else(Index::default, |index| *index);
+        self.summary.outcomes.forget_before(batch.unix_micros, &mut index, &mut self.overlay);
         for request in &batch.requests {
-            answer(self.run_once(request));
+            answer(self.run_once(request, &mut index));
         }
+        self.summary.outcomes.spill(&mut index, &mut self.overlay);
+        *self.index = (!index.is_empty()).then(|| Box::new(index));
     }
 
     /// Answers a request that does not write.
@@ -74,15 +86,15 @@ impl<'a> Ledger<'a> {
         (summary.into_boxed_slice().into(), self.overlay.into_changes())
     }
 
-    fn run_once(&mut self, request: &Request) -> Reply {
+    fn run_once(&mut self, request: &Request, index: &mut Index) -> Reply {
         let Ok(id) = request.request_id[..].try_into() else { return self.run(request) };
         let deadline = request.deadline_unix_micros;
-        match self.summary.outcomes.recall(deadline, &id, &self.overlay) {
+        match self.summary.outcomes.recall(deadline, &id, index, &self.overlay) {
             Recall::Seen(reply) => reply,
             Recall::Forgotten => Refusal::new(Reason::Expired, "").into(),
             Recall::New => {
                 let reply = self.run(request);
-                self.summary.outcomes.remember(deadline, id, &reply, &mut self.overlay);
+                self.summary.outcomes.remember(deadline, id, &reply, index, &mut self.overlay);
                 reply
             }
         }

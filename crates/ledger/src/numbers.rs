@@ -11,9 +11,8 @@ const KEY_BYTES: usize = 96;
 /// The longest decimal `i64`.
 const VALUE_BYTES: usize = 20;
 
-/// A cache for one copy. Start afresh if the copy changes other than through a [`Ledger`](crate::Ledger).
 #[derive(Default)]
-pub struct Numbers(Vec<(Box<[u8]>, Bytes)>);
+pub(crate) struct Numbers(Vec<(Box<[u8]>, Bytes)>);
 
 impl Numbers {
     pub(crate) fn get(&self, key: &[u8]) -> Option<Bytes> {

@@ -1,6 +1,6 @@
 //! Reading through changes that have not been stored yet.
 
-use crate::Numbers;
+use crate::numbers::Numbers;
 use bytes::Bytes;
 use quillmark_model::{Change, CopyId, Data, GroupId};
 use std::{collections::BTreeMap, ops::Bound};

@@ -1,4 +1,4 @@
-use crate::{Batch, Ledger, MemoryData, Numbers};
+use crate::{Batch, Ledger, MemoryData, Cache};
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
 use quillmark_proto::{Op, OpResult, Reply, Request, aborted, refusal, reply::Outcome};
@@ -7,13 +7,13 @@ use quillmark_proto::{Op, OpResult, Reply, Request, aborted, refusal, reply::Out
 struct Group {
     data: MemoryData,
     summary: Bytes,
-    numbers: Numbers,
+    cache: Cache,
 }
 
 impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
         let mut ledger =
-            Ledger::open(&self.data, 0, CopyId::FOUNDING, &self.summary, &mut self.numbers);
+            Ledger::open(&self.data, 0, CopyId::FOUNDING, &self.summary, &mut self.cache);
         let mut replies = Vec::new();
         let batch = Batch::from_bytes(Batch { unix_micros, requests }.to_bytes());
         ledger.apply(&batch, |reply| replies.push(reply));
@@ -105,8 +105,12 @@ fn a_resent_write_gets_its_first_outcome() {
     let mut group = Group::default();
     let deposits: Vec<_> = (0..20).map(|id| deposit(id, 100 + id as u64 % 3)).collect();
     let first = group.apply(1, deposits.clone());
-    assert_eq!(group.apply(100, deposits), first);
-    assert_eq!(last_result(group.run([Op::get("balance")])).value.unwrap(), "20");
+    assert_eq!(group.apply(100, deposits.clone()), first);
+    group.cache = Cache::default();
+    assert_eq!(group.apply(100, deposits), first, "also after a restart");
+    let twice = group.apply(100, vec![deposit(20, 100), deposit(20, 100)]);
+    assert_eq!(twice[0], twice[1], "and within one entry");
+    assert_eq!(last_result(group.run([Op::get("balance")])).value.unwrap(), "21");
 }
 
 #[test]

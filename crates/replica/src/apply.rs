@@ -5,7 +5,7 @@ use crate::{
     consensus::{decode_membership, memory_of},
 };
 use prost::Message;
-use quillmark_ledger::{Batch, Ledger, Numbers};
+use quillmark_ledger::{Batch, Ledger, Cache};
 use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, Position};
 use quillmark_proto::{Reply, Request};
 
@@ -63,7 +63,7 @@ pub enum Outcome<T> {
 pub struct Applier {
     /// Read from the store when first needed.
     applied: Option<Box<Applied>>,
-    numbers: Numbers,
+    cache: Cache,
 }
 
 impl Applier {
@@ -81,7 +81,7 @@ impl Applier {
             match task {
                 Task::Install(applied) => {
                     data.install(group, &applied);
-                    *self = Applier { applied: Some(applied), numbers: Numbers::default() };
+                    *self = Applier { applied: Some(applied), cache: Cache::default() };
                 }
                 Task::Destroy => {
                     data.destroy(group);
@@ -112,7 +112,7 @@ impl Applier {
         let applied = self.applied.get_or_insert_with(load);
         let before = applied.position;
         let mut ledger =
-            Ledger::open(data, group, applied.copy, &applied.summary, &mut self.numbers);
+            Ledger::open(data, group, applied.copy, &applied.summary, &mut self.cache);
         let mut reply_bytes = 0;
         let mut answer = |ticket: T, reply: Reply| {
             reply_bytes += reply.encoded_len();

@@ -349,9 +349,9 @@ impl Cluster {
             return Refusal::not_leader(leader).into();
         }
         let mut reply = Reply::default();
-        let mut numbers = quillmark_ledger::Numbers::default();
+        let mut cache = quillmark_ledger::Cache::default();
         let mut ledger =
-            Ledger::open(&self.directory, DIRECTORY, CopyId::FOUNDING, &[], &mut numbers);
+            Ledger::open(&self.directory, DIRECTORY, CopyId::FOUNDING, &[], &mut cache);
         ledger.apply(&Batch { unix_micros: self.now.0, requests: vec![request] }, |it| reply = it);
         let (summary, changes) = ledger.close();
         let applied = Applied {

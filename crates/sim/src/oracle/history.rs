@@ -176,8 +176,8 @@ impl History {
     pub(super) fn check_copy(&mut self, group: GroupId, applied: &Applied, data: &MemoryData) {
         let (state, index) = (self.groups.entry(group).or_default(), applied.position.index);
         let version = state.versions.range(..=index).next_back().map_or(0, |(_, &it)| it);
-        let mut numbers = quillmark_ledger::Numbers::default();
-        let ledger = Ledger::open(data, group, applied.copy, &applied.summary, &mut numbers);
+        let mut cache = quillmark_ledger::Cache::default();
+        let ledger = Ledger::open(data, group, applied.copy, &applied.summary, &mut cache);
         let found = ledger.read(&request(account::read_ops(), 0));
         assert!(
             state.account.read(version).as_ref() == Some(&found),
