@@ -81,10 +81,15 @@ impl LogRecord {
 
     /// Drops whatever `applied` makes needless. Safe once `applied` is as durable as this record.
     pub fn prune(&mut self, applied: &Applied) {
+        self.prune_through(applied.replica, applied.position.index);
+    }
+
+    /// The same, given only whose copy it is and the last index applied to it.
+    pub fn prune_through(&mut self, replica: ReplicaId, applied: u64) {
         if let LogRecord::Tail(tail) = self
-            && tail.replica == applied.replica
+            && tail.replica == replica
         {
-            tail.prune(applied.position.index);
+            tail.prune(applied);
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     state::{Bulk, Key, State},
 };
 use bytes::Bytes;
-use quillmark_model::{Data, GroupId, HardState, LogRecord, NodeId, ReplicaId, Witness};
+use quillmark_model::{GroupId, HardState, LogRecord, NodeId, ReplicaId, Witness};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
@@ -200,9 +200,9 @@ impl Folded {
     fn prune(&mut self, group: GroupId, state: &State) {
         self.growth = 0;
         if !is_settled(&self.record)
-            && let Some(applied) = state.applied(group)
+            && let Some((replica, applied)) = state.progress(group)
         {
-            self.record.prune(&applied);
+            self.record.prune_through(replica, applied);
         }
     }
 }

@@ -18,10 +18,12 @@ pub use snapshot::{SnapshotReader, Staging};
 use crate::{OpenError, Options, directory::Directory, error::OrFatal, signal};
 use bytes::Bytes;
 use cleanup::{Cleanup, Garbage, Reason};
+use dashmap::DashMap;
+use rustc_hash::FxBuildHasher;
 use flusher::Flusher;
 use keys::COPY_PREFIX_BYTES;
 use parking_lot::{RwLock, RwLockReadGuard};
-use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+use quillmark_model::{Applied, Change, CopyId, Data, GroupId, ReplicaId};
 use quillmark_telemetry::Telemetry;
 use reclaimer::Reclaimer;
 use rocksdb::{DB, ReadOptions, WriteBatch};
@@ -44,6 +46,8 @@ pub struct State(Arc<Inner>);
 
 struct Inner {
     database: DB,
+    /// The owner and applied index of each copy written in this boot, for checkpoints.
+    progress: DashMap<GroupId, (ReplicaId, u64), FxBuildHasher>,
     flusher: Flusher,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
@@ -67,6 +71,7 @@ impl State {
         let tuning = tuning::options(options.cache_bytes, directory.is_new)?;
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,
+            progress: DashMap::default(),
             flusher: Flusher::default(),
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(options.delete_delay),
@@ -122,6 +127,12 @@ impl State {
 
     pub(crate) fn note_synced(&self, index: u64) {
         self.0.synced.store(index, Ordering::Release);
+    }
+
+    /// Whose the group's current copy is, and an index that has been applied to it.
+    pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, u64)> {
+        let noted = self.0.progress.get(&group).map(|noted| *noted);
+        noted.or_else(|| self.applied(group).map(|applied| (applied.replica, applied.position.index)))
     }
 
     pub(crate) fn read<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, OpenError> {
@@ -225,9 +236,11 @@ impl Data for State {
         self.make_current(&mut batch, group, applied);
         let _changing = self.exclude_snapshots(group);
         self.commit(batch);
+        self.0.progress.insert(group, (applied.replica, applied.position.index));
     }
 
     fn install(&self, group: GroupId, applied: &Applied) {
+        self.0.progress.remove(&group);
         let _changing = self.exclude_snapshots(group);
         let mut batch = WriteBatch::default();
         self.make_current(&mut batch, group, applied);
@@ -244,6 +257,7 @@ impl Data for State {
 
     /// A replica that has no copy is cleaned up like any other, so call this once per replica.
     fn destroy(&self, group: GroupId) {
+        self.0.progress.remove(&group);
         let _changing = self.exclude_snapshots(group);
         let copy = self.applied(group).map_or_else(fresh_copy, |applied| applied.copy);
         let mut batch = WriteBatch::default();

@@ -33,11 +33,10 @@ fn tables(cache_bytes: usize) -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     tables.set_block_cache(&Cache::new_lru_cache(cache_bytes));
     tables.set_bloom_filter(10.0, false);
-    // Indexes and filters count against the cache, or memory would grow with the data. They are
-    // partitioned so that a miss reads one small block.
+    // Indexes and filters count against the cache, or memory would grow with the data. Indexes are
+    // partitioned so that a miss reads one small block. Filters are not: every posting probes several.
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_index_type(rocksdb::BlockBasedIndexType::TwoLevelIndexSearch);
-    tables.set_partition_filters(true);
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
     tables
