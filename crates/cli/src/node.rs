@@ -31,7 +31,7 @@ pub(crate) struct Flags {
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     workers: u16,
     /// What the hot groups that this node leads may write and read together, in MB/s
-    #[arg(long, value_name = "MB/S", default_value_t = 26, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "MB/S", default_value_t = 23, value_parser = clap::value_parser!(u32).range(1..))]
     hot_bandwidth: u32,
     /// The least time between two frames to a peer, for networks that are short of packets
     #[arg(long, default_value = "0s", value_parser = parse_duration)]

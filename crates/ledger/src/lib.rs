@@ -59,7 +59,11 @@ impl<'a> Ledger<'a> {
             [] => Summary::default(),
             _ => postcard::from_bytes(summary).expect("a checksummed summary decodes"),
         };
-        Ledger { overlay: Overlay::new(data, group, copy, &mut cache.numbers), summary, index: &mut cache.outcomes }
+        Ledger {
+            overlay: Overlay::new(data, group, copy, &mut cache.numbers),
+            summary,
+            index: &mut cache.outcomes,
+        }
     }
 
     /// Applies a committed batch, and passes each request's reply to `answer` in order.

@@ -61,7 +61,12 @@ pub(crate) enum Recall {
 
 impl Outcomes {
     /// Must come before each entry.
-    pub(crate) fn forget_before(&mut self, unix_micros: u64, index: &mut Index, overlay: &mut Overlay<'_>) {
+    pub(crate) fn forget_before(
+        &mut self,
+        unix_micros: u64,
+        index: &mut Index,
+        overlay: &mut Overlay<'_>,
+    ) {
         if self.records > 0 && index.records.is_empty() {
             overlay.scan(&keys::outcomes((0, 0)), keys::OUTCOMES_END, &mut |key, value| {
                 index.add(keys::record_of(key), &decode(value));
@@ -73,18 +78,32 @@ impl Outcomes {
         }
         self.inline.retain(|kept| kept.deadline >= unix_micros);
         for _ in 0..FORGOTTEN_PER_ENTRY {
-            let Some(&record) = index.records.first().filter(|(latest, _)| *latest < unix_micros) else { break };
+            let Some(&record) = index.records.first().filter(|(latest, _)| *latest < unix_micros)
+            else {
+                break;
+            };
             index.records.pop_first();
             overlay.set(keys::outcomes(record), None);
-            (self.records, self.latest_forgotten) = (self.records - 1, self.latest_forgotten.max(record.0));
+            (self.records, self.latest_forgotten) =
+                (self.records - 1, self.latest_forgotten.max(record.0));
         }
         assert_eq!(index.records.len() as u64, self.records, "the index of outcomes is stale");
-        while index.outcomes.first().is_some_and(|&(deadline, ..)| deadline <= self.latest_forgotten) {
+        while index
+            .outcomes
+            .first()
+            .is_some_and(|&(deadline, ..)| deadline <= self.latest_forgotten)
+        {
             index.outcomes.pop_first();
         }
     }
 
-    pub(crate) fn recall(&self, deadline: u64, id: &RequestId, index: &Index, overlay: &Overlay<'_>) -> Recall {
+    pub(crate) fn recall(
+        &self,
+        deadline: u64,
+        id: &RequestId,
+        index: &Index,
+        overlay: &Overlay<'_>,
+    ) -> Recall {
         if deadline <= self.latest_forgotten {
             return Recall::Forgotten;
         }
@@ -94,22 +113,40 @@ impl Outcomes {
         };
         let find_spilled = || {
             let print = fingerprint(id);
-            let mut alike = index.outcomes.range((deadline, print, 0, 0)..=(deadline, print, u32::MAX, u64::MAX));
+            let mut alike = index
+                .outcomes
+                .range((deadline, print, 0, 0)..=(deadline, print, u32::MAX, u64::MAX));
             alike.find_map(|&(_, _, serial, latest)| {
-                find(&decode(&overlay.get(&keys::outcomes((latest, serial))).expect("an indexed record exists")))
+                find(&decode(
+                    &overlay
+                        .get(&keys::outcomes((latest, serial)))
+                        .expect("an indexed record exists"),
+                ))
             })
         };
-        find(&self.inline).or_else(|| find(&self.spilling)).or_else(find_spilled).map_or(Recall::New, Recall::Seen)
+        find(&self.inline)
+            .or_else(|| find(&self.spilling))
+            .or_else(find_spilled)
+            .map_or(Recall::New, Recall::Seen)
     }
 
-    pub(crate) fn remember(&mut self, deadline: u64, id: RequestId, reply: &Reply, index: &mut Index, overlay: &mut Overlay<'_>) {
+    pub(crate) fn remember(
+        &mut self,
+        deadline: u64,
+        id: RequestId,
+        reply: &Reply,
+        index: &mut Index,
+        overlay: &mut Overlay<'_>,
+    ) {
         let kept = Kept { deadline, id, reply: reply.encode_to_vec() };
         let is_small = kept.reply.len() <= INLINE_REPLY_BYTES;
         if is_small && self.inline.len() < INLINE_OUTCOMES {
             return self.inline.push(kept);
         }
         self.spilling.push(kept);
-        if !is_small && self.spilling.iter().map(|kept| kept.reply.len()).sum::<usize>() > RECORD_BYTES {
+        if !is_small
+            && self.spilling.iter().map(|kept| kept.reply.len()).sum::<usize>() > RECORD_BYTES
+        {
             self.spill(index, overlay);
         }
     }
@@ -121,14 +158,19 @@ impl Outcomes {
         let record = (latest, self.next_serial);
         (self.records, self.next_serial) = (self.records + 1, self.next_serial.wrapping_add(1));
         index.add(record, &outcomes);
-        overlay.set(keys::outcomes(record), Some(postcard::to_stdvec(&outcomes).expect("outcomes encode").into()));
+        overlay.set(
+            keys::outcomes(record),
+            Some(postcard::to_stdvec(&outcomes).expect("outcomes encode").into()),
+        );
     }
 }
 
 impl Index {
     fn add(&mut self, record @ (latest, serial): Record, outcomes: &[Kept]) {
         self.records.insert(record);
-        self.outcomes.extend(outcomes.iter().map(|kept| (kept.deadline, fingerprint(&kept.id), serial, latest)));
+        self.outcomes.extend(
+            outcomes.iter().map(|kept| (kept.deadline, fingerprint(&kept.id), serial, latest)),
+        );
     }
 
     pub(crate) fn is_empty(&self) -> bool {

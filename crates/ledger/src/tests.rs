@@ -1,4 +1,4 @@
-use crate::{Batch, Ledger, MemoryData, Cache};
+use crate::{Batch, Cache, Ledger, MemoryData};
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
 use quillmark_proto::{Op, OpResult, Reply, Request, aborted, refusal, reply::Outcome};

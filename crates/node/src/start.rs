@@ -79,7 +79,7 @@ pub fn run(settings: Settings) -> Result<Exit, Error> {
         .name("control".into())
         .spawn(move || end.send(driver.run(&mailbox)).is_ok())?;
 
-    start_runtime("gateway", threads(4))?.block_on(async {
+    start_runtime("gateway", threads(3))?.block_on(async {
         let options =
             quillmark_gateway::Options { tls: node.identity.clone(), ..Default::default() };
         let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());

@@ -5,7 +5,7 @@ use crate::{
     consensus::{decode_membership, memory_of},
 };
 use prost::Message;
-use quillmark_ledger::{Batch, Ledger, Cache};
+use quillmark_ledger::{Batch, Cache, Ledger};
 use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, Position};
 use quillmark_proto::{Reply, Request};
 
@@ -111,8 +111,7 @@ impl Applier {
         let load = || Box::new(data.applied(group).expect("a copy is installed before it is used"));
         let applied = self.applied.get_or_insert_with(load);
         let before = applied.position;
-        let mut ledger =
-            Ledger::open(data, group, applied.copy, &applied.summary, &mut self.cache);
+        let mut ledger = Ledger::open(data, group, applied.copy, &applied.summary, &mut self.cache);
         let mut reply_bytes = 0;
         let mut answer = |ticket: T, reply: Reply| {
             reply_bytes += reply.encoded_len();

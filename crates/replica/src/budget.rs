@@ -26,7 +26,7 @@ impl Default for Limits {
             group_log_bytes: 48 << 20,
             retained_bytes: 384 << 20,
             entry_bytes: 512 << 20,
-            backlog_bytes_per_second: 26_000_000,
+            backlog_bytes_per_second: 23_000_000,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The limits of a turn, a batch and a mailbox.
 
+use std::time::Duration;
+
 /// How a pool shares out its time. Cost is roughly bytes.
 #[derive(Debug, Clone, Copy)]
 pub struct Config {
@@ -13,6 +15,8 @@ pub struct Config {
     pub min_batch: usize,
     /// The most quiet groups in a batch. A backlogged group is always a batch of its own.
     pub max_batch: usize,
+    /// How often mail that nobody waits for is read.
+    pub unhurried_period: Duration,
 }
 
 impl Default for Config {
@@ -24,6 +28,7 @@ impl Default for Config {
             mailbox_cost: 4 << 20,
             min_batch: 16,
             max_batch: 32,
+            unhurried_period: Duration::from_millis(2),
         }
     }
 }
@@ -31,6 +36,11 @@ impl Default for Config {
 impl Config {
     /// For handlers that may wait on a disk, and so hold up the rest of their batch.
     pub fn blocking() -> Config {
-        Config { min_batch: 2, max_batch: 8, ..Config::default() }
+        Config {
+            min_batch: 2,
+            max_batch: 8,
+            unhurried_period: Duration::from_millis(8),
+            ..Config::default()
+        }
     }
 }

@@ -12,7 +12,6 @@ use std::{
 
 /// Enough that growing one shard of the table pauses its users for only microseconds.
 const SHARDS: usize = 1024;
-const UNHURRIED_PERIOD: Duration = Duration::from_millis(4);
 
 pub(crate) struct Group<S, M> {
     pub(crate) key: u64,
@@ -85,11 +84,12 @@ impl<S, M> Router<S, M> {
     }
 
     /// Like [`send`](Self::send), for mail that nobody waits for. Unless other mail comes first, it is
-    /// read a few milliseconds later along with all other such mail, which saves most wake-ups.
+    /// read within [`Config::unhurried_period`], along with all other such mail, which saves most wake-ups.
     pub fn send_unhurried(&self, key: u64, message: M, cost: u32) {
         self.update(key, |mailbox, now| {
-            let into_period = (now - self.0.origin).as_nanos() % UNHURRIED_PERIOD.as_nanos();
-            let due = now + UNHURRIED_PERIOD - Duration::from_nanos(into_period as u64);
+            let period = self.0.config.unhurried_period;
+            let into_period = (now - self.0.origin).as_nanos() % period.as_nanos();
+            let due = now + period - Duration::from_nanos(into_period as u64);
             if let Some(replaced) = mailbox.defer(message, cost, due) {
                 self.0.timers.replace(key, replaced, Some(due));
             }

@@ -1,5 +1,6 @@
 //! Where an admitted request enters its group's mailbox, and where its reply leaves.
 
+use super::Replicas;
 use crate::Node;
 use quillmark_coordinator::Event;
 use quillmark_gateway::Ticket;
@@ -22,7 +23,15 @@ impl Node {
     pub(crate) fn submit(&self, group: GroupId, request: Request, waiter: Waiter) {
         match self.view.load().as_deref() {
             Some(view) if view.own_replica(group).is_some() => {
-                self.replicas.send(group, Input::Request(Box::new(request), waiter), REQUEST_COST);
+                // A backlogged group is paced anyway, so its requests need not each wake a worker.
+                let backlogged = matches!(&waiter, Waiter::Client(ticket) if ticket.backlogged());
+                let send = if backlogged { Replicas::send_unhurried } else { Replicas::send };
+                send(
+                    &self.replicas,
+                    group,
+                    Input::Request(Box::new(request), waiter),
+                    REQUEST_COST,
+                );
             }
             Some(view) => self.reply(waiter, redirect(view, group).into()),
             None => self.reply(waiter, Refusal::not_leader(0).into()),

@@ -19,7 +19,6 @@ use crate::{OpenError, Options, directory::Directory, error::OrFatal, signal};
 use bytes::Bytes;
 use cleanup::{Cleanup, Garbage, Reason};
 use dashmap::DashMap;
-use rustc_hash::FxBuildHasher;
 use flusher::Flusher;
 use keys::COPY_PREFIX_BYTES;
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -27,6 +26,7 @@ use quillmark_model::{Applied, Change, CopyId, Data, GroupId, ReplicaId};
 use quillmark_telemetry::Telemetry;
 use reclaimer::Reclaimer;
 use rocksdb::{DB, ReadOptions, WriteBatch};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     sync::{
@@ -132,7 +132,9 @@ impl State {
     /// Whose the group's current copy is, and an index that has been applied to it.
     pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, u64)> {
         let noted = self.0.progress.get(&group).map(|noted| *noted);
-        noted.or_else(|| self.applied(group).map(|applied| (applied.replica, applied.position.index)))
+        noted.or_else(|| {
+            self.applied(group).map(|applied| (applied.replica, applied.position.index))
+        })
     }
 
     pub(crate) fn read<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, OpenError> {
