@@ -8,14 +8,28 @@ use quillmark_model::{Assignment, DIRECTORY, NodeId, ReplicaId, Replicas};
 pub(crate) fn has_majority(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
     let sound_throughout =
         assignment.wanted.iter().filter(|&&id| sound(id) && !is_arriving(assignment, id));
+    (sound_throughout.count() * 2 > REPLICAS && !may_have_recalled(assignment))
+        || lacks_one_node_at_most(assignment, &sound)
+}
+
+/// Whether the last change added no replica. It may then have called back one that was leaving,
+/// which looks as if it had been a voter all along.
+fn may_have_recalled(assignment: &Assignment) -> bool {
+    assignment.moving.is_some_and(|epoch| assignment.wanted.iter().all(|id| id.version() != epoch))
+}
+
+fn lacks_one_node_at_most(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
     let mut unsound_nodes = assignment.replicas().filter(|&id| !sound(id)).map(ReplicaId::node);
     let first = unsound_nodes.next();
-    sound_throughout.count() * 2 > REPLICAS || unsound_nodes.all(|node| Some(node) == first)
+    unsound_nodes.all(|node| Some(node) == first)
 }
 
 /// The same for the directory, which has three voters or five. Committing the delta proves nothing,
 /// since the voters that commit it may be the very ones that it gives up on.
 fn directory_has_majority(directory: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
+    if may_have_recalled(directory) {
+        return lacks_one_node_at_most(directory, sound);
+    }
     // The voters as of `version` were the wanted replicas of that age, and some that now leave.
     let held_at = |version| {
         let tally = |replicas: &Replicas| {
