@@ -38,6 +38,7 @@ seed means something only on the commit before its fix, since a fix changes what
 | 10092 | After one lost notice, a follower of a group that was only read kept its entries. | Checks carry the settled index. a897c0a |
 | 17668 | One edit gave up on three of the directory's five voters, because only the wanted replicas were counted. The map could never change again. | Every set of voters that a moving directory may have must keep its majority. 5791fbc |
 | 66102 | A candidate that was behind made the two that were ahead campaign at the same instant, round after round. | They take turns. 4910597 |
+| 55401 | The second fix above had a flaw: a replica that was called back counted as a voter throughout, so a second node was given up on while joint consensus still needed it. | After a call-back only one node may be missing. fd27c7a |
 
 The property test in `replica/tests/group/wire.rs` found one more: a forged vote that arrived before
 the candidate's own sync panicked the Raft library (07313f7).
@@ -49,6 +50,9 @@ the candidate's own sync panicked the Raft library (07313f7).
 - Its operator released waiting nodes only while a node was dead. A node that is given up on while
   it retires also stops for good, with groups still waiting for its word, so the operator releases
   those too. That wait is the documented one.
+- Its model forgot outcomes exactly when the ledger did, and demanded a refusal from then on. When the
+  ledger began to forget later (c4197e5), 28 of 30,000 seeds failed, seed 823 first. A refusal is now
+  allowed in the same cases but not demanded, and a second run is still never allowed.
 
 ## Planted bugs
 

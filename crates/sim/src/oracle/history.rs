@@ -3,7 +3,10 @@
 //! An operation begins when its first attempt reaches a node, and ends when an answer leaves one.
 //! No real client could see a narrower interval, so none could catch more.
 
-use super::account::{self, Account};
+use super::{
+    account::{self, Account},
+    expiry::Expiry,
+};
 use bytes::Bytes;
 use quillmark_ledger::{Batch, Ledger, MemoryData};
 use quillmark_model::{Applied, GroupId};
@@ -70,7 +73,9 @@ struct Group {
     newest_told: u64,
     /// The outcomes that must still be remembered, by deadline.
     remembered: BTreeSet<(u64, OperationId)>,
+    /// The latest deadline among those that may be forgotten.
     latest_forgotten: u64,
+    expiry: Expiry,
 }
 
 impl History {
@@ -131,11 +136,13 @@ impl History {
             state.remembered.pop_first();
             state.latest_forgotten = state.latest_forgotten.max(deadline);
         }
-        for id in batch.requests.iter().map(attempt_in) {
+        let refusals = state.expiry.refusals(batch);
+        for (id, refused) in batch.requests.iter().map(attempt_in).zip(refusals) {
             let attempt = &mut self.attempts[id];
             assert!(attempt.proposed && attempt.fate.is_none(), "attempt {id} came from nowhere");
             assert!(!attempt.refused, "attempt {id} was refused, and then committed");
-            let fate = state.run(attempt.operation, &mut self.operations[attempt.operation]);
+            let fate =
+                state.run(attempt.operation, &mut self.operations[attempt.operation], refused);
             attempt.fate = Some(fate);
             self.repeats += u64::from(fate == Fate::Repeated);
         }
@@ -188,16 +195,18 @@ impl History {
 }
 
 impl Group {
-    fn run(&mut self, id: OperationId, record: &mut Record) -> Fate {
+    fn run(&mut self, id: OperationId, record: &mut Record, refused: bool) -> Fate {
         let Operation { deposit, deadline, .. } = record.operation;
         let deposit = deposit.expect("only writes enter the log");
-        if self.remembered.contains(&(deadline, id)) {
-            return Fate::Repeated;
-        }
-        if deposit.has_id && deadline <= self.latest_forgotten {
+        if refused {
+            let may_be = deposit.has_id && deadline <= self.latest_forgotten;
+            assert!(may_be, "operation {id} was refused while its outcome had to be known");
             return Fate::TooLate;
         }
-        assert!(record.outcome.is_none(), "operation {id} ran twice");
+        if record.outcome.is_some() {
+            assert!(deposit.has_id, "operation {id} ran twice");
+            return Fate::Repeated;
+        }
         record.outcome = Some(self.account.deposit(deposit.amount, receipt(id, deposit)));
         self.remembered.extend(deposit.has_id.then_some((deadline, id)));
         Fate::Ran

@@ -2,6 +2,7 @@
 
 mod account;
 mod consensus;
+mod expiry;
 mod history;
 mod maps;
 
