@@ -54,9 +54,15 @@ the candidate's own sync panicked the Raft library (07313f7).
   ledger began to forget later (c4197e5), 28 of 30,000 seeds failed, seed 823 first. A refusal is now
   allowed in the same cases but not demanded, and a second run is still never allowed.
 
+## How much it has run
+
+On 7d9ca41, seeds 0 to 9,999 pass, at 180 a second on 6 threads: 6.2 million operations, 10,312
+crashes of all nodes, 2,759 wipes, 2,393 rollbacks and 75,052 acknowledged removals. A run of 100,000
+on 4910597 was stopped early, when seed 55401 had failed; it has yet to be repeated.
+
 ## Planted bugs
 
-Each is a patch in `crates/sim/planted/`. With several threads, another seed may fail first.
+Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74. With several threads, another seed may fail first.
 
 | Bug | Seed | Caught as |
 |---|---|---|
