@@ -1,0 +1,19 @@
+# Journal
+
+One file for each key decision: the problem, the options and their numbers, and what went wrong.
+Figures are as measured at the commits named, not kept up to date.
+
+- [admission.md](admission.md): what to let in, so that no queue forms in front of a quiet write.
+- [baseline.md](baseline.md): the first version that ran the storm, against which later ones are timed.
+- [checking-benchmark-answers.md](checking-benchmark-answers.md): checking every answer without keeping a history.
+- [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
+- [client.md](client.md): one task for a lane, and how a client notices a silent leader.
+- [liveness.md](liveness.md): heartbeats between nodes and paced reviews, in place of ticks.
+- [log-stream.md](log-stream.md): one log stream with checkpoints, not a region for each replica.
+- [old-disks.md](old-disks.md): how a wiped or rolled-back disk is caught, and when it is not.
+- [peer-links.md](peer-links.md): lanes on one connection, who writes to the socket, and lingering.
+- [placement.md](placement.md): a map of 80 million groups that every node can hold.
+- [power-loss.md](power-loss.md): 27 real power cuts under load.
+- [ready-queue.md](ready-queue.md): one shared ready queue, against one for each worker.
+- [simulator.md](simulator.md): the deterministic simulator, what it found, and the planted bugs.
+- [state-writes.md](state-writes.md): keeping quiet applies from queueing behind hot ones in RocksDB.
