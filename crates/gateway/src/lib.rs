@@ -42,7 +42,7 @@ use quillmark_proto::{
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::Identity;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -59,11 +59,19 @@ pub struct Options {
     pub connections: usize,
     /// Further `Pipeline` calls are refused as busy.
     pub pipelines: usize,
+    /// For a handshake, a connection's first request, a request's headers, or the answer to a ping.
+    pub patience: Duration,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { tls: None, credits: Credits::default(), connections: 4_096, pipelines: 4_096 }
+        Options {
+            tls: None,
+            credits: Credits::default(),
+            connections: 4_096,
+            pipelines: 4_096,
+            patience: Duration::from_secs(20),
+        }
     }
 }
 

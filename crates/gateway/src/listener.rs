@@ -9,7 +9,13 @@ use hyper_util::{
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Role, role_of};
-use std::{error::Error, pin::pin, time::Duration};
+use std::{
+    error::Error,
+    future::pending,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -24,8 +30,6 @@ use tower::ServiceExt;
 const STREAM_WINDOW: u32 = 2 << 20;
 const CONNECTION_WINDOW: u32 = 8 << 20;
 const STREAMS_PER_CONNECTION: u32 = 1_024;
-/// For a handshake, a request's headers, or the answer to a ping.
-const PATIENCE: Duration = Duration::from_secs(20);
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// Failing to accept usually means no file descriptors, which retrying at once will not cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -44,7 +48,7 @@ pub(crate) async fn accept(
     let open = telemetry.gauge("client_connections", "Connections to the client port");
     let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
     let tls = options.tls.as_ref().map(|identity| identity.http_server_config().into());
-    let server = Server { routes, tls, closing };
+    let server = Server { routes, tls, patience: options.patience, closing };
     let mut connections = JoinSet::new();
     for id in 0.. {
         open.set(connections.len() as u64);
@@ -78,6 +82,7 @@ pub(crate) async fn accept(
 struct Server {
     routes: Router,
     tls: Option<TlsAcceptor>,
+    patience: Duration,
     closing: CancellationToken,
 }
 
@@ -85,10 +90,9 @@ impl Server {
     async fn greet(&self, socket: TcpStream, connection: u64) -> Result<(), Failure> {
         socket.set_nodelay(true)?;
         let Some(tls) = &self.tls else {
-            timeout(PATIENCE, socket.readable()).await??;
             return self.converse(socket, Caller { connection, role: Role::Admin }).await;
         };
-        let stream = timeout(PATIENCE, tls.accept(socket)).await??;
+        let stream = timeout(self.patience, tls.accept(socket)).await??;
         let role = stream.get_ref().1.peer_certificates().and_then(role_of);
         let role = role.ok_or("its certificate names no role")?;
         self.converse(stream, Caller { connection, role }).await
@@ -99,23 +103,34 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         caller: Caller,
     ) -> Result<(), Failure> {
+        let used = AtomicBool::new(false);
         let service = service_fn(|mut request: Request<Incoming>| {
+            used.store(true, Relaxed);
             request.extensions_mut().insert(caller);
             self.routes.clone().oneshot(request)
         });
-        let protocols = protocols();
+        // Neither protocol's own timeouts run until the first bytes have told the two apart.
+        let never_used = async {
+            sleep(self.patience).await;
+            if used.load(Relaxed) {
+                pending().await
+            }
+        };
+        let protocols = protocols(self.patience);
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
-        if let Some(ended) = self.closing.run_until_cancelled(connection.as_mut()).await {
-            return ended;
+        tokio::select! {
+            ended = connection.as_mut() => return ended,
+            () = self.closing.cancelled() => {}
+            () = never_used => {}
         }
         connection.as_mut().graceful_shutdown();
         connection.await
     }
 }
 
-fn protocols() -> Builder<TokioExecutor> {
+fn protocols(patience: Duration) -> Builder<TokioExecutor> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(PATIENCE);
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(patience);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -125,6 +140,6 @@ fn protocols() -> Builder<TokioExecutor> {
         // After a pause, every call that timed out meanwhile arrives already cancelled.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
         .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PATIENCE);
+        .keep_alive_timeout(patience);
     builder
 }

@@ -135,6 +135,21 @@ async fn streams_and_connections_are_bounded() {
 }
 
 #[tokio::test]
+async fn a_connection_that_never_asks_is_closed_and_one_in_use_is_not() {
+    let patience = std::time::Duration::from_secs(1);
+    let mut port = Port::with(Options { patience, ..Options::default() }).await;
+    let mut pipeline = port.pipeline().await;
+    for opening in ["", "PRI * HTTP/2", "GET / HT"] {
+        let mut socket = TcpStream::connect(port.address).await.unwrap();
+        tokio::io::AsyncWriteExt::write_all(&mut socket, opening.as_bytes()).await.unwrap();
+        soon(socket.read_to_end(&mut Vec::new())).await.unwrap();
+    }
+    pipeline.send([write(1, "a")]);
+    port.take().await.1.reply(done());
+    assert_eq!(pipeline.verdict().await, (1, None));
+}
+
+#[tokio::test]
 async fn stopping_still_delivers_the_replies_that_are_owed() {
     let mut port = Port::open().await;
     let mut pipeline = port.pipeline().await;
