@@ -104,7 +104,7 @@ impl View {
             format!(
                 "{count} groups wait for {} to confirm that this disk has not gone back in time; \
                  bring that about, or, if the disk was certainly not restored from a copy, run \
-                 `quillmark cluster release --node {}`",
+                 `quillmark cluster release {}`",
                 name_nodes(&awaited),
                 self.node
             )

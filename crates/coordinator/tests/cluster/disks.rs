@@ -26,7 +26,7 @@ fn a_restarted_node_waits_for_a_missing_witness_until_released() {
     cluster.run_for(5 * SECOND);
     assert_waits_only_for(&cluster, 2, 5);
     assert!(cluster.waiting(2).contains("node 5"));
-    assert!(cluster.waiting(2).contains("`quillmark cluster release --node 2`"));
+    assert!(cluster.waiting(2).contains("`quillmark cluster release 2`"));
     cluster.give(2, Event::Release);
     cluster.settle();
 }
