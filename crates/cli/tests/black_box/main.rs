@@ -5,6 +5,7 @@ mod commands;
 mod harness;
 mod ledger;
 mod membership;
+mod monitoring;
 mod moves;
 mod python;
 mod recovery;

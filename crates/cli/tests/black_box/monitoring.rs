@@ -1,0 +1,82 @@
+//! What an operator watches: the status page, and the metrics behind the alert rules.
+
+use crate::harness::{Browser, Cluster, Load, Move, account_in, until};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+
+/// Waits until some element that matches `selector` has an acceptable text.
+async fn shows(browser: &mut Browser, selector: &str, accept: impl Fn(&str) -> bool) {
+    let is_shown = async || browser.texts(selector).await.iter().any(|text| accept(text));
+    until(&format!("the page shows what it should in `{selector}`"), is_shown).await;
+}
+
+fn number_before(text: &str, suffix: &str) -> Option<f64> {
+    text.strip_suffix(suffix)?.replace(',', "").parse().ok()
+}
+
+#[tokio::test]
+async fn the_status_page_follows_a_cluster_in_a_real_browser() {
+    let mut cluster = Cluster::start_with(4, &["--workers=3", "--inject-delete-delay=10m"]).await;
+    let load = Load::everywhere(&cluster);
+    let mut page = Browser::open(&format!("http://{}/", cluster.address(1))).await;
+
+    shows(&mut page, "#state", |text| text == "ready").await;
+    for node in 1..=4 {
+        let address = cluster.address(node);
+        shows(&mut page, "#nodes tr", |row| row.contains(&address) && row.contains("healthy"))
+            .await;
+    }
+    // Bars begin with the second report, from when the figures are of the last second alone.
+    shows(&mut page, "#bars path", |_| true).await;
+    shows(&mut page, "#p99", |text| number_before(text, " ms") > Some(0.0)).await;
+    shows(&mut page, "#admitted", |text| number_before(text, "") > Some(0.0)).await;
+    shows(&mut page, "#workers", |text| number_before(text, "% of 3").is_some()).await;
+    shows(&mut page, "#stages tr", |row| row.starts_with("total") && row.contains(" ms")).await;
+
+    // Clients name the accounts, so a name must never be taken for markup.
+    let group = cluster.group_led_by(1);
+    let merchant = account_in(group, "<i>merchant</i>");
+    let rush = async {
+        loop {
+            let put = |_| cluster.client.put(merchant.clone(), "key", "value");
+            futures::future::try_join_all((0..16).map(put)).await.unwrap();
+        }
+    };
+    let hottest = format!("{merchant}\t{group}\t");
+    tokio::select! {
+        () = shows(&mut page, "#hottest tr:nth-child(2)", |row| row.starts_with(&hottest)) => {}
+        () = rush => {}
+    }
+
+    shows(&mut page, "#cleanups", |text| text == "0").await;
+    Move::new(&[group], 1, 4).finish(&cluster).await;
+    shows(&mut page, "#cleanups", |text| text == "1").await;
+    load.finish().await;
+
+    cluster.kill(2).await;
+    shows(&mut page, "#nodes tr", |row| row.starts_with('2') && row.contains("down")).await;
+    cluster.kill(1).await;
+    shows(&mut page, "#state", |text| text == "not answering").await;
+    page.close().await;
+}
+
+#[tokio::test]
+async fn every_series_that_an_alert_names_is_exported() {
+    let cluster = Cluster::start(3).await;
+    let mut socket = TcpStream::connect(cluster.address(1)).await.unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    let mut metrics = String::new();
+    socket.read_to_string(&mut metrics).await.unwrap();
+
+    // The rules spell labels in full, and in the order in which they are exported.
+    let words = ALERTS.split([' ', '\n', '(', ')', '[']);
+    let named: Vec<_> = words.filter(|word| word.starts_with("quillmark_")).collect();
+    assert!(!named.is_empty());
+    for series in named {
+        assert!(metrics.contains(&format!("\n{series} ")), "{series} is not in {metrics}");
+    }
+}

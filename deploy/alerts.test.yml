@@ -1,0 +1,153 @@
+# Each alert must fire for the node called `ill`, and stay silent for the one called `well`.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{job="quillmark",instance="ill"}
+        values: 0x20
+      - series: up{job="quillmark",instance="well"}
+        values: 1x20
+    alert_rule_test:
+      - alertname: QuillmarkNodeDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: page }
+            exp_annotations:
+              summary: The node does not answer.
+              runbook: docs/operations.md#a-dead-node
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_peers_down{job="quillmark",instance="ill"}
+        values: 1x20
+      - series: quillmark_peers_down{job="quillmark",instance="well"}
+        values: 0x8 1 1 0x9
+    alert_rule_test:
+      - alertname: QuillmarkPeerUnheard
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: ticket }
+            exp_annotations:
+              summary: The node does not hear some of its peers.
+              runbook: docs/operations.md#a-dead-node
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_waiting{job="quillmark",instance="ill"}
+        values: 1x20
+      - series: quillmark_waiting{job="quillmark",instance="well"}
+        values: 0x9 1 0x9
+    alert_rule_test:
+      - alertname: QuillmarkGroupsWaiting
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: page }
+            exp_annotations:
+              summary: Some groups cannot serve here, and `quillmark status` says why.
+              runbook: docs/operations.md#a-waiting-group
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_stage_wait_seconds_bucket{stage="total",class="quiet",le="0.01",job="quillmark",instance="ill"}
+        values: 0+980x20
+      - series: quillmark_stage_wait_seconds_bucket{stage="total",class="quiet",le="0.01",job="quillmark",instance="well"}
+        values: 0+995x20
+      - series: quillmark_stage_wait_seconds_count{stage="total",class="quiet",job="quillmark",instance="ill"}
+        values: 0+1000x20
+      - series: quillmark_stage_wait_seconds_count{stage="total",class="quiet",job="quillmark",instance="well"}
+        values: 0+1000x20
+    alert_rule_test:
+      - alertname: QuillmarkQuietRequestsSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: page, stage: total, class: quiet }
+            exp_annotations:
+              summary: Quiet requests take over 10 ms at p99.
+              runbook: docs/operations.md#slow-quiet-requests
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_stage_wait_seconds_bucket{stage="sync",class="quiet",le="0.01",job="quillmark",instance="ill"}
+        values: 0+800x20
+      - series: quillmark_stage_wait_seconds_bucket{stage="sync",class="quiet",le="0.01",job="quillmark",instance="well"}
+        values: 0+950x20
+      - series: quillmark_stage_wait_seconds_count{stage="sync",class="quiet",job="quillmark",instance="ill"}
+        values: 0+1000x20
+      - series: quillmark_stage_wait_seconds_count{stage="sync",class="quiet",job="quillmark",instance="well"}
+        values: 0+1000x20
+    alert_rule_test:
+      - alertname: QuillmarkDiskSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: ticket, stage: sync, class: quiet }
+            exp_annotations:
+              summary: Over a tenth of the syncs take more than 10 ms.
+              runbook: docs/operations.md#a-bad-disk
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_shed_node_full_total{job="quillmark",instance="ill"}
+        values: 0+60x20
+      - series: quillmark_shed_node_full_total{job="quillmark",instance="well"}
+        values: 0+0x20
+      - series: quillmark_shed_heavy_connection_total{job="quillmark",instance="ill"}
+        values: 0+60x20
+      - series: quillmark_shed_heavy_connection_total{job="quillmark",instance="well"}
+        values: 0+6x20
+    alert_rule_test:
+      - alertname: QuillmarkNodeOverloaded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: page }
+            exp_annotations:
+              summary: The node is full, and refuses requests to groups that are not hot.
+              runbook: docs/operations.md#growing
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_shed_group_full_total{job="quillmark",instance="ill"}
+        values: 0+60000x20
+      - series: quillmark_shed_group_full_total{job="quillmark",instance="well"}
+        values: 0+60x20
+    alert_rule_test:
+      - alertname: QuillmarkHotGroup
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: ticket }
+            exp_annotations:
+              summary: A group is offered more than it may take.
+              runbook: docs/operations.md#a-hot-merchant
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_elections_total{job="quillmark",instance="ill"}
+        values: 0+600x20
+      - series: quillmark_elections_total{job="quillmark",instance="well"}
+        values: 0+600x20
+      - series: quillmark_handovers_total{job="quillmark",instance="ill"}
+        values: 0+0x20
+      - series: quillmark_handovers_total{job="quillmark",instance="well"}
+        values: 0+600x20
+    alert_rule_test:
+      - alertname: QuillmarkElections
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: ticket }
+            exp_annotations:
+              summary: Groups keep electing leaders that no leader asked for.
+              runbook: docs/operations.md#a-dead-node
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_cleanups_pending{job="quillmark",instance="ill"}
+        values: 50x20
+      - series: quillmark_cleanups_pending{job="quillmark",instance="well"}
+        values: 2000-50x20
+    alert_rule_test:
+      - alertname: QuillmarkCleanupStuck
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: ticket }
+            exp_annotations:
+              summary: Removed replicas are not being deleted.
+              runbook: docs/operations.md#a-bad-disk

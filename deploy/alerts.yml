@@ -1,0 +1,89 @@
+# Example rules for Prometheus. They expect the nodes to be scraped by a job called `quillmark`.
+groups:
+  - name: quillmark
+    rules:
+      - alert: QuillmarkNodeDown
+        expr: up{job="quillmark"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node does not answer.
+          runbook: docs/operations.md#a-dead-node
+
+      - alert: QuillmarkPeerUnheard
+        expr: quillmark_peers_down > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The node does not hear some of its peers.
+          runbook: docs/operations.md#a-dead-node
+
+      - alert: QuillmarkGroupsWaiting
+        expr: quillmark_waiting > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Some groups cannot serve here, and `quillmark status` says why.
+          runbook: docs/operations.md#a-waiting-group
+
+      - alert: QuillmarkQuietRequestsSlow
+        expr: |
+          rate(quillmark_stage_wait_seconds_bucket{stage="total",class="quiet",le="0.01"}[2m])
+            / ignoring (le) rate(quillmark_stage_wait_seconds_count{stage="total",class="quiet"}[2m])
+            < 0.99
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Quiet requests take over 10 ms at p99.
+          runbook: docs/operations.md#slow-quiet-requests
+
+      - alert: QuillmarkDiskSlow
+        expr: |
+          rate(quillmark_stage_wait_seconds_bucket{stage="sync",class="quiet",le="0.01"}[2m])
+            / ignoring (le) rate(quillmark_stage_wait_seconds_count{stage="sync",class="quiet"}[2m])
+            < 0.9
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Over a tenth of the syncs take more than 10 ms.
+          runbook: docs/operations.md#a-bad-disk
+
+      - alert: QuillmarkNodeOverloaded
+        expr: |
+          rate(quillmark_shed_node_full_total[2m])
+            + rate(quillmark_shed_heavy_connection_total[2m])
+            > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The node is full, and refuses requests to groups that are not hot.
+          runbook: docs/operations.md#growing
+
+      - alert: QuillmarkHotGroup
+        expr: rate(quillmark_shed_group_full_total[2m]) > 100
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A group is offered more than it may take.
+          runbook: docs/operations.md#a-hot-merchant
+
+      - alert: QuillmarkElections
+        expr: |
+          rate(quillmark_elections_total[2m])
+            - rate(quillmark_handovers_total[2m])
+            > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Groups keep electing leaders that no leader asked for.
+          runbook: docs/operations.md#a-dead-node
+
+      - alert: QuillmarkCleanupStuck
+        expr: |
+          min_over_time(quillmark_cleanups_pending[5m]) > 0
+            and changes(quillmark_cleanups_pending[5m]) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Removed replicas are not being deleted.
+          runbook: docs/operations.md#a-bad-disk
