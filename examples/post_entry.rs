@@ -1,8 +1,8 @@
 //! Posts an entry to an account's ledger: exactly once, and never overdrawing it.
 //!
 //!     quillmark up --data /tmp/quillmark &
-//!     cargo run --release --example post_entry -- 127.0.0.1:7101 alice salary-1 2500
-//!     cargo run --release --example post_entry -- 127.0.0.1:7101 alice rent-1 -900
+//!     cargo run --release -p quillmark-client --example post_entry -- 127.0.0.1:7101 alice salary-1 2500
+//!     cargo run --release -p quillmark-client --example post_entry -- 127.0.0.1:7101 alice rent-1 -900
 //!
 //! Run a line twice, or spend more than is there, to see each guard at work.
 
