@@ -11,6 +11,7 @@ Figures are as measured at the commits named, not kept up to date.
 - [liveness.md](liveness.md): heartbeats between nodes and paced reviews, in place of ticks.
 - [log-stream.md](log-stream.md): one log stream with checkpoints, not a region for each replica.
 - [old-disks.md](old-disks.md): how a wiped or rolled-back disk is caught, and when it is not.
+- [packets.md](packets.md): what saves packets between machines, and what does not.
 - [peer-links.md](peer-links.md): lanes on one connection, who writes to the socket, and lingering.
 - [placement.md](placement.md): a map of 80 million groups that every node can hold.
 - [power-loss.md](power-loss.md): 27 real power cuts under load.
