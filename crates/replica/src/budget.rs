@@ -1,4 +1,5 @@
-//! What all the replicas of a node share: memory for entries, and bandwidth for backlogged groups.
+//! What all the replicas of a node share: memory for entries, bandwidth for backlogged groups, and
+//! time for chores.
 
 use quillmark_model::Moment;
 use std::{
@@ -31,18 +32,69 @@ impl Default for Limits {
     }
 }
 
+/// Work that no client waits for, and that one event can ask of every group at once. Each kind has
+/// a queue of time slots, so that it runs at a steady rate instead of in a wave.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Chore {
+    /// Electing a leader.
+    Elect,
+    /// Handing the lead away from a node that should not have it.
+    Relieve,
+    /// Handing the lead back to the preferred node.
+    HandBack,
+    /// Resuming a follower whose node has come back.
+    CatchUp,
+    /// Beginning a move.
+    Move,
+}
+
+impl Chore {
+    /// The length of its slots. Several nodes hand back to, or catch up, the same one at once.
+    fn micros(self) -> u64 {
+        match self {
+            Chore::Elect => 250,
+            Chore::Relieve => 130,
+            Chore::HandBack => 800,
+            Chore::CatchUp => 300,
+            Chore::Move => 3_000,
+        }
+    }
+
+    /// Slots that were booked and never used must not push later ones away for ever.
+    fn horizon(self) -> Duration {
+        Duration::from_micros(self.micros() * 200_000)
+    }
+}
+
+/// Time slots, handed out in order.
+#[derive(Debug, Default)]
+struct Calendar {
+    booked_until: AtomicU64,
+}
+
+impl Calendar {
+    /// Books the first free `micros` between `earliest` and `latest`, and returns their start.
+    fn book(&self, micros: u64, earliest: Moment, latest: Moment) -> Moment {
+        let start = |until: u64| until.clamp(earliest.0, latest.0);
+        Moment(start(self.booked_until.update(Relaxed, Relaxed, |until| start(until) + micros)))
+    }
+}
+
 /// One node's shared allowances.
 #[derive(Debug, Default)]
 pub struct Budget {
     pub(crate) limits: Limits,
     log_bytes: AtomicUsize,
     applying_bytes: AtomicUsize,
-    backlog_booked_until: AtomicU64,
+    /// How much of the limit on backlogged work is being withheld, in thousandths.
+    backlog_withheld: AtomicU64,
+    backlog: Calendar,
+    chores: [Calendar; 5],
 }
 
 impl Budget {
     /// Slots this recent can still be booked, so that late timers do not lower the rate.
-    const SLACK_MICROS: u64 = 1_000;
+    const SLACK_MICROS: u64 = 2_000;
 
     /// A budget of which nothing is used.
     pub fn new(limits: Limits) -> Budget {
@@ -88,11 +140,19 @@ impl Budget {
     /// Books the next free slot for `bytes` of backlogged work, and returns its end. Each group
     /// waits for its slot to end before booking another, so they take equal turns.
     pub(crate) fn book(&self, bytes: usize, now: Moment) -> Moment {
-        let length = bytes as u64 * 1_000_000 / self.limits.backlog_bytes_per_second;
-        let earliest = now.0.saturating_sub(Self::SLACK_MICROS);
-        let booked = self
-            .backlog_booked_until
-            .update(Relaxed, Relaxed, |until| until.max(earliest) + length);
-        Moment(booked.max(earliest)) + Duration::from_micros(length)
+        let share = 1000 - self.backlog_withheld.load(Relaxed);
+        let micros = bytes as u64 * 1_000_000_000 / (self.limits.backlog_bytes_per_second * share);
+        let earliest = Moment(now.0.saturating_sub(Self::SLACK_MICROS));
+        self.backlog.book(micros, earliest, Moment(u64::MAX)) + Duration::from_micros(micros)
+    }
+
+    /// Lets backlogged groups have only this fraction of their limit.
+    pub fn set_backlog_share(&self, share: f64) {
+        self.backlog_withheld.store(1000 - ((share * 1000.0) as u64).clamp(1, 1000), Relaxed);
+    }
+
+    /// When a group may do `chore`. That is now, unless many others want to.
+    pub(crate) fn book_chore(&self, chore: Chore, now: Moment) -> Moment {
+        self.chores[chore as usize].book(chore.micros(), now, now + chore.horizon())
     }
 }

@@ -2,16 +2,17 @@
 //!
 //! None of this bears on safety. It only decides when to try.
 
-use crate::{Turn, consensus::Consensus};
+use crate::{Turn, budget::Chore, consensus::Consensus};
 use quillmark_model::{
-    Body, BootId, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency, Willingness, World,
+    Body, BootId, DIRECTORY, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency, Willingness,
+    World,
 };
 use std::time::Duration;
 
 /// How long each candidate lets the one before it try, with a client waiting and without. The
 /// second outlasts a sweep, since the first candidate's node may reach this group last.
 const URGENT_STAGGER: Duration = Duration::from_millis(250);
-const IDLE_STAGGER: Duration = Duration::from_secs(12);
+const IDLE_STAGGER: Duration = Duration::from_secs(20);
 const FIRST_BACKOFF: Duration = Duration::from_millis(150);
 /// How often a waiting client makes a member look again for a majority that has lost the leader.
 const URGENT_POLL: Duration = Duration::from_millis(10);
@@ -33,6 +34,8 @@ pub(super) struct Election {
     /// heard in. It is believed for as long as that boot is present.
     leader: Option<(ReplicaId, BootId)>,
     campaign_at: Option<Moment>,
+    /// The earliest time for a first campaign that no client is waiting for.
+    slot: Option<Moment>,
     attempted_at: Moment,
     attempts: u8,
     holding_since: Option<Moment>,
@@ -100,7 +103,7 @@ impl Election {
             if consensus.is_campaigning() {
                 consensus.stand_down();
             }
-            self.campaign_at = None;
+            (self.campaign_at, self.slot) = (None, None);
             return self.watch_departure(consensus, turn);
         }
         let planned = self.plan(consensus, demand, turn);
@@ -175,12 +178,16 @@ impl Election {
         Some(*self.doubt_at.get_or_insert(turn.now + DEPARTURE_POLL))
     }
 
-    fn plan<T>(&self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {
+    fn plan<T>(&mut self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {
         let (stagger, doublings) =
             if demand == Demand::Waiting { (URGENT_STAGGER, 2) } else { (IDLE_STAGGER, 5) };
         let rank =
             candidates(consensus, turn).iter().take_while(|&&id| id != consensus.id()).count();
-        let own_turn = turn.now + jittered(stagger * rank as u32, consensus, turn);
+        let mut own_turn = turn.now + jittered(stagger * rank as u32, consensus, turn);
+        if rank == 0 && demand == Demand::None && self.attempts == 0 && turn.group != DIRECTORY {
+            own_turn =
+                *self.slot.get_or_insert_with(|| turn.budget.book_chore(Chore::Elect, turn.now));
+        }
         let Some(earlier_attempts) = self.attempts.checked_sub(1) else { return own_turn };
         let backoff = FIRST_BACKOFF * (1 << earlier_attempts.min(doublings));
         own_turn.max(self.attempted_at + jittered(backoff, consensus, turn))

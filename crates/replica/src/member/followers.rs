@@ -1,7 +1,7 @@
 //! How a leader keeps its followers supplied, without heartbeats.
 
-use crate::{SnapshotOrder, Task, Turn, consensus::Consensus};
-use quillmark_model::{Moment, ReplicaId, Replicas, Urgency};
+use crate::{SnapshotOrder, Task, Turn, budget::Chore, consensus::Consensus};
+use quillmark_model::{DIRECTORY, Moment, ReplicaId, Replicas, Urgency};
 use std::time::Duration;
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -29,6 +29,8 @@ enum Wait {
     Answer(Moment),
     /// For its node to come back, which brings a review.
     Return,
+    /// For its turn to be caught up, now that its node is back.
+    Slot(Moment),
     /// For a snapshot to be sent.
     Snapshot,
 }
@@ -56,6 +58,7 @@ impl Followers {
         &mut self,
         consensus: &mut Consensus,
         reviewing: bool,
+        urgency: Urgency,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         let behind: Replicas = others(consensus)
@@ -70,9 +73,19 @@ impl Followers {
         if self.laggards.is_empty() {
             self.laggards = Vec::new();
         }
+        // Catching up can wait while the group commits without it, and its log grows slowly.
+        let is_supplied = |id| {
+            let away = |laggard: &Laggard| {
+                laggard.id == id && matches!(laggard.wait, Wait::Return | Wait::Slot(_))
+            };
+            turn.is_present(id) && !self.laggards.iter().any(away)
+        };
+        let at_leisure = urgency == Urgency::Quiet
+            && turn.group != DIRECTORY
+            && consensus.membership().has_quorum(is_supplied);
         self.laggards
             .iter_mut()
-            .filter_map(|laggard| laggard.tend(consensus, reviewing, turn))
+            .filter_map(|laggard| laggard.tend(consensus, reviewing, at_leisure, turn))
             .min()
     }
 
@@ -80,7 +93,7 @@ impl Followers {
     pub(super) fn settled<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> u64 {
         let needs_log = |laggard: &&Laggard| match laggard.wait {
             Wait::Return => turn.budget.may_retain() && !consensus.needs_snapshot(laggard.id),
-            Wait::Answer(_) | Wait::Snapshot => true,
+            Wait::Answer(_) | Wait::Slot(_) | Wait::Snapshot => true,
         };
         self.laggards
             .iter()
@@ -127,6 +140,7 @@ impl Laggard {
         &mut self,
         consensus: &mut Consensus,
         reviewing: bool,
+        at_leisure: bool,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         let matched = consensus.matched(self.id);
@@ -135,6 +149,9 @@ impl Laggard {
         {
             *self = Laggard::new(self.id, matched, turn.now);
         }
+        if self.wait == Wait::Return && at_leisure && turn.is_present(self.id) {
+            self.wait = Wait::Slot(turn.budget.book_chore(Chore::CatchUp, turn.now));
+        }
         let due = match self.wait {
             Wait::Snapshot => return None,
             _ if !turn.is_present(self.id) => {
@@ -142,7 +159,11 @@ impl Laggard {
                 (self.wait, self.retries) = (Wait::Return, 0);
                 return None;
             }
-            Wait::Return => true,
+            Wait::Slot(at) if at_leisure && turn.now < at => {
+                consensus.suspend(self.id);
+                return Some(at);
+            }
+            Wait::Return | Wait::Slot(_) => true,
             Wait::Answer(until) => until <= turn.now || (reviewing && self.retries > 0),
         };
         if consensus.needs_snapshot(self.id) && (due || self.retries == 0) {
@@ -151,7 +172,7 @@ impl Laggard {
             self.wait = Wait::Snapshot;
         } else if due {
             consensus.resend(self.id);
-            if self.wait == Wait::Return {
+            if matches!(self.wait, Wait::Return | Wait::Slot(_)) {
                 *self = Laggard::new(self.id, matched, turn.now)
             } else {
                 self.retry_later(turn.now)

@@ -2,9 +2,9 @@
 //!
 //! It first lets everything in flight finish, so that no client is left with an unknown outcome.
 
-use crate::{Turn, consensus::Consensus};
-use quillmark_model::{Body, Moment, ReplicaId, Urgency, Willingness};
-use std::time::Duration;
+use crate::{Turn, budget::Chore, consensus::Consensus};
+use quillmark_model::{Body, DIRECTORY, Moment, ReplicaId, Urgency, Willingness};
+use std::{mem, time::Duration};
 
 /// Requests wait this long at most for a successor that does not take over.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -14,6 +14,9 @@ const BACKOFF: Duration = Duration::from_secs(2);
 pub(super) enum Handover {
     #[default]
     None,
+    Booked {
+        at: Moment,
+    },
     Draining {
         to: ReplicaId,
         until: Moment,
@@ -37,19 +40,31 @@ impl Handover {
         &mut self,
         consensus: &Consensus,
         requests_in_flight: bool,
+        urgency: Urgency,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         match *self {
             Handover::Failed { until } | Handover::Asked { until } if turn.now < until => {
                 Some(until)
             }
-            Handover::None | Handover::Failed { .. } => {
-                *self = Handover::None;
-                *self = Handover::Draining {
-                    to: successor(consensus, turn)?,
-                    until: turn.now + PATIENCE,
+            Handover::None | Handover::Failed { .. } | Handover::Booked { .. } => {
+                let booked =
+                    if let Handover::Booked { at } = mem::take(self) { Some(at) } else { None };
+                let to = successor(consensus, turn);
+                let at = match to.and_then(|_| chore(consensus, requests_in_flight, urgency, turn))
+                {
+                    Some(chore) => {
+                        booked.unwrap_or_else(|| turn.budget.book_chore(chore, turn.now))
+                    }
+                    None if to.is_some() => turn.now,
+                    None => booked?,
                 };
-                self.tend(consensus, requests_in_flight, turn)
+                if turn.now < at {
+                    *self = Handover::Booked { at };
+                    return Some(at);
+                }
+                *self = Handover::Draining { to: to?, until: turn.now + PATIENCE };
+                self.tend(consensus, requests_in_flight, urgency, turn)
             }
             Handover::Draining { to, until }
                 if turn.now < until && consensus.membership().voters.contains(&to) =>
@@ -73,6 +88,26 @@ impl Handover {
                 Some(turn.now)
             }
         }
+    }
+}
+
+/// Which queue a hand-over waits in, unless a move or a client is the better for it at once.
+fn chore<T>(
+    consensus: &Consensus,
+    requests_in_flight: bool,
+    urgency: Urgency,
+    turn: &Turn<'_, T>,
+) -> Option<Chore> {
+    let id = consensus.id();
+    if urgency == Urgency::Backlogged
+        || turn.group == DIRECTORY
+        || !consensus.membership().voters.contains(&id)
+    {
+        return None;
+    }
+    match turn.world.presence(id)?.willingness {
+        Willingness::Unwilling => (!requests_in_flight).then_some(Chore::Relieve),
+        Willingness::Willing | Willingness::Settling => Some(Chore::HandBack),
     }
 }
 

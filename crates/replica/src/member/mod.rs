@@ -10,6 +10,7 @@ mod requests;
 
 use crate::{
     Status, Task, Turn,
+    budget::Chore,
     consensus::{Consensus, Dormant, memory_of},
     writes::Writes,
 };
@@ -41,6 +42,8 @@ struct Lasting {
     followers: Followers,
     handover: Handover,
     pace: Pace,
+    /// When the move that the map wants may begin.
+    move_at: Option<Moment>,
     /// The last round of reads.
     round: u64,
     /// No member needs the entries up to here.
@@ -169,29 +172,31 @@ impl<T> Member<T> {
     fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let fit = turn.is_present(self.id())
             && self.consensus.membership().has_quorum(|id| turn.is_present(id));
-        let mut resume = None;
+        let (mut resume, mut move_at) = (None, None);
         if !fit {
             let successor =
                 election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
             self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
         } else if !self.lasting.handover.is_under_way() {
-            self.reconfigure(reviewing, turn);
+            move_at = self.reconfigure(reviewing, turn);
             let Lasting { pace, round, .. } = &mut self.lasting;
             resume = self.requests.serve(&mut self.consensus, pace, round, turn);
         }
         self.requests.release_reads(&mut self.consensus, turn);
 
+        let urgency = self.lasting.pace.urgency(turn.now);
         let Lasting { followers, handover, settled, .. } = &mut self.lasting;
-        let retry = followers.tend(&mut self.consensus, reviewing, turn);
+        let retry = followers.tend(&mut self.consensus, reviewing, urgency, turn);
         *settled = followers.settled(&self.consensus, turn);
         followers.announce(&self.consensus, *settled, reviewing, turn);
-        let handover = handover.tend(&self.consensus, self.requests.is_in_flight(), turn);
-        earliest([resume, retry, handover])
+        let handover = handover.tend(&self.consensus, self.requests.is_in_flight(), urgency, turn);
+        earliest([resume, move_at, retry, handover])
     }
 
     fn follow(&mut self, writes: &Writes, turn: &mut Turn<'_, T>) -> Option<Moment> {
         self.lasting.followers = Followers::default();
         self.lasting.handover = Handover::default();
+        self.lasting.move_at = None;
         let election = &mut self.lasting.election;
         let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
         let timer = election.tend(&mut self.consensus, demand, writes.is_idle(), turn);
@@ -223,11 +228,19 @@ impl<T> Member<T> {
         self.consensus.stand_down();
     }
 
-    /// Takes the next step towards the replicas that the map wants.
-    fn reconfigure(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) {
-        let Some(assignment) = turn.world.assignment(turn.group) else { return };
-        let Some(epoch) = assignment.moving else { return };
+    /// Takes the next step towards the replicas that the map wants, or says when it will begin to.
+    fn reconfigure(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let booked = self.lasting.move_at.take();
+        let assignment = turn.world.assignment(turn.group)?;
+        let epoch = assignment.moving?;
         let current = self.consensus.membership();
+        if current.sealed && current.epoch < epoch && turn.group != DIRECTORY {
+            let at = booked.unwrap_or_else(|| turn.budget.book_chore(Chore::Move, turn.now));
+            self.lasting.move_at = Some(at);
+            if turn.now < at {
+                return Some(at);
+            }
+        }
         if current.sealed && current.epoch == epoch {
             if self.reported.replace(epoch) != Some(epoch) || reviewing {
                 turn.effects.sealed.push((turn.group, epoch));
@@ -241,6 +254,7 @@ impl<T> Member<T> {
                 self.consensus.propose_membership(&next);
             }
         }
+        None
     }
 
     /// Starts the turn's log write, and sends its messages before or after it as safety requires.
