@@ -4,6 +4,7 @@
 
 use crate::{
     Node,
+    governor::Governor,
     path::{AfterSync, Waiter},
 };
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use quillmark_coordinator::{
     Action, CommandError, Committed, Coordinator, Counts, DiskReport, Event, RebuildReason,
     StopReason,
 };
-use quillmark_model::{DIRECTORY, NodeId, Urgency};
+use quillmark_model::{DIRECTORY, Moment, NodeId, Urgency};
 use quillmark_placement::{Command, Refused};
 use quillmark_proto::unix_micros;
 use quillmark_replica::Input;
@@ -23,12 +24,15 @@ use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
+use std::time::Duration;
 use tokio::sync::oneshot;
 use tonic::Status;
 
 /// Notes from peers that may wait here. Every other event answers something that this node did.
 const NOTE_BYTES: usize = 64 << 20;
 const NOTE_OVERHEAD_BYTES: usize = 256;
+
+const GOVERNING_INTERVAL: Duration = Duration::from_millis(90);
 
 type Answer = oneshot::Sender<Result<Committed, CommandError>>;
 
@@ -103,11 +107,21 @@ pub(crate) struct Driver {
     coordinator: Coordinator,
     answers: FxHashMap<u64, Answer>,
     commands: u64,
+    governor: Governor,
+    governed_at: Moment,
 }
 
 impl Driver {
     pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: Coordinator) -> Driver {
-        Driver { node, store, coordinator, answers: FxHashMap::default(), commands: 0 }
+        Driver {
+            node,
+            store,
+            coordinator,
+            answers: FxHashMap::default(),
+            commands: 0,
+            governor: Governor::new(),
+            governed_at: Moment::default(),
+        }
     }
 
     pub(crate) fn run(mut self, mailbox: &Mailbox) -> Verdict {
@@ -163,8 +177,20 @@ impl Driver {
         };
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
+        self.govern();
         *self.node.control.report.lock() =
             Report { waiting: self.coordinator.waiting(), counts: self.coordinator.counts() };
+    }
+
+    fn govern(&mut self) {
+        let (node, now) = (&self.node, self.node.clock.now());
+        if now - self.governed_at >= GOVERNING_INTERVAL {
+            self.governed_at = now;
+            let share = self.governor.look(&node.metrics.telemetry);
+            node.budget.set_backlog_share(share);
+            node.snapshots.set_share(share);
+            node.metrics.heavy_share.set((share * 100.0) as u64);
+        }
     }
 
     fn handle(&mut self, event: Event) {

@@ -7,6 +7,7 @@ mod admin;
 mod clock;
 mod control;
 mod error;
+mod governor;
 mod metrics;
 mod path;
 mod settings;

@@ -11,6 +11,7 @@ pub(crate) struct Metrics {
     pub(crate) telemetry: Arc<Telemetry>,
     pub(crate) replicas: Gauge,
     pub(crate) leaders: Gauge,
+    pub(crate) heavy_share: Gauge,
     pub(crate) elections: Counter,
     pub(crate) handovers: Counter,
     pub(crate) messages_shed: Counter,
@@ -23,6 +24,10 @@ impl Metrics {
         Metrics {
             replicas: telemetry.gauge("replicas", "Replicas of data groups that hold state here"),
             leaders: telemetry.gauge("leaders", "Data groups led here"),
+            heavy_share: telemetry.gauge(
+                "heavy_share_percent",
+                "How much of their limits hot groups and snapshots may use",
+            ),
             elections: telemetry.counter("elections_total", "Elections begun, pre-votes aside"),
             handovers: telemetry.counter("handovers_total", "Elections that a leader asked for"),
             messages_shed: telemetry

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tokio::{runtime::Handle, time::Instant};
 
 /// In each direction. Received bytes are written to the disk that the log syncs on.
-const BYTES_PER_SECOND: u64 = 80_000_000;
+const BYTES_PER_SECOND: f64 = 64_000_000.0;
 /// Makes a flood of tiny snapshots count for the work that installing each one causes.
 const BYTES_PER_SNAPSHOT: usize = 24_000;
 
@@ -36,6 +36,13 @@ impl Snapshots {
         }
     }
 
+    /// Lets snapshots have only this fraction of their bandwidth.
+    pub(crate) fn set_share(&self, share: f64) {
+        for pacer in [&self.sending, &self.receiving] {
+            pacer.0.lock().bytes_per_second = BYTES_PER_SECOND * share;
+        }
+    }
+
     /// Gives up a received copy, without making the caller wait for the store.
     pub(crate) fn discard(&self, state: &State, group: GroupId, copy: CopyId) {
         let state = state.clone();
@@ -43,8 +50,11 @@ impl Snapshots {
     }
 }
 
-struct Pacer {
-    booked_until: Mutex<Instant>,
+struct Pacer(Mutex<Pace>);
+
+struct Pace {
+    bytes_per_second: f64,
+    booked_until: Instant,
 }
 
 impl Pacer {
@@ -52,16 +62,16 @@ impl Pacer {
     const SLACK: Duration = Duration::from_millis(4);
 
     fn new() -> Pacer {
-        Pacer { booked_until: Mutex::new(Instant::now()) }
+        Pacer(Mutex::new(Pace { bytes_per_second: BYTES_PER_SECOND, booked_until: Instant::now() }))
     }
 
     async fn spend(&self, bytes: usize) {
         let now = Instant::now();
         let until = {
-            let mut booked = self.booked_until.lock();
-            *booked = (*booked).max(now - Self::SLACK)
-                + Duration::from_nanos(bytes as u64 * 1_000_000_000 / BYTES_PER_SECOND);
-            *booked
+            let mut pace = self.0.lock();
+            let length = Duration::from_secs_f64(bytes as f64 / pace.bytes_per_second);
+            pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
+            pace.booked_until
         };
         if until > now {
             tokio::time::sleep_until(until).await;
