@@ -3,12 +3,14 @@
 //! Credits keep every later queue short by construction. As the node fills, the heaviest users meet
 //! a limit first: busy groups, then the connections with the most in flight, and only then everyone.
 
+mod demand;
 mod heat;
 mod occupancy;
 mod pressure;
 #[cfg(test)]
 mod tests;
 
+use demand::Demand;
 use heat::Heat;
 use occupancy::Occupancy;
 use pressure::Pressure;
@@ -133,6 +135,7 @@ impl Holdings {
 pub(crate) struct Admission {
     credits: Credits,
     heat: Heat,
+    demand: Demand,
     pressure: Pressure,
     occupancy: Occupancy,
     bytes: u64,
@@ -146,6 +149,7 @@ impl Admission {
         Admission {
             credits,
             heat: Heat::new(now),
+            demand: Demand::new(now),
             pressure: Pressure::new(credits.target_delay, now),
             occupancy: Occupancy::new(now),
             bytes: 0,
@@ -160,6 +164,7 @@ impl Admission {
         let Applicant { connection, group, account, charge } = applicant;
         self.pressure.advance(now);
         self.occupancy.advance(now);
+        self.demand.add(connection, now);
         let heat = self.heat.add(group, account, charge, now);
         let backlogged = heat > BACKLOGGED_HEAT;
         self.check_group(&applicant, backlogged)?;
@@ -230,8 +235,14 @@ impl Admission {
         {
             return Err(Busy::Node);
         }
+        let held = self.connection_places.of(connection);
         let share = self.connection_places.even_share(window, connection).max(1);
-        if occupied >= window && self.connection_places.of(connection) >= share {
+        let may_burst = || {
+            held < 4 * share
+                && occupied * 16 < self.credits.node_requests * 15
+                && self.demand.is_modest(connection)
+        };
+        if occupied >= window && held >= share && !may_burst() {
             return Err(Busy::HeavyConnection);
         }
         Ok(())
