@@ -33,6 +33,8 @@ pub(crate) struct Seat {
     pub leader: u32,
     pub relation: Relation,
     pub fill_bytes: usize,
+    /// Whether the wave moves it, so that it may get another leader.
+    pub moves: bool,
 }
 
 #[derive(Debug)]
@@ -67,10 +69,17 @@ impl Plan {
         let (wave, fills) = picker.pick_wave(scenario.wave)?;
 
         let base_fill = base_fill_bytes(scenario);
+        let moving: HashSet<u64> = wave.iter().copied().collect();
         let seat = |group, fill_bytes: usize| {
             let span = span_of(map, group);
             let relation = relation(span, stressed);
-            Seat { group, leader: span.nodes[0], relation, fill_bytes: fill_bytes.max(base_fill) }
+            Seat {
+                group,
+                leader: span.nodes[0],
+                relation,
+                fill_bytes: fill_bytes.max(base_fill),
+                moves: moving.contains(&group),
+            }
         };
         let (nodes, stride) = share.leaders(&leaders);
         let led_here = map.spans.iter().filter(|span| nodes.contains(&span.nodes[0]));

@@ -78,8 +78,7 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
     let nodes = conductor.monitor.finish().await;
 
     eprintln!("reading back");
-    let is_special =
-        |index: usize| index >= plan.quiet || plan.wave.contains(&plan.seats[index].group);
+    let is_special = |index: usize| index >= plan.quiet || plan.seats[index].moves;
     Ok(Record {
         checks: audit(&books, &target, is_special).await,
         scenario: scenario.clone(),

@@ -94,7 +94,10 @@ impl Recorder {
     ) {
         let series = match to {
             SeriesChoice::ByRelation([led, followed, strange]) => {
-                if let Fate::Served(latency) = fate {
+                // A group that has moved away would hide its first leader's silence.
+                if let Fate::Served(latency) = fate
+                    && !seat.moves
+                {
                     let at_ms = self.timeline.ms(due + latency);
                     self.gaps.lock().entry(seat.leader).or_default().close(at_ms);
                 }
