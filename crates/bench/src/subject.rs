@@ -186,12 +186,13 @@ impl Subject {
         }
     }
 
-    /// Returns only once a local node exits unasked.
+    /// Returns only once a local node exits unasked. A crash is never asked for.
     pub(crate) async fn crash(&self) -> anyhow::Error {
         loop {
             if let Ok(local) = self.local()
                 && let Err(error) = local.lock().await.check_alive()
-                && !matches!(&error, Error::Exited { node, .. } if self.retiring.lock().contains(node))
+                && !matches!(&error, Error::Exited { node, status, .. }
+                    if self.retiring.lock().contains(node) && status.code().is_some())
             {
                 return error.into();
             }

@@ -37,6 +37,12 @@ async fn honest_answers_and_refusals_are_accepted() {
 }
 
 #[tokio::test]
+async fn a_posting_in_doubt_may_commit_during_the_audit_but_not_in_part() {
+    assert!(!is_caught(Fault::CommitsLate).await);
+    assert!(is_caught(Fault::CommitsInPart).await);
+}
+
+#[tokio::test]
 async fn a_forgotten_posting_is_caught() {
     assert!(is_caught(Fault::ForgetsPosting).await);
 }

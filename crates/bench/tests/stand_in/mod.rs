@@ -24,6 +24,10 @@ pub(crate) enum Fault {
     None,
     /// Allowed.
     Refuses,
+    /// Allowed: its outcome is unknown, and it commits just after the account is next read.
+    CommitsLate,
+    /// Its outcome is unknown, and it leaves its entry but not its addition.
+    CommitsInPart,
     ForgetsPosting,
     ForgetsEntries,
     AppliesRefused,
@@ -49,6 +53,7 @@ struct State {
 struct Account {
     balance: u64,
     entries: HashMap<Bytes, Bytes>,
+    late: Vec<Kind>,
 }
 
 /// Serves until the runtime ends, and returns its address.
@@ -75,17 +80,26 @@ impl StandIn {
             is_preloaded && request.writes() && state.postings.is_multiple_of(FAULT_PERIOD);
         let fault = if strikes { self.fault } else { Fault::None };
 
+        let is_read = !request.writes();
         let stored = state.accounts.entry(request.account).or_default();
         let mut account = stored.clone();
         let kinds = request.ops.into_iter().filter_map(|op| op.kind);
         let results = kinds.map(|kind| account.run(kind, fault)).collect();
         let version = account.balance;
+        if is_read {
+            for kind in std::mem::take(&mut account.late) {
+                account.run(kind, Fault::None);
+            }
+        }
         if !matches!(fault, Fault::Refuses | Fault::ForgetsPosting) {
             *stored = account;
         }
         let outcome = match fault {
             Fault::Refuses | Fault::AppliesRefused => {
                 Outcome::Refusal(Refusal::new(Reason::Busy, ""))
+            }
+            Fault::CommitsLate | Fault::CommitsInPart => {
+                Outcome::Refusal(Refusal::new(Reason::OutcomeUnknown, ""))
             }
             _ => Outcome::Done(Done { results }),
         };
@@ -100,7 +114,11 @@ impl StandIn {
 impl Account {
     fn run(&mut self, kind: Kind, fault: Fault) -> OpResult {
         let value = match kind {
-            Kind::Add(_) => {
+            _ if fault == Fault::CommitsLate => {
+                self.late.push(kind);
+                None
+            }
+            Kind::Add(_) if fault != Fault::CommitsInPart => {
                 self.balance += if fault == Fault::AddsTwice { 2 } else { 1 };
                 Some(self.balance.to_string().into())
             }
