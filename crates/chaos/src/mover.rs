@@ -59,7 +59,12 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
     let mut asked_before = false;
     while !waiting.is_empty() {
         let node = run.routing.any_node(random);
+        let unreported = waiting.len();
         let error = ask(run, node, &request, &mut waiting).await.err();
+        if waiting.len() < unreported {
+            // Its map shows what it has reported. An older one would pass for a repair.
+            run.learn_map(node).await;
+        }
         if let Some(status) = error.filter(is_refusal) {
             run.note(format_args!("the move of {groups:?} was refused: {}", status.message()));
             if asked_before {

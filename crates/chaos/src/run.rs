@@ -109,6 +109,16 @@ impl Run {
         self.findings.lock().count(name, amount);
     }
 
+    /// Adopts the map of node `id`, if it answers with a newer one.
+    pub(crate) async fn learn_map(&self, id: u32) {
+        if let Some(node) = self.nodes.get(id)
+            && let Ok(map) = node.map().await
+        {
+            self.nodes.learn(&map);
+            self.routing.offer(map);
+        }
+    }
+
     pub(crate) fn report(&self, kind: Violation, detail: impl Display) {
         self.say(format_args!("VIOLATION: {kind}: {detail}"));
         let detail = format!("at {:.3} s, {detail}", self.start.elapsed().as_secs_f64());

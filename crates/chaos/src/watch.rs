@@ -90,11 +90,8 @@ async fn question(run: &Run, id: u32, groups: Vec<u64>) -> Option<Vec<Sighting>>
     let sent = run.now();
     let status = node.status(groups).await.ok()?;
     let ended = run.now();
-    if status.map_version > run.routing.map().version
-        && let Ok(map) = node.map().await
-    {
-        run.nodes.learn(&map);
-        run.routing.offer(map);
+    if status.map_version > run.routing.map().version {
+        run.learn_map(id).await;
     }
     run.count("roles asked of removed replicas", status.described.len());
     let active = |replica: &ReplicaStatus| !matches!(replica.role(), Role::Removed | Role::Absent);

@@ -6,7 +6,7 @@ use crate::{
     oracle::Deposit,
     simulation::Simulation,
 };
-use quillmark_model::{DIRECTORY, Data, GroupId, NodeId, ReplicaId};
+use quillmark_model::{DIRECTORY, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_placement::{Command, Map, REPLICAS, Standing};
 use quillmark_replica::{Role, Status};
 use std::sync::Arc;
@@ -81,8 +81,25 @@ impl Simulation {
         }
         let is_retired = |replica: ReplicaId| self.machines[replica.node() as usize - 1].retired;
         if self.dead.is_some() || map.is_some_and(|map| self.void_replicas(&map).any(is_retired)) {
-            self.nodes().for_each(|node| self.release(node));
+            for node in self.nodes() {
+                if self.waits_only_in_vain(node) {
+                    self.release(node);
+                }
+            }
         }
+    }
+
+    /// Whether each group that waits on `node` has a member that will never answer. Any other wait
+    /// must end by itself, and a release would hide that it did not.
+    fn waits_only_in_vain(&self, node: NodeId) -> bool {
+        let view = self.running(node).and_then(|process| process.view.as_ref());
+        let is_gone = |replica: ReplicaId| {
+            self.dead == Some(replica.node()) || self.machines[replica.node() as usize - 1].retired
+        };
+        view.is_some_and(|view| {
+            let waiting = self.scenario.all_groups().filter(|&group| !view.vouched(group));
+            waiting.filter_map(|group| view.assignment(group)).all(|it| it.replicas().any(is_gone))
+        })
     }
 
     /// Whether `dead` is the only loss, and enough nodes are left to make up for it.

@@ -1,6 +1,9 @@
 //! The cluster grows, shrinks, is repaired and is restarted, under a load that never fails.
 
-use crate::harness::{Cluster, GROUPS, Load, Move, PATIENCE, quillmark, run, until};
+use crate::harness::{
+    Cluster, GROUPS, Load, Move, PATIENCE, account_in, pipeline, quillmark, request, run, until,
+};
+use quillmark_client::{NodeConnection, Op};
 
 const REPLICAS: u64 = 3 * GROUPS;
 
@@ -90,7 +93,7 @@ async fn a_change_that_cannot_be_made_is_refused_with_a_reason() {
 #[tokio::test]
 async fn a_node_that_stays_down_is_replaced_and_cannot_return_as_itself() {
     let mut cluster = Cluster::start_with(4, &["--repair-after=3s"]).await;
-    let load = Load::everywhere(&cluster);
+    let (load, account) = (Load::everywhere(&cluster), account_in(cluster.group_led_by(1), "a"));
     load.advance().await;
     cluster.kill(1).await;
     for node in 2..=4 {
@@ -102,7 +105,15 @@ async fn a_node_that_stays_down_is_replaced_and_cannot_return_as_itself() {
     // It comes back with none of its old replicas, and is given new ones like any newcomer.
     cluster.shell("cluster pause-rebalancer").await.succeeds();
     cluster.nodes.restart(1).await.unwrap();
-    until("node 1 rejoins", async || standing(&cluster, 2, 1).await == "active").await;
+    until("node 1 rejoins", async || {
+        if let Ok(node) = NodeConnection::open(&cluster.address(1), None).await
+            && let Ok(reply) = pipeline(&node, request(&account, [Op::get("key")])).await
+        {
+            assert!(reply.refusal().is_some(), "its old self answered: {reply:?}");
+        }
+        standing(&cluster, 2, 1).await == "active"
+    })
+    .await;
     cluster.await_votes(1, 0).await;
     assert_eq!(cluster.status(1, &[]).await.replicas, 0);
     cluster.shell("cluster resume-rebalancer").await.succeeds();

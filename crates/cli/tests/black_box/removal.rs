@@ -14,6 +14,18 @@ async fn assert_refuses(cluster: &Cluster, node: u32, group: u64) {
     }
 }
 
+/// Also when `node` starts alone, with nobody to remind it.
+async fn assert_refuses_through_restarts(cluster: &mut Cluster, node: u32, group: u64) {
+    assert_refuses(cluster, node, group).await;
+    cluster.nodes.kill_all().await.unwrap();
+    cluster.nodes.restart(node).await.unwrap();
+    until("the node listens", async || cluster.client.node(node).await.is_ok()).await;
+    until("the node knows", async || cluster.role(node, group).await == Role::Removed).await;
+    assert_refuses(cluster, node, group).await;
+    cluster.restart_all().await;
+    assert_refuses(cluster, node, group).await;
+}
+
 async fn await_cleanup(cluster: &Cluster, node: u32) {
     until("cleanup is done", async || cluster.status(node, &[]).await.cleanups_pending == 0).await;
 }
@@ -23,20 +35,13 @@ async fn a_removed_replica_stays_removed_after_a_restart() {
     let mut cluster = Cluster::start_with(4, &["--inject-delete-delay=1h"]).await;
     let group = cluster.group_led_by(1);
     cluster.client.put(account_in(group, "a"), "key", "value").await.unwrap();
-    // A replica that arrived as a snapshot is sure to have its data on disk.
+    // A founding replica follows from the map, and may have nothing on disk but its log.
     Move::new(&[group], 1, 4).finish(&cluster).await;
+    assert_refuses_through_restarts(&mut cluster, 1, group).await;
+
+    // One that arrived as a snapshot is sure to have its data there still.
     Move::new(&[group], 4, 1).finish(&cluster).await;
-    assert_refuses(&cluster, 4, group).await;
-
-    // That data is still there, and there is nobody to remind the node.
-    cluster.nodes.kill_all().await.unwrap();
-    cluster.nodes.restart(4).await.unwrap();
-    until("node 4 listens", async || cluster.client.node(4).await.is_ok()).await;
-    until("node 4 knows", async || cluster.role(4, group).await == Role::Removed).await;
-    assert_refuses(&cluster, 4, group).await;
-
-    cluster.restart_all().await;
-    assert_refuses(&cluster, 4, group).await;
+    assert_refuses_through_restarts(&mut cluster, 4, group).await;
     assert_eq!(cluster.status(4, &[]).await.cleanups_pending, 1);
     assert_eq!(cluster.client.get(account_in(group, "a"), "key").await.unwrap().unwrap(), "value");
 }
