@@ -5,6 +5,7 @@ Figures are as measured at the commits named, not kept up to date.
 
 - [admission.md](admission.md): what to let in, so that no queue forms in front of a quiet write.
 - [baseline.md](baseline.md): the first version that ran the storm, against which later ones are timed.
+- [changed-tests.md](changed-tests.md): tests that were changed after they failed, and whether they still are as strict.
 - [checking-benchmark-answers.md](checking-benchmark-answers.md): checking every answer without keeping a history.
 - [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
 - [client.md](client.md): one task for a lane, and how a client notices a silent leader.

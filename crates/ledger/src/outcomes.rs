@@ -1,8 +1,8 @@
 //! What makes a resent write run at most once.
 //!
-//! An outcome is kept until an entry's timestamp passes its deadline. From then on every request
-//! with that deadline or an earlier one is refused, so a wrong clock can cost a refusal but never a
-//! second run.
+//! An outcome is kept at least until an entry's timestamp passes its deadline. Once it is forgotten,
+//! every request with that deadline or an earlier one is refused, so a wrong clock can cost a refusal
+//! but never a second run.
 //!
 //! A quiet group's few outcomes ride in its summary. A busy group spills each entry's outcomes into
 //! one record, and finds them again through an index in memory.

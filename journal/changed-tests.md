@@ -1,0 +1,28 @@
+# Tests that were changed after they failed
+
+Such a change can hide a bug, so each was read again by someone who had not made it. Was the test
+really wrong, and is its replacement as strict? None hid a breach of safety. Five were looser than
+they had to be, and were tightened.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The benchmark's audit compares a balance only between equal versions. e01cc3a | Yes. A posting in doubt may commit between the two reads. A stand-in that does so now fails the old audit and passes the new. The 16 accounts that first failed were not examined again. | Yes. A posting that commits only in part is still caught, which is now tested too. |
+| Clients are kept off the proxies. f2fa4a9, 0ca32e8 | Yes. A client with the isolated node's map was cut off from every healthy node. | Yes for these tests, which forward nothing. Forwarded requests cross their cuts, and only `quillmark chaos` stops those too. |
+| `Removals::follow_group` excuses a removal that a repair has undone. 5666d3b | Yes. A repair can come before the report. | **No.** A map from before the move looked the same, and struck a good removal off the record. The mover now fetches the map of the node that reported it. If that fails, the gap remains. |
+| `--tls` is followed by its directory. ac4cba6 | Yes. The harness put its own flags between them. | Yes. |
+| A paused node must have stopped; a node's replicas are counted, not assumed; large fills are not paced. e533815 | The first two were. Pacing only made the fills slow: they pass with it too. | Yes. Catching up now also asserts whether it took a snapshot. |
+| The removed replica is one that arrived as a snapshot. e533815 | In part. Only such a replica is sure to have data that awaits cleanup. | **No.** It dropped the founding replica, which a restart derives from the map. Both are tested now. |
+| A node that was given up on returns empty, and is not refused. e533815 | Yes. Only a retired node is refused, and that is still tested. | **No.** Nothing asked its old self for data. It is now sent reads while it returns. |
+| A dead node with no replica need not be given up on. a1ebda0 | Yes. There is nothing to repair. | Yes, but it marks a real limit: a move of a dead node's last replicas is acknowledged only once the node returns or is retired. |
+| The simulator's operator also releases nodes that wait for a retired one. a1ebda0 | Yes. That wait is the documented one. | **No.** It released every waiting node, which would hide a wait that was stuck. Now each waiting group must have a member that is gone. Seeds 0 to 9,999 pass. |
+| The simulator allows a late refusal, and does not demand it. 7d9ca41 | Yes. The contract leaves that open. | Yes. The ledger says which requests it refuses, but the oracle bounds that by itself, and the planted second run is still caught. |
+| A benchmark lets retiring nodes exit. 21a168b | Yes. | **No.** It excused their crashes too. Death by a signal now fails the run. |
+
+## The benchmarks' bars
+
+No bar was ever lowered. Two scenarios asked less than they were meant to, and now ask more:
+`slow-disk` forbids flapping from the start and judges all quiet groups once relieved, and
+`grow-shrink` judges every second.
+
+Two gaps remain. `storm` excuses every hand-over, since it cannot tell which were for moves. In
+`cut-off` the clients can still reach the isolated node, and so are told to go elsewhere.
