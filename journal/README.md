@@ -10,6 +10,7 @@ Figures are as measured at the commits named, not kept up to date.
 - [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
 - [client.md](client.md): one task for a lane, and how a client notices a silent leader.
 - [independent-check.md](independent-check.md): the promises, checked under faults by a second recorder and checker.
+- [founding-crowd.md](founding-crowd.md): how 2,000 nodes drowned their founder, and the cure.
 - [liveness.md](liveness.md): heartbeats between nodes and paced reviews, in place of ticks.
 - [log-stream.md](log-stream.md): one log stream with checkpoints, not a region for each replica.
 - [old-disks.md](old-disks.md): how a wiped or rolled-back disk is caught, and when it is not.

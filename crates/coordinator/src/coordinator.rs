@@ -93,7 +93,7 @@ impl Coordinator {
             unfounded: keeper.durable().is_none().then(unfounded),
             keeper,
             addresses,
-            gossip: Gossip::new(node, boot),
+            gossip: Gossip::new(node, boot, settings.file.nodes.len(), now),
             petitioner: Petitioner::new(node, location, repair_after, Errands::new(boot)),
             steward: Steward::default(),
             publisher: Publisher::new(node),

@@ -17,6 +17,8 @@ use std::{
 };
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// Dialing thousands at once makes every dial time out. The rest are surveyed when they ask for a map.
+const SURVEYED_AT_ONCE: usize = 32;
 /// For how long a survey shows that the founder is at work, or a note that a cluster exists.
 const MEMORY: Duration = Duration::from_secs(2);
 
@@ -146,7 +148,9 @@ impl Unfounded {
         }
         if now >= self.next_survey {
             self.next_survey = now + SURVEY_INTERVAL;
-            self.missing.iter().for_each(|&node| self.survey(node, outbox));
+            for &node in self.missing.iter().take(SURVEYED_AT_ONCE) {
+                self.survey(node, outbox);
+            }
         }
         None
     }

@@ -18,6 +18,9 @@ const PATIENCE: Duration = Duration::from_millis(200);
 const EAGER_POLL: Duration = Duration::from_millis(250);
 /// How often any node does, since failures can cut a set of neighbours off from the rest.
 const ROUTINE_POLL: Duration = Duration::from_secs(10);
+/// In a large cluster each node asks less often, so that all together ask once in this time. Before
+/// the founding they all ask the same node, which must not drown.
+const POLL_SPACING: Duration = Duration::from_millis(8);
 const DELTAS_PER_NOTE: usize = 32;
 /// Whole maps go out at about 10 MB a second, so that a crowd of askers turns to each other.
 const WHOLE_MAP_BYTES_PER_MICROSECOND: u64 = 10;
@@ -31,17 +34,24 @@ pub(crate) struct Gossip {
     /// When the fetch in flight was sent, and from which version.
     asked: Option<(Moment, MapVersion)>,
     polled_at: Option<Moment>,
+    /// Keeps the nodes of a large cluster that start together from asking together.
+    first_poll: Moment,
+    eager_poll: Duration,
     poll_cursor: u64,
     sending_until: Moment,
 }
 
 impl Gossip {
-    pub(crate) fn new(node: NodeId, boot: BootId) -> Gossip {
+    pub(crate) fn new(node: NodeId, boot: BootId, nodes: usize, now: Moment) -> Gossip {
+        let eager_poll = EAGER_POLL.max(POLL_SPACING * nodes as u32);
+        let stagger = (eager_poll - EAGER_POLL) * (boot.0 % 1024) as u32 / 1024;
         Gossip {
             node,
             lead: None,
             asked: None,
             polled_at: None,
+            first_poll: now + stagger,
+            eager_poll,
             poll_cursor: boot.0,
             sending_until: Moment(0),
         }
@@ -72,8 +82,8 @@ impl Gossip {
 
     /// Whether it is time to ask on the off chance.
     pub(crate) fn should_poll(&mut self, eager: bool, now: Moment) -> bool {
-        let interval = if eager { EAGER_POLL } else { ROUTINE_POLL };
-        let due = self.polled_at.is_none_or(|at| now - at >= interval);
+        let interval = if eager { self.eager_poll } else { self.eager_poll.max(ROUTINE_POLL) };
+        let due = self.polled_at.map_or(now >= self.first_poll, |at| now - at >= interval);
         if due {
             self.polled_at = Some(now);
         }

@@ -37,6 +37,17 @@ fn a_large_cluster_is_founded_and_then_asks_nothing_of_its_directory() {
 }
 
 #[test]
+fn a_crowd_that_waits_for_the_founding_leaves_the_founder_in_peace() {
+    const NODES: u32 = 500;
+    let mut cluster = Cluster::new(file(NODES, 3_000), 0);
+    (1..NODES).for_each(|node| cluster.start(node));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.waiting(1).contains("start node 500"), "{}", cluster.waiting(1));
+    let sent = cluster.process(1).unwrap().coordinator.counts().notes_sent;
+    assert!(sent < 10 * 200, "the founder sent {sent} notes");
+}
+
+#[test]
 fn files_that_disagree_found_nothing() {
     let mut cluster = Cluster::new(file(3, 60), 0);
     cluster.host(3).file = file(3, 61);

@@ -1,0 +1,22 @@
+# A crowd at the founder's door
+
+**The problem.** 2,000 nodes, twenty on each of 100 one-core machines, had not founded a cluster after two
+minutes (6095a07). The simulator had founded as many in 510 ms, but its network has no limits.
+
+A node without a map asked the founder for one four times a second, and was answered with a survey each time:
+8,000 notes a second each way. The founder also dialed all 2,000 at once. Its machine had no idle time and a
+load average of 53, 1,810 of its dials timed out, and each was tried again at once. Meanwhile every
+waiting node opened four connections a second to others, on the off chance that they had a map.
+
+| Option | Why not |
+|---|---|
+| Survey through a tree | The founder must hear every node's promise itself, or founding twice becomes possible |
+| Back off from 250 ms | The first seconds are the worst, and stay as they were |
+| Longer timeouts for a dial | The founder would still get more notes than it can read |
+| Ask less often the longer `cluster.toml` is | Chosen |
+
+All nodes together now ask 125 times a second, each starting at a random moment, and the founder itself calls on
+only 32 at a time. The map then spreads with heartbeats, as edits do. Up to 31 nodes nothing changes.
+
+**The price.** Founding 2,000 nodes takes about 16 s even on a perfect network. A node of such a cluster that
+comes back to find all its neighbours gone also asks only every 16 s. The results are in [docs/scale.md](../docs/scale.md).
