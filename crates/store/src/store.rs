@@ -84,13 +84,13 @@ impl Store {
         self.state.clone()
     }
 
-    /// Starts the log's thread. Panics if called twice.
+    /// Starts the log's threads. Panics if called twice.
     pub fn start_log<T: Send + 'static>(&self, sink: impl Sink<T>) -> Log<T> {
         let writer = self.writer.lock().take().expect("the log is started only once");
-        let (log, thread) = writer.start(sink);
+        let (log, threads) = writer.start(sink);
         let handle = log.clone();
         *self.close_log.lock() = Some(Box::new(move || handle.close()));
-        self.threads.lock().push(thread);
+        self.threads.lock().extend(threads);
         log
     }
 

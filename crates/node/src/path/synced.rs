@@ -23,11 +23,11 @@ pub(crate) struct Synced {
 }
 
 impl Sink<AfterSync> for Synced {
-    fn witnesses(&mut self) -> Vec<Witness> {
+    fn witnesses(&self) -> Vec<Witness> {
         self.gate.take_changed()
     }
 
-    fn synced(&mut self, done: Vec<AfterSync>) {
+    fn synced(&self, done: Vec<AfterSync>) {
         let mut messages = Vec::with_capacity(done.len());
         for waiting in done {
             match waiting {

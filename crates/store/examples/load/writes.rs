@@ -32,11 +32,11 @@ struct Batch {
 struct Appliers(Vec<Sender<Batch>>);
 
 impl Sink<Batch> for Appliers {
-    fn witnesses(&mut self) -> Vec<Witness> {
+    fn witnesses(&self) -> Vec<Witness> {
         Vec::new()
     }
 
-    fn synced(&mut self, done: Vec<Batch>) {
+    fn synced(&self, done: Vec<Batch>) {
         let synced = Instant::now();
         for batch in done {
             let shared = HOT_GROUPS + batch.group % (APPLY_THREADS - HOT_GROUPS);

@@ -1,4 +1,4 @@
-//! One log for all groups: a queue, a thread that syncs it, and the files underneath.
+//! One log for all groups: a queue, threads that sync it, and the files underneath.
 
 mod commit;
 mod disk;
@@ -45,14 +45,14 @@ pub struct Job<T> {
     pub then: T,
 }
 
-/// The log's owner. It is called on the log's thread, so every microsecond here delays the next sync.
-pub trait Sink<T>: Send + 'static {
+/// The log's owner. It is called on the log's threads, so every microsecond here delays later jobs.
+pub trait Sink<T>: Send + Sync + 'static {
     /// The witnesses that changed since the last call. It is called once the jobs of a sync are
     /// fixed, and the answer is stored in that sync.
-    fn witnesses(&mut self) -> Vec<Witness>;
+    fn witnesses(&self) -> Vec<Witness>;
 
     /// These jobs are durable. Those of one group, and all values, come in the order submitted.
-    fn synced(&mut self, done: Vec<T>);
+    fn synced(&self, done: Vec<T>);
 }
 
 /// How well the log's disk is doing.

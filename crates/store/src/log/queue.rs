@@ -3,7 +3,7 @@
 use super::Job;
 use quillmark_model::Urgency;
 use rustc_hash::FxHashSet;
-use std::time::Instant;
+use std::{collections::VecDeque, time::Instant};
 
 /// Quiet jobs wait for every byte in their sync, so the others get only this much of one.
 const BACKLOG_BYTES_PER_SYNC: usize = 256 << 10;
@@ -18,13 +18,13 @@ pub(super) struct Queue<T> {
     waiting: Vec<Waiting<T>>,
     /// Whether a sync should start at once, because not all of `waiting` is lazy.
     urgent: bool,
-    /// When the oldest job of the sync under way was submitted.
-    syncing: Option<Instant>,
+    /// When the oldest job of each sync under way was submitted.
+    syncing: VecDeque<Instant>,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Queue<T> {
-        Queue { waiting: Vec::new(), urgent: false, syncing: None }
+        Queue { waiting: Vec::new(), urgent: false, syncing: VecDeque::new() }
     }
 }
 
@@ -52,12 +52,19 @@ impl<T> Queue<T> {
         };
         let taken: Vec<_> = self.waiting.extract_if(.., goes).collect();
         self.urgent = !self.waiting.is_empty();
-        self.syncing = taken.first().map(|waiting| waiting.submitted);
+        self.syncing.push_back(taken.first().expect("a sync has a job").submitted);
         taken
     }
 
-    pub(super) fn end_sync(&mut self) {
-        self.syncing = None;
+    /// Ends the oldest sync. Returns whether it was the only one.
+    pub(super) fn end_sync(&mut self) -> bool {
+        self.syncing.pop_front();
+        self.is_idle()
+    }
+
+    /// Whether no sync is under way.
+    pub(super) fn is_idle(&self) -> bool {
+        self.syncing.is_empty()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -69,6 +76,6 @@ impl<T> Queue<T> {
     }
 
     pub(super) fn oldest_unsynced(&self) -> Option<Instant> {
-        self.syncing.or(self.waiting.first().map(|waiting| waiting.submitted))
+        self.syncing.front().copied().or(self.waiting.first().map(|waiting| waiting.submitted))
     }
 }

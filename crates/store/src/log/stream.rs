@@ -2,7 +2,7 @@
 
 use super::{
     Commit,
-    disk::{Disk, Faults, UnreadEnd},
+    disk::{ActiveFile, Disk, Faults, UnreadEnd, Unsynced},
     inspection,
     spares::Spares,
 };
@@ -39,6 +39,8 @@ impl MessageExt for Envelope {
 
 pub(crate) struct Stream {
     engine: Engine<Disk>,
+    active: ActiveFile,
+    pub(super) syncs_in_flight: usize,
     pub(crate) store: StoreId,
     pub(crate) spares: Arc<Spares>,
     pub(super) faults: Arc<Faults>,
@@ -59,7 +61,10 @@ impl Stream {
             Some(_) => {}
         }
         let (faults, unread_end) = (Arc::new(Faults::default()), UnreadEnd::default());
+        let (active, syncs_in_flight) = (ActiveFile::default(), options.syncs_in_flight);
         let disk = Disk {
+            active: Arc::clone(&active),
+            syncs_in_flight,
             spares: Arc::clone(&spares),
             faults: Arc::clone(&faults),
             file_bytes: options.log_file_bytes,
@@ -68,10 +73,18 @@ impl Stream {
         };
         let engine = Engine::open_with_file_system(config(&path, options), Arc::new(disk))?;
         let (cut_wanted, cut_made) = Default::default();
-        let stream =
-            Stream { engine, store: directory.store, spares, faults, cut_wanted, cut_made };
+        let stream = Stream {
+            engine,
+            active,
+            syncs_in_flight,
+            store: directory.store,
+            spares,
+            faults,
+            cut_wanted,
+            cut_made,
+        };
         if directory.is_new {
-            stream.append(1, Commit::default().encode(stream.store, 1));
+            stream.append(1, Commit::default().encode(stream.store, 1)).sync(0);
         }
         if let Some((file, offset)) = unread_end.lock().take() {
             inspection::check_unread_end(&file, offset, stream.store, stream.last())?;
@@ -96,8 +109,8 @@ impl Stream {
         commit.ok_or_else(|| OpenError::damaged("the log comes from another disk"))
     }
 
-    /// Writes and syncs an encoded commit. Only one thread may append.
-    pub(crate) fn append(&self, index: u64, commit: Bytes) {
+    /// Writes an encoded commit. Only one thread may append at a time.
+    pub(super) fn append(&self, index: u64, commit: Bytes) -> Unsynced {
         let mut batch = LogBatch::default();
         let entry = Entry { index, data: commit, ..Entry::default() };
         batch.add_entries::<Envelope>(REGION, &[entry]).or_fatal("write the log");
@@ -105,8 +118,9 @@ impl Stream {
         if cut != 0 {
             batch.add_command(REGION, Command::Compact { index: cut });
         }
-        self.engine.write(&mut batch, true).or_fatal("write the log");
+        self.engine.write(&mut batch, false).or_fatal("write the log");
         self.cut_made.fetch_max(cut, Relaxed);
+        Unsynced(self.active.lock().clone().expect("the engine has a file to append to"))
     }
 
     /// Lets the commits before `index` go. It rides on the next append, and costs no sync.

@@ -1,11 +1,16 @@
-//! The thread that syncs the log. Quiet writes wait for all that it does.
+//! The threads that write and sync the log. Quiet writes wait for all that they do.
+//!
+//! With one sync at a time, a job first waits out the sync under way, and so takes up to two.
+//! Here commits are written in turn and finished in turn, but their syncs overlap.
 
-use super::{Commit, Log, Shared, Sink, Stream};
+use super::{Commit, Log, Shared, Sink, Stream, disk::Unsynced};
 use crate::{
     checkpoint::Backlog,
     signal::{self, Signal},
     state::State,
 };
+use bytes::Bytes;
+use parking_lot::Mutex;
 use quillmark_model::Urgency;
 use quillmark_telemetry::{Stage, Telemetry};
 use std::{
@@ -19,6 +24,8 @@ use std::{
 
 /// How long lazy jobs wait for a sync to ride on.
 const LAZY_WAIT: Duration = Duration::from_millis(5);
+/// Syncs closer together than this cost more in small batches than they save in waiting.
+const LEAST_STAGGER: Duration = Duration::from_micros(450);
 const RECENT_SYNCS: usize = 9;
 
 pub(crate) struct Writer {
@@ -26,10 +33,34 @@ pub(crate) struct Writer {
     state: State,
     backlog: Arc<Backlog>,
     telemetry: Arc<Telemetry>,
-    /// The index of the last commit.
+    /// Held by the thread that is to write the next commit.
+    written: Mutex<Written>,
+    finished: Signal<Finished>,
+}
+
+/// The last commit that was written.
+struct Written {
     index: u64,
     syncs: u64,
+    at: Instant,
+}
+
+/// The last commit whose jobs have been told that they are durable.
+#[derive(Default)]
+struct Finished {
+    index: u64,
     recent_micros: [u64; RECENT_SYNCS],
+}
+
+/// A commit between its write and its finish.
+struct InFlight<T> {
+    index: u64,
+    syncs: u64,
+    encoded: Bytes,
+    started: Instant,
+    bytes: usize,
+    waits: Vec<(Urgency, Instant)>,
+    done: Vec<T>,
 }
 
 impl Writer {
@@ -41,31 +72,50 @@ impl Writer {
         syncs: u64,
     ) -> Writer {
         let index = stream.last();
-        Writer { stream, state, backlog, telemetry, index, syncs, recent_micros: [0; RECENT_SYNCS] }
+        let written = Mutex::new(Written { index, syncs, at: Instant::now() });
+        let finished = Signal::<Finished>::default();
+        finished.lock().index = index;
+        Writer { stream, state, backlog, telemetry, written, finished }
     }
 
     pub(crate) fn start<T: Send + 'static>(
-        mut self,
-        mut sink: impl Sink<T>,
-    ) -> (Log<T>, JoinHandle<()>) {
+        self,
+        sink: impl Sink<T>,
+    ) -> (Log<T>, Vec<JoinHandle<()>>) {
         let shared = Arc::new(Shared {
             queue: Signal::default(),
             faults: Arc::clone(&self.stream.faults),
             queued_bytes: AtomicUsize::new(0),
-            syncs: AtomicU64::new(self.syncs),
+            syncs: AtomicU64::new(self.written.lock().syncs),
             recent_sync_micros: AtomicU64::new(0),
         });
-        let log = Log { shared: Arc::clone(&shared) };
-        let thread = signal::spawn("log", move || {
-            // Or an injected delay would be 50 µs longer than asked for.
-            #[cfg(target_os = "linux")]
-            let _ = nix::sys::prctl::set_timerslack(1);
-            while self.sync_once(&shared, &mut sink).is_some() {}
-        });
-        (log, thread)
+        let (writer, sink) = (Arc::new(self), Arc::new(sink));
+        let start_thread = |thread| {
+            let (writer, sink, shared) = (writer.clone(), sink.clone(), shared.clone());
+            signal::spawn("log", move || {
+                // Or an injected delay would be 50 µs longer than asked for.
+                #[cfg(target_os = "linux")]
+                let _ = nix::sys::prctl::set_timerslack(1);
+                while writer.commit_once(thread, &shared, &*sink).is_some() {}
+            })
+        };
+        let threads = (0..writer.stream.syncs_in_flight).map(start_thread).collect();
+        (Log { shared }, threads)
     }
 
-    fn sync_once<T>(&mut self, shared: &Shared<T>, sink: &mut impl Sink<T>) -> Option<()> {
+    fn commit_once<T>(&self, thread: usize, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
+        let (commit, unsynced) = self.write(shared, sink)?;
+        unsynced.sync(thread);
+        self.finish(commit, shared, sink)
+    }
+
+    fn write<T>(&self, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<(InFlight<T>, Unsynced)> {
+        let mut written = self.written.lock();
+        // Evenly spread, or the syncs would soon all start together and be as good as one.
+        let sync_time = Duration::from_micros(shared.recent_sync_micros.load(Ordering::Relaxed));
+        let stagger = LEAST_STAGGER.max(sync_time / self.stream.syncs_in_flight as u32);
+        let early = stagger.saturating_sub(written.at.elapsed());
+        drop(shared.queue.wait_for(early, |queue| queue.is_idle())?);
         drop(shared.queue.wait(|queue| !queue.is_empty())?);
         let jobs = shared.queue.wait_for(LAZY_WAIT, |queue| queue.is_urgent())?.begin_sync();
 
@@ -79,38 +129,55 @@ impl Writer {
             done.push(waiting.job.then);
             writes.extend(Some(waiting.job.write).filter(|write| !write.is_empty()));
         }
-        self.index += 1;
-        self.syncs += u64::from(!writes.is_empty());
+        let (index, syncs) = (written.index + 1, written.syncs + u64::from(!writes.is_empty()));
         let (flushed, witnesses) = (self.state.flushed(), sink.witnesses());
-        let commit = Commit { syncs: self.syncs, flushed, witnesses, writes };
-        let encoded = commit.encode(self.stream.store, self.index);
+        let commit = Commit { syncs, flushed, witnesses, writes };
+        let encoded = commit.encode(self.stream.store, index);
 
         let started = Instant::now();
-        self.stream.append(self.index, encoded.clone());
-        let finished = Instant::now();
-
-        self.state.note_synced(self.index);
-        shared.syncs.store(self.syncs, Ordering::Release);
-        shared.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
-        shared.queue.lock().end_sync();
-        sink.synced(done);
-
-        self.record(&waits, started, finished);
-        shared.recent_sync_micros.store(self.median_micros(), Ordering::Relaxed);
-        self.backlog.push(self.index, encoded)
+        let unsynced = self.stream.append(index, encoded.clone());
+        *written = Written { index, syncs, at: started };
+        Some((InFlight { index, syncs, encoded, started, bytes, waits, done }, unsynced))
     }
 
-    fn record(&mut self, waits: &[(Urgency, Instant)], started: Instant, finished: Instant) {
+    fn finish<T>(
+        &self,
+        commit: InFlight<T>,
+        shared: &Shared<T>,
+        sink: &impl Sink<T>,
+    ) -> Option<()> {
+        let InFlight { index, syncs, encoded, started, bytes, waits, done } = commit;
+        let sync_time = started.elapsed();
+        let mut finished = self.finished.wait(|finished| finished.index + 1 == index)?;
+        let now = Instant::now();
+        self.state.note_synced(index);
+        shared.syncs.store(syncs, Ordering::Release);
+        shared.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        let may_start_early = shared.queue.lock().end_sync();
+        sink.synced(done);
+        if may_start_early {
+            shared.queue.notify();
+        }
+        let is_open = self.backlog.push(index, encoded);
+        let median_micros = finished.advance(sync_time);
+        shared.recent_sync_micros.store(median_micros, Ordering::Relaxed);
+        drop(finished);
+        self.finished.notify();
+
         for &(urgency, submitted) in waits.iter().filter(|(urgency, _)| *urgency != Urgency::Lazy) {
-            self.telemetry.record(Stage::Log, urgency == Urgency::Backlogged, finished - submitted);
+            self.telemetry.record(Stage::Log, urgency == Urgency::Backlogged, now - submitted);
         }
         let any_quiet = waits.iter().any(|(urgency, _)| *urgency == Urgency::Quiet);
-        self.telemetry.record(Stage::Sync, !any_quiet, finished - started);
-        let micros = (finished - started).as_micros() as u64;
-        self.recent_micros[self.index as usize % RECENT_SYNCS] = micros;
+        self.telemetry.record(Stage::Sync, !any_quiet, sync_time);
+        is_open
     }
+}
 
-    fn median_micros(&self) -> u64 {
+impl Finished {
+    /// Returns the median time of recent syncs, in microseconds.
+    fn advance(&mut self, sync_time: Duration) -> u64 {
+        self.index += 1;
+        self.recent_micros[self.index as usize % RECENT_SYNCS] = sync_time.as_micros() as u64;
         let mut micros = self.recent_micros;
         *micros.select_nth_unstable(RECENT_SYNCS / 2).1
     }

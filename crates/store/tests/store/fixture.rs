@@ -30,11 +30,11 @@ pub(crate) struct Node {
 struct Channel(mpsc::Sender<u64>, Arc<Mutex<Vec<Witness>>>);
 
 impl Sink<u64> for Channel {
-    fn witnesses(&mut self) -> Vec<Witness> {
+    fn witnesses(&self) -> Vec<Witness> {
         std::mem::take(&mut self.1.lock())
     }
 
-    fn synced(&mut self, done: Vec<u64>) {
+    fn synced(&self, done: Vec<u64>) {
         done.into_iter().for_each(|job| _ = self.0.send(job));
     }
 }
