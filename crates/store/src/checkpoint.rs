@@ -116,7 +116,7 @@ impl Checkpointer {
     /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
     pub(crate) fn turn(&mut self, backlog: &Backlog) -> Option<()> {
         for (index, encoded) in backlog.take()?.encoded {
-            let commit = Commit::decode(&encoded, self.stream.store, index);
+            let commit = self.stream.decode(&encoded, index);
             self.fold(index, commit.expect("a commit decodes as it was encoded"));
         }
         if self.bytes >= self.interval {

@@ -1,24 +1,25 @@
 //! The data directory: its lock, its identity, and starting over.
 //!
 //! ```text
-//! identity      format, node and store, as text; `identity.new` until the store is complete
-//! log/          the log's files
+//! identity      format, node, store and lanes, as text; `identity.new` until the store is complete
+//! log/N/        the files of each lane of the log
 //! state/        the state store
 //! set-aside-N/  earlier contents; `setting-aside` while they are being moved
 //! ```
 
 use crate::{
-    OpenError,
+    OpenError, Options,
     files::{names, remove_slowly, sync_directory},
 };
 use quillmark_model::NodeId;
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
+    num::NonZeroU64,
     path::{Path, PathBuf},
 };
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
 const LOG: &str = "log";
@@ -33,19 +34,24 @@ pub(crate) type StoreId = u64;
 pub(crate) struct Directory {
     path: PathBuf,
     pub(crate) store: StoreId,
+    pub(crate) lanes: u64,
     /// Whether the log and the state store have yet to be made.
     pub(crate) is_new: bool,
     _lock: File,
 }
 
 impl Directory {
-    pub(crate) fn open(path: &Path, node: NodeId) -> Result<Directory, OpenError> {
+    pub(crate) fn open(path: &Path, options: &Options) -> Result<Directory, OpenError> {
         fs::create_dir_all(path)?;
         let lock = lock(path)?.ok_or(OpenError::InUse)?;
         finish_setting_aside(path)?;
         let is_new = !path.join(IDENTITY).try_exists()?;
-        let store = if is_new { begin(path, node)? } else { identify(path, node)? };
-        Ok(Directory { path: path.to_owned(), store, is_new, _lock: lock })
+        let (store, lanes) = if is_new {
+            (begin(path, options)?, options.log_lanes)
+        } else {
+            identify(path, options.node)?
+        };
+        Ok(Directory { path: path.to_owned(), store, lanes, is_new, _lock: lock })
     }
 
     /// Marks a new store as complete. From now on a missing part is damage.
@@ -117,7 +123,7 @@ fn finish_setting_aside(path: &Path) -> io::Result<()> {
 }
 
 /// Starts a store, in a directory that is empty or in which an earlier start was cut short.
-fn begin(path: &Path, node: NodeId) -> Result<StoreId, OpenError> {
+fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     let cut_short = path.join(NEW_IDENTITY).try_exists()?;
     for name in names(path)? {
         match name.as_str() {
@@ -130,14 +136,16 @@ fn begin(path: &Path, node: NodeId) -> Result<StoreId, OpenError> {
     }
     let store: StoreId = rand::random();
     let mut file = File::create(path.join(NEW_IDENTITY))?;
-    write!(file, "quillmark {FORMAT}\nnode {node}\nstore {store}\n")?;
+    let Options { node, log_lanes, .. } = options;
+    write!(file, "quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {log_lanes}\n")?;
     file.sync_all()?;
     sync_directory(path)?;
     fs::create_dir(path.join(LOG))?;
     Ok(store)
 }
 
-fn identify(path: &Path, node: NodeId) -> Result<StoreId, OpenError> {
+/// The store, and how many lanes its log has.
+fn identify(path: &Path, node: NodeId) -> Result<(StoreId, u64), OpenError> {
     let text = String::from_utf8_lossy(&fs::read(path.join(IDENTITY))?).into_owned();
     match field(&text, "quillmark ")? {
         FORMAT => {}
@@ -152,7 +160,13 @@ fn identify(path: &Path, node: NodeId) -> Result<StoreId, OpenError> {
             return Err(OpenError::damaged(format_args!("{part}/ is missing")));
         }
     }
-    field(&text, "store ")
+    let lanes: NonZeroU64 = field(&text, "lanes ")?;
+    // With fewer lanes than it has, the log would be read with commits left out.
+    let has_lane = |number: u64| path.join(LOG).join(number.to_string()).is_dir();
+    if !(0..lanes.get()).all(has_lane) || has_lane(lanes.get()) {
+        return Err(OpenError::damaged(format_args!("log/ should hold {lanes} lanes")));
+    }
+    Ok((field(&text, "store ")?, lanes.get()))
 }
 
 fn field<T: std::str::FromStr>(text: &str, label: &str) -> Result<T, OpenError> {

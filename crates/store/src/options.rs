@@ -12,8 +12,8 @@ pub struct Options {
     pub sync_delay: Duration,
     /// Injected into the deletion of each removed replica.
     pub delete_delay: Duration,
-    /// How many syncs of the log may overlap.
-    pub syncs_in_flight: usize,
+    /// How many syncs of the log may overlap. A store keeps the number that it was made with.
+    pub log_lanes: u64,
     /// The size of one log file.
     pub log_file_bytes: u64,
     /// How much log is written between checkpoints. It bounds the replay at start-up.
@@ -29,7 +29,7 @@ impl Options {
             node,
             sync_delay: Duration::ZERO,
             delete_delay: Duration::ZERO,
-            syncs_in_flight: std::env::var("QS").map_or(3, |n| n.parse().unwrap()),
+            log_lanes: std::env::var("QS").map_or(3, |n| n.parse().unwrap()),
             log_file_bytes: 32 << 20,
             checkpoint_bytes: 256 << 20,
             cache_bytes: 256 << 20,

@@ -52,6 +52,7 @@ pub(crate) fn recover(
     if state.flushed() < last.flushed {
         return Err(OpenError::damaged("the state store is older than the log"));
     }
+    stream.close_gap()?;
     recovery.replay(stream, checkpointer)?;
     let mut found = recovery.found;
     (found.syncs, found.witnesses) = (last.syncs, recovery.witnesses.into_values().collect());
@@ -96,12 +97,11 @@ impl Recovery {
         stream: &Stream,
         checkpointer: &mut Checkpointer,
     ) -> Result<(), OpenError> {
-        for index in self.checkpoint + 1..=stream.last() {
-            let mut commit = stream.read(index)?;
+        stream.replay(self.checkpoint + 1..=stream.last(), |index, mut commit| {
             commit.writes.retain(|write| self.replay_write(index, write));
             self.witnesses.extend(commit.witnesses.iter().map(|witness| (witness.node, *witness)));
             checkpointer.fold(index, commit);
-        }
+        })?;
         for (group, record) in checkpointer.records() {
             let stored = self.found.groups.entry(group).or_default();
             if let Some(applied) = &stored.applied {

@@ -40,23 +40,22 @@ impl Store {
         options: Options,
         telemetry: Arc<Telemetry>,
     ) -> Result<(Store, Recovered), OpenError> {
-        let directory = Directory::open(directory.as_ref(), options.node)?;
+        let directory = Directory::open(directory.as_ref(), &options)?;
         let state = State::open(&directory, &options)?;
         let stream = Arc::new(Stream::open(&directory, &options)?);
         if directory.is_new {
             directory.complete()?;
         }
         let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
-        // The log engine caches the last block it read per thread, even across engines.
-        let recovery = || recover(&state, &stream, &mut checkpointer);
-        let recovered =
-            thread::scope(|scope| scope.spawn(recovery).join()).expect("recovery ends")?;
+        let recovered = recover(&state, &stream, &mut checkpointer)?;
 
         let backlog = Arc::new(Backlog::default());
         let mut threads = state.start_threads();
-        let (commits, spares) = (Arc::clone(&backlog), Arc::clone(&stream.spares));
+        let commits = Arc::clone(&backlog);
         threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits)));
-        threads.push(signal::repeat("log-spares", move || spares.replenish()));
+        for spares in stream.spares().cloned() {
+            threads.push(signal::repeat("log-spares", move || spares.replenish()));
+        }
 
         state.report_to(&telemetry);
         let writer = Writer::new(
@@ -122,7 +121,7 @@ impl Drop for Store {
             close_log();
         }
         self.backlog.close();
-        self.stream.spares.close();
+        self.stream.spares().for_each(|spares| spares.close());
         self.deleting.close();
         self.state.close();
         // The last owner may be the sink, on the log's own thread.

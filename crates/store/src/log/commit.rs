@@ -1,30 +1,34 @@
 //! What one sync writes.
 
 use super::Write;
-use crate::directory::StoreId;
 use bytes::Bytes;
 use quillmark_model::Witness;
 use serde::{Deserialize, Serialize};
+
+/// Drawn at random, with the store's id.
+pub(super) type LaneId = u64;
 
 /// One entry of the stream.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Commit {
     /// The count of syncs that held more than witnesses, this one included.
     pub(crate) syncs: u64,
+    /// The last commit that was known to be synced when this one was written.
+    pub(crate) synced: u64,
     /// How far the state store was known to be flushed.
     pub(crate) flushed: u64,
     pub(crate) witnesses: Vec<Witness>,
     pub(crate) writes: Vec<Write>,
 }
 
-/// Heads an encoded commit, so that it can be found even among wreckage: the store, the commit's
-/// index, and a checksum of both. Clients never learn the store's id, so their data cannot forge one.
+/// Heads an encoded commit, so that it can be found even among wreckage: the lane, the commit's
+/// index in it, and a checksum of both. Clients never learn the lane's id, so their data cannot forge one.
 type Label = [u8; LABEL_BYTES];
 const LABEL_BYTES: usize = 20;
 
-fn label(store: StoreId, index: u64) -> Label {
+fn label(lane: LaneId, index: u64) -> Label {
     let mut label = [0; LABEL_BYTES];
-    label[..8].copy_from_slice(&store.to_le_bytes());
+    label[..8].copy_from_slice(&lane.to_le_bytes());
     label[8..16].copy_from_slice(&index.to_le_bytes());
     let checksum = crc32fast::hash(&label[..16]);
     label[16..].copy_from_slice(&checksum.to_le_bytes());
@@ -32,26 +36,26 @@ fn label(store: StoreId, index: u64) -> Label {
 }
 
 impl Commit {
-    pub(crate) fn encode(&self, store: StoreId, index: u64) -> Bytes {
+    pub(crate) fn encode(&self, lane: LaneId, index: u64) -> Bytes {
         let size = self.writes.iter().map(Write::cost).sum::<usize>() + self.witnesses.len() * 40;
         let mut buffer = Vec::with_capacity(LABEL_BYTES + 24 + size);
-        buffer.extend(label(store, index));
+        buffer.extend(label(lane, index));
         postcard::to_io(self, buffer).expect("a vector takes any commit").into()
     }
 
-    /// `None` unless `bytes` is the commit at `index` of `store`.
-    pub(crate) fn decode(bytes: &[u8], store: StoreId, index: u64) -> Option<Commit> {
-        postcard::from_bytes(bytes.strip_prefix(&label(store, index))?).ok()
+    /// `None` unless `bytes` is the commit at `index` of `lane`.
+    pub(crate) fn decode(bytes: &[u8], lane: LaneId, index: u64) -> Option<Commit> {
+        postcard::from_bytes(bytes.strip_prefix(&label(lane, index))?).ok()
     }
 
-    /// The index of each commit of `store` that starts somewhere in `bytes`.
-    pub(crate) fn indexes_in(bytes: &[u8], store: StoreId) -> Vec<u64> {
+    /// The index of each commit of `lane` that starts somewhere in `bytes`.
+    pub(crate) fn indexes_in(bytes: &[u8], lane: LaneId) -> Vec<u64> {
         let index_at = |start: usize| {
             let found = bytes[start..].first_chunk::<LABEL_BYTES>()?;
             let index = u64::from_le_bytes(*found[8..].first_chunk()?);
-            (*found == label(store, index)).then_some(index)
+            (*found == label(lane, index)).then_some(index)
         };
-        memchr::memmem::find_iter(bytes, &store.to_le_bytes()).filter_map(index_at).collect()
+        memchr::memmem::find_iter(bytes, &lane.to_le_bytes()).filter_map(index_at).collect()
     }
 }
 
@@ -63,18 +67,18 @@ mod tests {
     proptest! {
         #[test]
         fn a_commit_decodes_only_in_its_own_place(
-            store: u64,
+            lane: u64,
             index: u64,
             name: String,
             value: Option<Vec<u8>>,
         ) {
             let writes = vec![Write::Values(vec![(name, value.map(Bytes::from))])];
             let commit = Commit { syncs: index, writes, ..Commit::default() };
-            let encoded = commit.encode(store, index);
-            prop_assert_eq!(Commit::decode(&encoded, store, index), Some(commit));
-            prop_assert_eq!(Commit::decode(&encoded, store ^ 1, index), None);
-            prop_assert_eq!(Commit::decode(&encoded, store, index ^ 1), None);
-            prop_assert_eq!(Commit::decode(&encoded[..encoded.len() - 1], store, index), None);
+            let encoded = commit.encode(lane, index);
+            prop_assert_eq!(Commit::decode(&encoded, lane, index), Some(commit));
+            prop_assert_eq!(Commit::decode(&encoded, lane ^ 1, index), None);
+            prop_assert_eq!(Commit::decode(&encoded, lane, index ^ 1), None);
+            prop_assert_eq!(Commit::decode(&encoded[..encoded.len() - 1], lane, index), None);
         }
 
         // Small numbers are valid lengths and variants, so they take the decoder deepest.
@@ -84,10 +88,10 @@ mod tests {
         }
 
         #[test]
-        fn a_commit_is_found_among_wreckage(store: u64, index: u64, before: Vec<u8>, after: Vec<u8>) {
-            prop_assert_eq!(Commit::indexes_in(&before, store), []);
-            let wreckage = [&before[..], &label(store, index), &after].concat();
-            prop_assert_eq!(Commit::indexes_in(&wreckage, store), [index]);
+        fn a_commit_is_found_among_wreckage(lane: u64, index: u64, before: Vec<u8>, after: Vec<u8>) {
+            prop_assert_eq!(Commit::indexes_in(&before, lane), []);
+            let wreckage = [&before[..], &label(lane, index), &after].concat();
+            prop_assert_eq!(Commit::indexes_in(&wreckage, lane), [index]);
         }
     }
 }

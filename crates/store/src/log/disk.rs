@@ -51,24 +51,7 @@ impl Faults {
 /// Where the engine stopped reading the newest file at start-up.
 pub(super) type UnreadEnd = Arc<Mutex<Option<(PathBuf, u64)>>>;
 
-/// The ordinary file that is being appended to.
-pub(super) type ActiveFile = Arc<Mutex<Option<Arc<LogFile>>>>;
-
-/// A write to the log that is not durable yet.
-#[must_use]
-pub(super) struct Unsynced(pub(super) Arc<LogFile>);
-
-impl Unsynced {
-    /// Threads that sync at the same time must each have a number of their own.
-    pub(super) fn sync(self, thread: usize) {
-        self.0.faults.inject();
-        self.0.for_syncs[thread].sync_data().or_fatal("sync the log");
-    }
-}
-
 pub(super) struct Disk {
-    pub(super) active: ActiveFile,
-    pub(super) syncs_in_flight: usize,
     pub(super) spares: Arc<Spares>,
     pub(super) faults: Arc<Faults>,
     pub(super) file_bytes: u64,
@@ -79,9 +62,6 @@ pub(super) struct Disk {
 
 pub(super) struct LogFile {
     file: File,
-    /// Linux reports a failed write once to each open file. If threads shared one, a thread could
-    /// be told that all is well because another had just been told that it is not.
-    for_syncs: Vec<File>,
     path: PathBuf,
     /// Its size as the engine sees it.
     size: AtomicU64,
@@ -110,9 +90,6 @@ impl Disk {
         Ok(LogFile {
             size: AtomicU64::new(if is_new { 0 } else { file.metadata()?.len() }),
             file,
-            for_syncs: (0..self.syncs_in_flight)
-                .map(|_| File::open(path))
-                .collect::<Result<_, _>>()?,
             path: path.to_owned(),
             unsynced: AtomicBool::new(false),
             faults: Arc::clone(&self.faults),
@@ -155,9 +132,6 @@ impl FileSystem for Disk {
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        if is_ordinary(&file.path) {
-            *self.active.lock() = Some(Arc::clone(&file));
-        }
         Ok(self.cursor(file))
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! The engine does not: it takes anything unreadable in the newest file for a torn write.
 
-use super::{Commit, disk::EXTENSION};
-use crate::{OpenError, directory::StoreId, files::names};
+use super::{Commit, commit::LaneId, disk::EXTENSION};
+use crate::{OpenError, files::names};
 use std::{
     fs::{self, File},
     io::{self, Read},
@@ -11,7 +11,7 @@ use std::{
 };
 
 /// Checks that each file carries on from the one before. Returns the newest that is in use.
-pub(super) fn check_files(directory: &Path, store: StoreId) -> Result<Option<PathBuf>, OpenError> {
+pub(super) fn check_files(directory: &Path, lane: LaneId) -> Result<Option<PathBuf>, OpenError> {
     let mut names = names(directory)?;
     names.retain(|name| name.ends_with(EXTENSION));
     names.sort();
@@ -19,35 +19,37 @@ pub(super) fn check_files(directory: &Path, store: StoreId) -> Result<Option<Pat
     if let Some(newest) = files.last() {
         reload(newest)?;
     }
-    let (mut contents, mut before, mut last) = (Vec::new(), None, None);
+    let (mut contents, mut last, mut is_stale) = (Vec::new(), None, false);
     for file in &files {
         contents.clear();
         File::open(file)?.read_to_end(&mut contents)?;
-        let indexes = Commit::indexes_in(&contents, store);
+        let indexes = Commit::indexes_in(&contents, lane);
         if indexes.first().zip(last).is_some_and(|(&first, last): (_, u64)| first > last + 1) {
             let file = file.display();
             return Err(OpenError::damaged(format_args!("entries are missing before {file}")));
         }
-        (before, last) = (last, indexes.into_iter().max().max(last));
+        // A file in use may hold nothing but a replacement for the last commit of the one before.
+        let highest = indexes.into_iter().max();
+        (is_stale, last) = (highest < last, highest.max(last));
     }
     // A crash while changing files leaves a spare under the next name, perhaps with no header.
-    if before.is_some() && last == before {
+    if is_stale {
         files.pop().map(fs::remove_file).transpose()?;
     }
     Ok(files.pop())
 }
 
-/// A commit is written only once the one before it is synced. So the commit after the `last`
+/// A commit is written only once the one before it in its lane is synced. So the commit after the `last`
 /// readable one was merely torn, unless there is a trace of yet another.
 pub(super) fn check_unread_end(
     file: &Path,
     offset: u64,
-    store: StoreId,
+    lane: LaneId,
     last: u64,
 ) -> Result<(), OpenError> {
     let contents = fs::read(file)?;
     let unread = contents.get(offset as usize..).unwrap_or_default();
-    if Commit::indexes_in(unread, store).into_iter().any(|index| index > last + 1) {
+    if Commit::indexes_in(unread, lane).into_iter().any(|index| index > last + 1) {
         return Err(OpenError::damaged(format_args!(
             "acknowledged entries of {} are unreadable from byte {offset}",
             file.display()

@@ -3,6 +3,7 @@
 mod commit;
 mod disk;
 mod inspection;
+mod lane;
 mod queue;
 mod spares;
 mod stream;

@@ -16,8 +16,8 @@ use std::{
 };
 
 const EXTENSION: &str = "spare";
-/// Enough for all that one checkpoint frees.
-const MOST_SPARES: usize = 12;
+/// Enough for all that one checkpoint frees in a lane.
+const MOST_SPARES: usize = 4;
 const FILL_STEP: usize = 256 << 10;
 const FILL_PAUSE: Duration = Duration::from_millis(2);
 

@@ -1,150 +1,145 @@
-//! The log engine, used as one stream of commits numbered from 1.
+//! One stream of commits numbered from 1, dealt round the lanes so that their syncs can overlap.
+//!
+//! A lane has one commit in flight at most, and a commit counts only once all before it are synced.
+//! After a crash the stream therefore ends at its first gap.
 
-use super::{
-    Commit,
-    disk::{ActiveFile, Disk, Faults, UnreadEnd, Unsynced},
-    inspection,
-    spares::Spares,
-};
-use crate::{
-    OpenError, Options,
-    directory::{Directory, StoreId},
-    error::OrFatal,
-    files::sync_directory,
-};
+use super::{Commit, disk::Faults, lane::Lane, spares::Spares};
+use crate::{OpenError, Options, directory::Directory, files::sync_directory};
 use bytes::Bytes;
-use raft::eraftpb::Entry;
-use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use std::{
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    fs,
+    ops::RangeInclusive,
+    sync::{Arc, mpsc},
+    thread,
 };
 
-/// The engine's name for the stream.
-const REGION: u64 = 1;
-
-/// The engine takes protobuf messages. Raft's entry serves, as an index with some bytes.
-struct Envelope;
-
-impl MessageExt for Envelope {
-    type Entry = Entry;
-
-    fn index(entry: &Entry) -> u64 {
-        entry.index
-    }
-}
+const READ_AHEAD: usize = 64;
 
 pub(crate) struct Stream {
-    engine: Engine<Disk>,
-    active: ActiveFile,
-    pub(super) syncs_in_flight: usize,
-    pub(crate) store: StoreId,
-    pub(crate) spares: Arc<Spares>,
+    lanes: Vec<Lane>,
     pub(super) faults: Arc<Faults>,
-    /// Commits before this index are to be dropped with the next append. 0 if none are.
-    cut_wanted: AtomicU64,
-    /// Commits before this index have been dropped since the last purge. 0 if none have.
-    cut_made: AtomicU64,
 }
 
 impl Stream {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
-        let path = directory.log();
-        let spares = Arc::new(Spares::open(&path, options.log_file_bytes)?);
-        let newest = inspection::check_files(&path, directory.store)?;
-        match &newest {
-            None if directory.is_new => spares.make(false)?,
-            None => return Err(OpenError::damaged("the log's files are missing")),
-            Some(_) => {}
-        }
-        let (faults, unread_end) = (Arc::new(Faults::default()), UnreadEnd::default());
-        let (active, syncs_in_flight) = (ActiveFile::default(), options.syncs_in_flight);
-        let disk = Disk {
-            active: Arc::clone(&active),
-            syncs_in_flight,
-            spares: Arc::clone(&spares),
-            faults: Arc::clone(&faults),
-            file_bytes: options.log_file_bytes,
-            newest,
-            unread_end: Arc::clone(&unread_end),
+        let faults = Arc::new(Faults::default());
+        let open_lane = |number: u64| {
+            let path = directory.log().join(number.to_string());
+            if directory.is_new {
+                fs::create_dir(&path)?;
+            }
+            let id = directory.store.wrapping_add(number);
+            Lane::open(&path, id, directory.is_new, options.log_file_bytes, Arc::clone(&faults))
         };
-        let engine = Engine::open_with_file_system(config(&path, options), Arc::new(disk))?;
-        let (cut_wanted, cut_made) = Default::default();
-        let stream = Stream {
-            engine,
-            active,
-            syncs_in_flight,
-            store: directory.store,
-            spares,
-            faults,
-            cut_wanted,
-            cut_made,
-        };
-        if directory.is_new {
-            stream.append(1, Commit::default().encode(stream.store, 1)).sync(0);
-        }
-        if let Some((file, offset)) = unread_end.lock().take() {
-            inspection::check_unread_end(&file, offset, stream.store, stream.last())?;
-            // Appends are sure to overwrite only this much of the file, and no stale end may remain.
-            inspection::shorten(&file, options.log_file_bytes.max(offset))?;
-        }
-        sync_directory(&path)?;
-        stream.faults.set_delay(options.sync_delay);
-        Ok(stream)
+        let lanes = (0..directory.lanes).map(open_lane).collect::<Result<_, _>>()?;
+        sync_directory(&directory.log())?;
+        faults.set_delay(options.sync_delay);
+        Ok(Stream { lanes, faults })
     }
 
-    /// The index of the last commit.
+    pub(super) fn lane_count(&self) -> usize {
+        self.lanes.len()
+    }
+
+    pub(crate) fn spares(&self) -> impl Iterator<Item = &Arc<Spares>> {
+        self.lanes.iter().map(|lane| &lane.spares)
+    }
+
+    /// The index of the last commit before any gap.
     pub(crate) fn last(&self) -> u64 {
-        self.engine.last_index(REGION).unwrap_or(0)
+        self.next_of_each_lane().min().expect("there is a lane") - 1
+    }
+
+    /// Blanks the commits that a crash left beyond a gap, and fills the gap. Nobody was told of
+    /// them, unless one of them says that the missing commit had been synced.
+    pub(crate) fn close_gap(&self) -> Result<(), OpenError> {
+        let (last, lanes) = (self.last(), self.lanes.len() as u64);
+        let ends = self.next_of_each_lane().map(|next| next.saturating_sub(lanes));
+        let beyond: Vec<_> = ends.filter(|&end| end > last).collect();
+        for &index in &beyond {
+            if self.read(index)?.synced > last {
+                return Err(OpenError::damaged("acknowledged entries of the log are missing"));
+            }
+        }
+        let Some(&end) = beyond.iter().max() else { return Ok(()) };
+        let blank = Commit { synced: last, witnesses: vec![], writes: vec![], ..self.read(last)? };
+        // Backwards, so that the gap stays open until nothing is left behind it.
+        for index in (last + 1..=end).rev() {
+            self.append(index, self.encode(&blank, index));
+        }
+        Ok(())
     }
 
     pub(crate) fn read(&self, index: u64) -> Result<Commit, OpenError> {
-        let Some(entry) = self.engine.get_entry::<Envelope>(REGION, index)? else {
-            return Err(OpenError::damaged("the log starts later than the state store ends"));
-        };
-        let commit = Commit::decode(&entry.data, self.store, index);
-        commit.ok_or_else(|| OpenError::damaged("the log comes from another disk"))
+        let mut found = None;
+        self.replay(index..=index, |_, commit| found = Some(commit))?;
+        Ok(found.expect("a replay shows every commit"))
     }
 
-    /// Writes an encoded commit. Only one thread may append at a time.
-    pub(super) fn append(&self, index: u64, commit: Bytes) -> Unsynced {
-        let mut batch = LogBatch::default();
-        let entry = Entry { index, data: commit, ..Entry::default() };
-        batch.add_entries::<Envelope>(REGION, &[entry]).or_fatal("write the log");
-        let cut = self.cut_wanted.swap(0, Relaxed);
-        if cut != 0 {
-            batch.add_command(REGION, Command::Compact { index: cut });
-        }
-        self.engine.write(&mut batch, false).or_fatal("write the log");
-        self.cut_made.fetch_max(cut, Relaxed);
-        Unsynced(self.active.lock().clone().expect("the engine has a file to append to"))
+    /// Shows `visit` some commits, in order. Each lane is read by a new thread, as it must be.
+    pub(crate) fn replay(
+        &self,
+        indexes: RangeInclusive<u64>,
+        mut visit: impl FnMut(u64, Commit),
+    ) -> Result<(), OpenError> {
+        thread::scope(|scope| {
+            let start_reader = |first: u64| {
+                let (sender, commits) = mpsc::sync_channel(READ_AHEAD);
+                let mut indexes = (first..=*indexes.end()).step_by(self.lanes.len());
+                scope.spawn(move || {
+                    indexes.all(|index| {
+                        let (lane, place) = self.locate(index);
+                        sender.send(lane.read(place)).is_ok()
+                    })
+                });
+                commits
+            };
+            let readers: Vec<_> =
+                indexes.clone().take(self.lanes.len()).map(start_reader).collect();
+            for (index, commits) in indexes.clone().zip(readers.iter().cycle()) {
+                visit(index, commits.recv().expect("a reader sends all its commits")?);
+            }
+            Ok(())
+        })
     }
 
-    /// Lets the commits before `index` go. It rides on the next append, and costs no sync.
+    pub(super) fn encode(&self, commit: &Commit, index: u64) -> Bytes {
+        let (lane, place) = self.locate(index);
+        commit.encode(lane.id, place)
+    }
+
+    pub(crate) fn decode(&self, encoded: &[u8], index: u64) -> Option<Commit> {
+        let (lane, place) = self.locate(index);
+        Commit::decode(encoded, lane.id, place)
+    }
+
+    /// Writes and syncs an encoded commit. The one before it in its lane must be synced.
+    pub(super) fn append(&self, index: u64, encoded: Bytes) {
+        let (lane, place) = self.locate(index);
+        lane.append(place, encoded);
+    }
+
+    /// Lets the commits before `index` go.
     pub(crate) fn cut_before(&self, index: u64) {
-        self.cut_wanted.fetch_max(index, Relaxed);
+        for first_kept in (index..).take(self.lanes.len()) {
+            let (lane, place) = self.locate(first_kept);
+            lane.cut_before(place);
+        }
     }
 
     /// Frees the files that hold only commits which have been cut.
     pub(crate) fn purge(&self) {
-        if self.cut_made.swap(0, Relaxed) != 0 {
-            self.engine.purge_expired_files().or_fatal("free old log files");
-        }
+        self.lanes.iter().for_each(Lane::purge);
     }
-}
 
-fn config(directory: &Path, options: &Options) -> Config {
-    Config {
-        dir: directory.to_string_lossy().into_owned(),
-        target_file_size: ReadableSize(options.log_file_bytes),
-        purge_threshold: ReadableSize(options.log_file_bytes),
-        batch_compression_threshold: ReadableSize(0),
-        // The engine would prefill all its files at start-up. `Spares` makes them as needed.
-        enable_log_recycle: false,
-        recovery_threads: 1,
-        ..Config::default()
+    /// A commit's lane, and its place there. An index of 0 is nowhere.
+    fn locate(&self, index: u64) -> (&Lane, u64) {
+        let lanes = self.lanes.len() as u64;
+        (&self.lanes[(index.saturating_sub(1) % lanes) as usize], index.div_ceil(lanes))
+    }
+
+    fn next_of_each_lane(&self) -> impl Iterator<Item = u64> {
+        let lanes = self.lanes.len() as u64;
+        self.lanes.iter().zip(1..).map(move |(lane, first)| first + lane.last() * lanes)
     }
 }

@@ -1,9 +1,9 @@
 //! The threads that write and sync the log. Quiet writes wait for all that they do.
 //!
 //! With one sync at a time, a job first waits out the sync under way, and so takes up to two.
-//! Here commits are written in turn and finished in turn, but their syncs overlap.
+//! Here commits begin in turn and finish in turn, but their syncs overlap, each in its own lane.
 
-use super::{Commit, Log, Shared, Sink, Stream, disk::Unsynced};
+use super::{Commit, Log, Shared, Sink, Stream};
 use crate::{
     checkpoint::Backlog,
     signal::{self, Signal},
@@ -33,13 +33,13 @@ pub(crate) struct Writer {
     state: State,
     backlog: Arc<Backlog>,
     telemetry: Arc<Telemetry>,
-    /// Held by the thread that is to write the next commit.
-    written: Mutex<Written>,
+    /// Held by the thread that is to begin the next commit.
+    begun: Mutex<Begun>,
     finished: Signal<Finished>,
 }
 
-/// The last commit that was written.
-struct Written {
+/// The last commit that was begun.
+struct Begun {
     index: u64,
     syncs: u64,
     at: Instant,
@@ -52,7 +52,7 @@ struct Finished {
     recent_micros: [u64; RECENT_SYNCS],
 }
 
-/// A commit between its write and its finish.
+/// A commit between its beginning and its finish.
 struct InFlight<T> {
     index: u64,
     syncs: u64,
@@ -72,10 +72,10 @@ impl Writer {
         syncs: u64,
     ) -> Writer {
         let index = stream.last();
-        let written = Mutex::new(Written { index, syncs, at: Instant::now() });
+        let begun = Mutex::new(Begun { index, syncs, at: Instant::now() });
         let finished = Signal::<Finished>::default();
         finished.lock().index = index;
-        Writer { stream, state, backlog, telemetry, written, finished }
+        Writer { stream, state, backlog, telemetry, begun, finished }
     }
 
     pub(crate) fn start<T: Send + 'static>(
@@ -86,35 +86,36 @@ impl Writer {
             queue: Signal::default(),
             faults: Arc::clone(&self.stream.faults),
             queued_bytes: AtomicUsize::new(0),
-            syncs: AtomicU64::new(self.written.lock().syncs),
+            syncs: AtomicU64::new(self.begun.lock().syncs),
             recent_sync_micros: AtomicU64::new(0),
         });
         let (writer, sink) = (Arc::new(self), Arc::new(sink));
-        let start_thread = |thread| {
+        let start_thread = |_| {
             let (writer, sink, shared) = (writer.clone(), sink.clone(), shared.clone());
             signal::spawn("log", move || {
                 // Or an injected delay would be 50 µs longer than asked for.
                 #[cfg(target_os = "linux")]
                 let _ = nix::sys::prctl::set_timerslack(1);
-                while writer.commit_once(thread, &shared, &*sink).is_some() {}
+                while writer.commit_once(&shared, &*sink).is_some() {}
             })
         };
-        let threads = (0..writer.stream.syncs_in_flight).map(start_thread).collect();
+        let threads = (0..writer.stream.lane_count()).map(start_thread).collect();
         (Log { shared }, threads)
     }
 
-    fn commit_once<T>(&self, thread: usize, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
-        let (commit, unsynced) = self.write(shared, sink)?;
-        unsynced.sync(thread);
+    /// There are as many threads as lanes, so a commit's lane is always free.
+    fn commit_once<T>(&self, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
+        let commit = self.begin(shared, sink)?;
+        self.stream.append(commit.index, commit.encoded.clone());
         self.finish(commit, shared, sink)
     }
 
-    fn write<T>(&self, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<(InFlight<T>, Unsynced)> {
-        let mut written = self.written.lock();
+    fn begin<T>(&self, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<InFlight<T>> {
+        let mut begun = self.begun.lock();
         // Evenly spread, or the syncs would soon all start together and be as good as one.
         let sync_time = Duration::from_micros(shared.recent_sync_micros.load(Ordering::Relaxed));
-        let stagger = LEAST_STAGGER.max(sync_time / self.stream.syncs_in_flight as u32);
-        let early = stagger.saturating_sub(written.at.elapsed());
+        let stagger = LEAST_STAGGER.max(sync_time / self.stream.lane_count() as u32);
+        let early = stagger.saturating_sub(begun.at.elapsed());
         drop(shared.queue.wait_for(early, |queue| queue.is_idle())?);
         drop(shared.queue.wait(|queue| !queue.is_empty())?);
         let jobs = shared.queue.wait_for(LAZY_WAIT, |queue| queue.is_urgent())?.begin_sync();
@@ -129,15 +130,14 @@ impl Writer {
             done.push(waiting.job.then);
             writes.extend(Some(waiting.job.write).filter(|write| !write.is_empty()));
         }
-        let (index, syncs) = (written.index + 1, written.syncs + u64::from(!writes.is_empty()));
+        let (index, syncs) = (begun.index + 1, begun.syncs + u64::from(!writes.is_empty()));
         let (flushed, witnesses) = (self.state.flushed(), sink.witnesses());
-        let commit = Commit { syncs, flushed, witnesses, writes };
-        let encoded = commit.encode(self.stream.store, index);
+        let commit = Commit { syncs, synced: self.state.synced(), flushed, witnesses, writes };
+        let encoded = self.stream.encode(&commit, index);
 
         let started = Instant::now();
-        let unsynced = self.stream.append(index, encoded.clone());
-        *written = Written { index, syncs, at: started };
-        Some((InFlight { index, syncs, encoded, started, bytes, waits, done }, unsynced))
+        *begun = Begun { index, syncs, at: started };
+        Some(InFlight { index, syncs, encoded, started, bytes, waits, done })
     }
 
     fn finish<T>(

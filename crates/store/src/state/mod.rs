@@ -51,7 +51,6 @@ struct Inner {
     flusher: Flusher,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
-    /// The index of the log's last synced commit.
     synced: AtomicU64,
     /// By group. Shared while its current copy changes, and exclusive while a snapshot is taken.
     changing: [RwLock<()>; STRIPES],
@@ -125,6 +124,11 @@ impl State {
         }
     }
 
+    /// The index of the log's last synced commit.
+    pub(crate) fn synced(&self) -> u64 {
+        self.0.synced.load(Ordering::Acquire)
+    }
+
     pub(crate) fn note_synced(&self, index: u64) {
         self.0.synced.store(index, Ordering::Release);
     }
@@ -196,7 +200,7 @@ impl State {
     }
 
     fn make_current(&self, batch: &mut WriteBatch, group: GroupId, applied: &Applied) {
-        let synced = self.0.synced.load(Ordering::Acquire);
+        let synced = self.synced();
         batch.put(Key::Current(group).encode(), encode(&Current { synced, applied }));
     }
 }

@@ -1,8 +1,10 @@
 //! Torn writes are dropped. Anything worse is reported, and reported again at the next start.
+//!
+//! These logs have one lane. What can happen between lanes is in `lanes.rs`.
 
 use crate::fixture::*;
 use quillmark_model::Data;
-use quillmark_store::{OpenError, set_aside};
+use quillmark_store::{Options, set_aside};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     fs,
@@ -15,32 +17,24 @@ const SECTOR: usize = 512;
 /// A closed store whose group 1 has entries `2..=last`.
 fn store_with(last: u64, bytes: usize) -> TempDir {
     let directory = tempdir().unwrap();
-    let node = Node::open(&directory);
+    let node = Node::open_with(&directory, Options { log_lanes: 1, ..small() }).unwrap();
     (2..=last).for_each(|index| node.append(1, index, bytes));
     directory
 }
 
 fn log_files(directory: &TempDir) -> Vec<PathBuf> {
-    files(directory.path().join("log"), ".raftlog")
+    files(directory.path().join("log/0"), ".raftlog")
 }
 
 fn offset_of(file: &Path, index: u64) -> usize {
     memchr::memmem::find(&fs::read(file).unwrap(), &payload(index, 15)).unwrap()
 }
 
-#[track_caller]
-fn assert_damaged(directory: &TempDir) {
-    for _ in 0..2 {
-        let error = Node::open_with(directory, small()).err();
-        assert!(matches!(error, Some(OpenError::Damaged(_))), "{error:?}");
-    }
-}
-
 /// The disk keeps any subset of the sectors of the write under way, over zeros or old entries.
 #[test]
 fn a_power_cut_loses_only_the_write_that_it_tears() {
-    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
-    let log = directory.path().join("log");
+    let (directory, mut random) = (store_with(1, 0), StdRng::seed_from_u64(1));
+    let log = directory.path().join("log/0");
     let (mut last, mut torn) = (1, 0);
     for round in 0..60 {
         let node = Node::open(&directory);

@@ -24,18 +24,25 @@ pub(crate) struct Node {
     pub(crate) done: mpsc::Receiver<u64>,
     /// To be stored with the next sync.
     pub(crate) witnesses: Arc<Mutex<Vec<Witness>>>,
+    /// While this is locked, no commit can finish.
+    pub(crate) finishing: Arc<Mutex<()>>,
     pub(crate) store: Store,
 }
 
-struct Channel(mpsc::Sender<u64>, Arc<Mutex<Vec<Witness>>>);
+struct Channel {
+    done: mpsc::Sender<u64>,
+    witnesses: Arc<Mutex<Vec<Witness>>>,
+    finishing: Arc<Mutex<()>>,
+}
 
 impl Sink<u64> for Channel {
     fn witnesses(&self) -> Vec<Witness> {
-        std::mem::take(&mut self.1.lock())
+        std::mem::take(&mut self.witnesses.lock())
     }
 
     fn synced(&self, done: Vec<u64>) {
-        done.into_iter().for_each(|job| _ = self.0.send(job));
+        drop(self.finishing.lock());
+        done.into_iter().for_each(|job| _ = self.done.send(job));
     }
 }
 
@@ -50,9 +57,14 @@ impl Node {
 
     pub(crate) fn open_with(path: impl AsRef<Path>, options: Options) -> Result<Node, OpenError> {
         let (store, recovered) = Store::open(path, options, Arc::default())?;
-        let ((sender, done), witnesses) = (mpsc::channel(), Arc::default());
-        let log = store.start_log(Channel(sender, Arc::clone(&witnesses)));
-        Ok(Node { state: store.state(), log, recovered, done, witnesses, store })
+        let (sender, done) = mpsc::channel();
+        let (witnesses, finishing) = (Arc::default(), Arc::default());
+        let log = store.start_log(Channel {
+            done: sender,
+            witnesses: Arc::clone(&witnesses),
+            finishing: Arc::clone(&finishing),
+        });
+        Ok(Node { state: store.state(), log, recovered, done, witnesses, finishing, store })
     }
 
     pub(crate) fn sync(&self, write: Write) {
@@ -170,4 +182,12 @@ pub(crate) fn flip_byte(path: &Path, offset: usize) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset as u64).unwrap();
     file.write_all_at(&[!byte[0]], offset as u64).unwrap();
+}
+
+#[track_caller]
+pub(crate) fn assert_damaged(directory: impl AsRef<Path>) {
+    for _ in 0..2 {
+        let error = Node::open_with(&directory, small()).err();
+        assert!(matches!(error, Some(OpenError::Damaged(_))), "{error:?}");
+    }
 }

@@ -93,7 +93,8 @@ fn the_disk_stays_bounded_under_endless_overwrites() {
         eventually(|| {
             node.flush();
             (0..16).for_each(|_| overwrite());
-            size(directory.path().join("log"), "") < 4 << 20
+            let lanes = files(directory.path().join("log"), "");
+            lanes.iter().all(|lane| size(lane, "") < (4 << 20) / 2)
         });
     }
     assert!(size(directory.path().join("state"), ".sst") < 1 << 20);

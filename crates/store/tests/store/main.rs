@@ -4,6 +4,7 @@ mod cleanup;
 mod damage;
 mod directory;
 mod fixture;
+mod lanes;
 mod log;
 mod recovery;
 mod snapshots;
