@@ -6,6 +6,8 @@ use std::time::Duration;
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
+/// A group is slowed for the sake of a snapshot, but never stopped.
+const LEAST_BYTES_PER_SECOND: u64 = 16_000;
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -21,6 +23,32 @@ struct Laggard {
     /// Since it last made progress.
     retries: u8,
     wait: Wait,
+    /// From its first snapshot until it has nearly caught up.
+    refill: Option<Box<Refill>>,
+}
+
+/// The last snapshot ordered for a follower.
+///
+/// What a group writes while a snapshot travels must fit in the leader's log, or the follower needs
+/// another on arrival, and so on for ever. So once that has happened, the group is slowed down.
+struct Refill {
+    ordered_at: Moment,
+    matched_before: u64,
+    ceiling: Option<u64>,
+}
+
+impl Refill {
+    fn after(last: Option<Box<Refill>>, matched: u64, log_bytes: usize, now: Moment) -> Refill {
+        let ceiling = last.and_then(|last| {
+            if matched == last.matched_before {
+                return last.ceiling; // It never arrived, which says nothing about speed.
+            }
+            let fitting = log_bytes as f64 / (now - last.ordered_at).as_secs_f64();
+            let slower = last.ceiling.unwrap_or(u64::MAX).min(fitting as u64) / 2;
+            Some(slower.max(LEAST_BYTES_PER_SECOND))
+        });
+        Refill { ordered_at: now, matched_before: matched, ceiling }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +69,11 @@ impl Followers {
         self.laggards
             .iter()
             .any(|laggard| matches!(laggard.wait, Wait::Answer(_)) && laggard.retries == 0)
+    }
+
+    /// How many bytes a second the group may write, if a follower needs it to go slowly.
+    pub(super) fn ceiling(&self) -> Option<u64> {
+        self.laggards.iter().filter_map(|laggard| laggard.refill.as_ref()?.ceiling).min()
     }
 
     pub(super) fn snapshot_ended(&mut self, to: ReplicaId, now: Moment) {
@@ -133,7 +166,11 @@ impl Followers {
 
 impl Laggard {
     fn new(id: ReplicaId, matched: u64, now: Moment) -> Laggard {
-        Laggard { id, matched, retries: 0, wait: Wait::Answer(now + FIRST_RETRY) }
+        Laggard { id, matched, retries: 0, wait: Wait::Answer(now + FIRST_RETRY), refill: None }
+    }
+
+    fn begin_afresh(&mut self, matched: u64, now: Moment) {
+        *self = Laggard { refill: self.refill.take(), ..Laggard::new(self.id, matched, now) };
     }
 
     fn tend<T>(
@@ -147,8 +184,9 @@ impl Laggard {
         if matched != self.matched
             && !(self.wait == Wait::Snapshot && consensus.needs_snapshot(self.id))
         {
-            *self = Laggard::new(self.id, matched, turn.now);
+            self.begin_afresh(matched, turn.now);
         }
+        self.refill.take_if(|_| consensus.is_nearby(self.id) || !turn.is_present(self.id));
         if self.wait == Wait::Return && at_leisure && turn.is_present(self.id) {
             self.wait = Wait::Slot(turn.budget.book_chore(Chore::CatchUp, turn.now));
         }
@@ -170,10 +208,12 @@ impl Laggard {
             let order = SnapshotOrder { from: consensus.id(), to: self.id, term: consensus.term() };
             turn.hand_to_applier(Task::SendSnapshot(order));
             self.wait = Wait::Snapshot;
+            let (last, log_bytes) = (self.refill.take(), turn.budget.limits.group_log_bytes);
+            self.refill = Some(Box::new(Refill::after(last, matched, log_bytes, turn.now)));
         } else if due {
             consensus.resend(self.id);
             if matches!(self.wait, Wait::Return | Wait::Slot(_)) {
-                *self = Laggard::new(self.id, matched, turn.now)
+                self.begin_afresh(matched, turn.now)
             } else {
                 self.retry_later(turn.now)
             }

@@ -179,8 +179,9 @@ impl<T> Member<T> {
             self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
         } else if !self.lasting.handover.is_under_way() {
             move_at = self.reconfigure(reviewing, turn);
-            let Lasting { pace, round, .. } = &mut self.lasting;
-            resume = self.requests.serve(&mut self.consensus, pace, round, turn);
+            let Lasting { pace, round, followers, .. } = &mut self.lasting;
+            resume =
+                self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
         }
         self.requests.release_reads(&mut self.consensus, turn);
 

@@ -33,15 +33,24 @@ impl Pace {
 
     /// Counts work that another node has already paced.
     pub(super) fn note(&mut self, bytes: usize, now: Moment) {
-        let duration = Duration::from_micros(bytes as u64 * 1_000_000 / QUIET_BYTES_PER_SECOND);
+        let duration = time_for(bytes, QUIET_BYTES_PER_SECOND);
         self.paid_until = (self.paid_until.max(now) + duration).min(now + BURST + MEMORY);
+    }
+
+    /// Puts off the group's next work until `bytes` would have been done at the given rate.
+    pub(super) fn hold_to(&mut self, bytes_per_second: u64, bytes: usize, now: Moment) {
+        self.resume_at = self.resume_at.max(now + time_for(bytes, bytes_per_second));
     }
 
     /// Counts work just started here. If the group is backlogged, its next work waits for that.
     pub(super) fn spend<T>(&mut self, bytes: usize, turn: &Turn<'_, T>) {
         if self.urgency(turn.now) == Urgency::Backlogged {
-            self.resume_at = turn.budget.book(bytes, turn.now);
+            self.resume_at = self.resume_at.max(turn.budget.book(bytes, turn.now));
         }
         self.note(bytes, turn.now);
     }
+}
+
+fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
+    Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second)
 }

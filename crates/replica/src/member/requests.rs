@@ -79,6 +79,7 @@ impl<T> Requests<T> {
         &mut self,
         consensus: &mut Consensus,
         pace: &mut Pace,
+        ceiling: Option<u64>,
         round: &mut u64,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
@@ -104,6 +105,9 @@ impl<T> Requests<T> {
         }
         if !writes.is_empty() {
             self.propose(writes, consensus, turn.unix_micros);
+            if let Some(rate) = ceiling {
+                pace.hold_to(rate, bytes, turn.now);
+            }
         }
         if !reads.is_empty() {
             *round += 1;

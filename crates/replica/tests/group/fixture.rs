@@ -136,6 +136,10 @@ impl Group {
         self.request(node, Op::add("key", 1, None));
     }
 
+    pub(crate) fn write_bytes(&mut self, node: NodeId, bytes: usize) {
+        self.request(node, Op::put("key", vec![0; bytes]));
+    }
+
     pub(crate) fn read(&mut self, node: NodeId) {
         self.request(node, Op::get("key"));
     }
@@ -199,12 +203,21 @@ impl Group {
     }
 
     pub(crate) fn send_snapshot(&mut self) {
+        let snapshot = self.take_snapshot();
+        self.deliver_snapshot(snapshot);
+    }
+
+    /// Carries out an order, all but the arrival.
+    pub(crate) fn take_snapshot(&mut self) -> Snapshot {
         let SnapshotOrder { from, to, term } = self.orders.pop().expect("a snapshot was ordered");
         let source = self.node(from.node()).data.clone();
-        let (applied, copy) = (source.applied(GROUP).unwrap(), CopyId(1));
+        let (applied, copy) = (source.applied(GROUP).unwrap(), CopyId(self.now.0 + 1));
         self.node(to.node()).data.stage(GROUP, copy, source.contents(GROUP, applied.copy));
-        let snapshot = Snapshot { from, term, applied: Applied { replica: to, copy, ..applied } };
-        self.turn(to.node(), Some(Input::Snapshot(Box::new(snapshot))));
+        Snapshot { from, term, applied: Applied { replica: to, copy, ..applied } }
+    }
+
+    pub(crate) fn deliver_snapshot(&mut self, snapshot: Snapshot) {
+        self.turn(snapshot.applied.replica.node(), Some(Input::Snapshot(Box::new(snapshot))));
     }
 
     /// Takes a turn, applies what it commits, and syncs what it writes unless the disk is stalled.

@@ -161,6 +161,32 @@ fn a_move_finishes_without_clients_and_despite_a_lost_snapshot() {
 }
 
 #[test]
+fn a_group_that_outruns_its_snapshot_is_slowed_until_one_arrives_in_time() {
+    let mut group = Group::with_limits(Limits { group_log_bytes: 1 << 20, ..Limits::default() });
+    let write_for_a_second = |group: &mut Group| {
+        group.replies.clear();
+        for _ in 0..100 {
+            group.write_bytes(1, 20_000);
+            group.deliver_all();
+            group.wait(Duration::from_millis(10));
+        }
+        group.versions().into_iter().flatten().count()
+    };
+    group.move_away(3);
+    group.deliver_all();
+    for _ in 0..2 {
+        let snapshot = group.take_snapshot();
+        assert!(write_for_a_second(&mut group) > 0);
+        group.deliver_snapshot(snapshot);
+        group.deliver_all();
+        group.turn(1, Some(Input::SnapshotEnded(id(4))));
+        write_for_a_second(&mut group);
+    }
+    assert_eq!(group.sealed.first(), Some(&(0, 2)));
+    assert!(write_for_a_second(&mut group) >= 99, "it is back at full speed");
+}
+
+#[test]
 fn a_leader_is_moved_away_with_writes_in_flight() {
     let mut group = written_once();
     group.move_away(1);
