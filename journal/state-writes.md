@@ -24,3 +24,16 @@ Now they run at niceness 3 and 8, and checkpoints do not wait (ec4d814). That ch
 **Cleanup** deletes keys one by one, 100,000 a second, and lets RocksDB compact files that are dense with deletions.
 Range deletions slow reads, and dropping whole files would corrupt a snapshot being sent, so neither was built.
 2,000 removals at 400 ms each, 200 of them of 2 MiB, took 95 s.
+
+## Writing behind the appliers
+
+Later, a third of a node's CPU was in the apply pool, so I built the other obvious design (2593719): appliers hand their
+changes to one thread, which writes them in large sorted batches, and reads look through what is still waiting.
+
+| One run each, on a busy machine | CPU a write, `calm` | Quiet apply p99, `hot` |
+|---|---|---|
+| Write-behind | 527 µs | 14 ms |
+| `unordered_write` | 504 µs | 2.5 ms |
+
+I had guessed that the cost was RocksDB's per-batch overhead. It is the cache misses of the memtable's skip list, which
+batching does not save, and the one writer became a queue that hot groups filled. 7de7bf2 went back.
