@@ -11,7 +11,7 @@ use std::{
 
 /// Freeing a large file at once holds up every sync on its file system.
 const SHRINK_STEP: u64 = 512 << 10;
-const SHRINK_PAUSE: Duration = Duration::from_millis(4);
+pub(crate) const SHRINK_PAUSE: Duration = Duration::from_millis(16);
 
 /// Makes the names in `directory` durable.
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
@@ -35,18 +35,22 @@ pub(crate) fn remove_slowly(path: &Path, give_up: &dyn Fn() -> bool) -> io::Resu
     }
     // Shrinking a file that has another name, in a backup say, would destroy that one too.
     if metadata.is_file() && metadata.nlink() == 1 {
-        shrink_slowly(&File::options().write(true).open(path)?, give_up)?;
+        shrink_slowly(&File::options().write(true).open(path)?, SHRINK_PAUSE / 4, give_up)?;
     }
     if give_up() { Ok(()) } else { fs::remove_file(path) }
 }
 
 /// Empties a file a little at a time. Leaves the rest once `give_up` holds.
-pub(crate) fn shrink_slowly(file: &File, give_up: &dyn Fn() -> bool) -> io::Result<()> {
+pub(crate) fn shrink_slowly(
+    file: &File,
+    pause: Duration,
+    give_up: &dyn Fn() -> bool,
+) -> io::Result<()> {
     let mut left = file.metadata()?.len();
     while left > 0 && !give_up() {
         left = left.saturating_sub(SHRINK_STEP);
         file.set_len(left)?;
-        thread::sleep(SHRINK_PAUSE);
+        thread::sleep(pause);
     }
     Ok(())
 }

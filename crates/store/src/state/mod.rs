@@ -25,7 +25,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use quillmark_model::{Applied, Change, CopyId, Data, GroupId, ReplicaId};
 use quillmark_telemetry::Telemetry;
 use reclaimer::Reclaimer;
-use rocksdb::{DB, ReadOptions, WriteBatch};
+use rocksdb::{DB, ReadOptions, WriteBatch, WriteOptions};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -183,7 +183,11 @@ impl State {
     }
 
     fn commit(&self, batch: WriteBatch) {
-        self.0.database.write_without_wal(batch).or_fatal("write the state store");
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        // A batch's keys are neighbours, so each search of the memtable can start from the last.
+        options.set_memtable_insert_hint_per_batch(true);
+        self.0.database.write_opt(batch, &options).or_fatal("write the state store");
     }
 
     fn property(&self, name: &str) -> u64 {

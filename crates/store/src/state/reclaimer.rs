@@ -7,7 +7,7 @@
 
 use super::State;
 use crate::{
-    files::{names, shrink_slowly},
+    files::{SHRINK_PAUSE, names, shrink_slowly},
     signal::{self, Signal},
 };
 use std::{
@@ -18,6 +18,8 @@ use std::{
 const POLL: Duration = Duration::from_millis(250);
 /// Only the newest tables are held. They are the ones that compactions soon replace.
 const MOST_HELD: usize = 2048;
+/// The pace rises with each such amount that waits, and so settles at the pace of compactions.
+const HASTENING_BYTES: u64 = 384 << 20;
 /// If more than this waits, space matters more than latency.
 const MOST_WAITING_BYTES: u64 = 2 << 30;
 /// Tables are unlinked a little after the change that makes them obsolete.
@@ -100,7 +102,10 @@ impl Tables {
             return Ok(false);
         };
         if waiting_bytes <= MOST_WAITING_BYTES {
-            shrink_slowly(&file, &|| self.state.0.reclaimer.0.is_closed())?;
+            let haste = 1 + waiting_bytes / HASTENING_BYTES;
+            shrink_slowly(&file, SHRINK_PAUSE / haste as u32, &|| {
+                self.state.0.reclaimer.0.is_closed()
+            })?;
         }
         Ok(true)
     }

@@ -11,8 +11,9 @@ const COMPACTION_NICENESS: i32 = 8;
 
 pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error> {
     // Closing is a crash, so that the one way of starting up is always exercised.
-    let mut options =
-        Options::default().get_options_from_string("avoid_flush_during_shutdown=true")?;
+    // Space that is reserved for a table and not used would be freed in one go, and hold up syncs.
+    let mut options = Options::default()
+        .get_options_from_string("avoid_flush_during_shutdown=true;allow_fallocate=false")?;
     options.create_if_missing(create);
     options.set_atomic_flush(true);
     options.set_block_based_table_factory(&tables(cache_bytes));
@@ -57,8 +58,9 @@ fn memtables(options: &mut Options) {
 
 fn background_work(options: &mut Options) -> Result<(), Error> {
     // Bursts of writeback and large unlinks hold up every sync on the disk.
-    options.set_bytes_per_sync(MEBIBYTE as u64 / 2);
-    options.set_ratelimiter(100 * MEBIBYTE as i64, 5_000, 10);
+    options.set_bytes_per_sync(MEBIBYTE as u64 / 4);
+    options.set_writable_file_max_buffer_size(MEBIBYTE as u64 / 4);
+    options.set_ratelimiter(70 * MEBIBYTE as i64, 4_000, 10);
     options.set_target_file_size_base(16 * MEBIBYTE as u64);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_background_jobs(3);
