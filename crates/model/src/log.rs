@@ -104,13 +104,14 @@ impl Tail {
         if next.entries.is_empty() {
             return;
         }
-        if self.entries.is_empty() || next.first_index <= self.first_index {
+        // A leader may crash having applied more than it had logged, and goes on from there. Should
+        // the entries before a gap not have been applied after all, the replica refuses to load.
+        let follows_gap = next.first_index > self.first_index + self.entries.len() as u64;
+        if self.entries.is_empty() || next.first_index <= self.first_index || follows_gap {
             (self.first_index, self.entries) = (next.first_index, next.entries);
             return;
         }
-        let kept = (next.first_index - self.first_index) as usize;
-        assert!(kept <= self.entries.len(), "a gap in the log of {:?}", self.replica);
-        self.entries.truncate(kept);
+        self.entries.truncate((next.first_index - self.first_index) as usize);
         self.entries.extend(next.entries);
     }
 

@@ -86,7 +86,7 @@ impl Dormant {
                 }
             }
         }
-        Consensus { raft }
+        Consensus { raft, handed: self.handed }
     }
 }
 

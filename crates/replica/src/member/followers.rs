@@ -122,7 +122,7 @@ impl Followers {
             .min()
     }
 
-    /// The index up to which no follower that can still be served from the log needs entries.
+    /// The index up to which no member that can still be served from the log needs entries.
     pub(super) fn settled<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> u64 {
         let needs_log = |laggard: &&Laggard| match laggard.wait {
             Wait::Return => turn.budget.may_retain() && !consensus.needs_snapshot(laggard.id),
@@ -132,7 +132,7 @@ impl Followers {
             .iter()
             .filter(needs_log)
             .map(|laggard| laggard.matched)
-            .fold(consensus.handed(), u64::min)
+            .fold(consensus.secured(), u64::min)
     }
 
     /// Once the group falls quiet, tells the followers what they may apply and drop. While it is
@@ -145,7 +145,7 @@ impl Followers {
         turn: &mut Turn<'_, T>,
     ) {
         let news = (consensus.committed(), settled);
-        let quiet = !self.expects_answers() && consensus.handed() == consensus.last_index();
+        let quiet = !self.expects_answers() && consensus.secured() == consensus.last_index();
         if !(reviewing || (quiet && news != self.announced)) {
             return;
         }

@@ -34,15 +34,38 @@ fn an_entry_that_only_the_leader_holds_is_not_committed() {
 }
 
 #[test]
-fn the_leader_answers_only_after_its_own_sync() {
+fn a_write_is_answered_once_any_two_have_synced_it_and_no_sooner() {
+    for [first, second, last] in [[1, 2, 3], [2, 1, 3], [2, 3, 1]] {
+        let mut group = written_once();
+        [second, last].into_iter().for_each(|node| group.node(node).stalled = true);
+        group.write(1);
+        group.deliver_all();
+        assert_eq!(group.versions(), [], "only node {first} has it");
+        group.node(second).stalled = false;
+        group.turn(second, None);
+        group.deliver_all();
+        assert_eq!(group.versions(), [Some(2)]);
+    }
+}
+
+#[test]
+fn a_leader_restarts_twice_having_applied_more_than_it_logged() {
     let mut group = written_once();
     group.node(1).stalled = true;
     group.write(1);
     group.deliver_all();
-    assert_eq!(group.versions(), []);
-    group.node(1).stalled = false;
-    group.turn(1, None);
-    assert_eq!(group.versions(), [Some(2)]);
+    for version in [3, 4] {
+        group.restart(1);
+        group.review();
+        for _ in 0..10 {
+            group.deliver_all();
+            group.wait(A_WHILE);
+        }
+        group.write(1);
+        group.deliver_all();
+        assert_eq!(group.versions().last(), Some(&Some(version)));
+    }
+    assert_eq!(group.orders.len(), 0);
 }
 
 #[test]
@@ -98,7 +121,7 @@ fn a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again() {
     group.read(1);
     group.deliver_all();
     assert!(group.status(1).term > 1);
-    assert_eq!(group.versions(), [Some(1)]);
+    assert_eq!(group.versions(), [Some(1), Some(1)], "the write, then the read");
 }
 
 #[test]
