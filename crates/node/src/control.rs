@@ -186,7 +186,7 @@ impl Driver {
         let (node, now) = (&self.node, self.node.clock.now());
         if now - self.governed_at >= GOVERNING_INTERVAL {
             self.governed_at = now;
-            let share = self.governor.look(&node.metrics.telemetry);
+            let share = self.governor.look(&node.metrics.telemetry, node.state.is_behind());
             node.budget.set_backlog_share(share);
             node.snapshots.set_share(share);
             node.metrics.heavy_share.set((share * 100.0) as u64);

@@ -1,4 +1,5 @@
-//! Takes bandwidth from hot groups and snapshots while quiet requests are slow.
+//! Takes bandwidth from hot groups and snapshots while quiet requests are slow, or compaction is
+//! so far behind that they soon would be.
 //!
 //! Fixed limits suit one machine. On a slower one, or beside a compaction, the same limits would
 //! fill the disk and the cores, and no queue discipline helps a quiet write then.
@@ -36,11 +37,11 @@ impl Governor {
     }
 
     /// The fraction of their limits that heavy work may have. Call it about ten times a second.
-    pub(crate) fn look(&mut self, telemetry: &Telemetry) -> f64 {
-        self.adjust(Counts::of(&telemetry.stage(Stage::Total, false)))
+    pub(crate) fn look(&mut self, telemetry: &Telemetry, store_is_behind: bool) -> f64 {
+        self.adjust(Counts::of(&telemetry.stage(Stage::Total, false)), store_is_behind)
     }
 
-    fn adjust(&mut self, now: Counts) -> f64 {
+    fn adjust(&mut self, now: Counts, store_is_behind: bool) -> f64 {
         let (all, slow) = (now.all - self.seen.all, now.slow - self.seen.slow);
         self.looks_since += 1;
         let steps = match all {
@@ -48,6 +49,7 @@ impl Governor {
             _ if self.looks_since < 10 => return self.share,
             _ => 10.0,
         };
+        let steps = if store_is_behind { steps.min(-1.0) } else { steps };
         (self.seen, self.looks_since) = (now, 0);
         self.share = (self.share + STEP * steps.max(-MOST_STEPS_DOWN)).clamp(LEAST_SHARE, 1.0);
         self.share
@@ -76,7 +78,7 @@ mod tests {
         let mut after = |looks: u32, all: u64, slow: u64| {
             let look = |_| {
                 counts = Counts { all: counts.all + all, slow: counts.slow + slow };
-                governor.adjust(counts)
+                governor.adjust(counts, false)
             };
             (0..looks).map(look).collect::<Vec<_>>().pop().unwrap()
         };
@@ -86,5 +88,12 @@ mod tests {
         assert_eq!(after(50, 1000, 0), 1.0);
         assert_eq!(after(50, 1000, 50), LEAST_SHARE);
         assert_eq!(after(50, 0, 0), 1.0, "with nobody to protect, nothing is withheld");
+    }
+
+    #[test]
+    fn heavy_work_yields_while_the_store_is_behind() {
+        let mut governor = Governor::new();
+        let look = |looks| governor.adjust(Counts { all: looks * 1000, slow: 0 }, true);
+        assert_eq!((1..50).map(look).min_by(f64::total_cmp), Some(LEAST_SHARE));
     }
 }

@@ -123,6 +123,7 @@ impl Checkpointer {
             self.save();
         }
         self.stream.purge();
+        self.state.check_if_behind();
         Some(())
     }
 

@@ -16,7 +16,7 @@ const BACK_OFF: Duration = Duration::from_millis(10);
 pub(crate) struct Bulk<'a> {
     state: &'a State,
     batch: WriteBatch,
-    /// Whether it waits while flushes are behind.
+    /// Whether it waits while flushes or compactions are behind.
     yields: bool,
 }
 
@@ -56,7 +56,8 @@ impl<'a> Bulk<'a> {
         }
         self.state.commit(mem::take(&mut self.batch));
         while self.yields
-            && self.state.property("rocksdb.num-immutable-mem-table") >= MOST_UNFLUSHED
+            && (self.state.property("rocksdb.num-immutable-mem-table") >= MOST_UNFLUSHED
+                || self.state.check_if_behind())
             && self.state.property("rocksdb.background-errors") == 0
         {
             thread::sleep(BACK_OFF);

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread::JoinHandle,
 };
@@ -52,6 +52,7 @@ struct Inner {
     reclaimer: Reclaimer,
     cleanup: Cleanup,
     synced: AtomicU64,
+    is_behind: AtomicBool,
     /// By group. Shared while its current copy changes, and exclusive while a snapshot is taken.
     changing: [RwLock<()>; STRIPES],
 }
@@ -75,6 +76,7 @@ impl State {
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(options.delete_delay),
             synced: AtomicU64::new(0),
+            is_behind: AtomicBool::new(false),
             changing: [const { RwLock::new(()) }; STRIPES],
         }));
         if directory.is_new {
@@ -122,6 +124,19 @@ impl State {
             let read = move || inner.upgrade().map_or(0, |inner| State(inner).property(&property));
             telemetry.gauge_with(name, help, read);
         }
+    }
+
+    /// Whether compaction had fallen behind at the last look. It never waits.
+    pub fn is_behind(&self) -> bool {
+        self.0.is_behind.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn check_if_behind(&self) -> bool {
+        let tables = self.0.database.property_value("rocksdb.num-files-at-level0").or_fatal(READ);
+        let is_behind =
+            tables.and_then(|count| count.parse().ok()) >= Some(tuning::MANY_NEW_TABLES);
+        self.0.is_behind.store(is_behind, Ordering::Relaxed);
+        is_behind
     }
 
     /// The index of the log's last synced commit.

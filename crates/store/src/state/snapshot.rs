@@ -13,8 +13,9 @@ use quillmark_model::{Applied, CopyId, GroupId};
 use rocksdb::Snapshot;
 use std::time::Duration;
 
-/// How long a staged copy waits for others to share its flush.
-const FLUSH_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a staged copy waits for others to share its flush. Every few flushes, however small,
+/// bring a compaction that rewrites a whole level.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
 self_cell::self_cell! {
     /// The state store, as it was at one moment.
@@ -90,7 +91,7 @@ impl Staging {
         self.copy
     }
 
-    /// Adds a chunk from a [`SnapshotReader`]. Blocks while flushes are behind.
+    /// Adds a chunk from a [`SnapshotReader`]. Blocks while the store is behind.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> Result<(), BadChunk> {
         let pairs = chunk::decode(chunk)?;
         let mut bulk = Bulk::yielding(&self.state);
