@@ -151,3 +151,18 @@ tests:
             exp_annotations:
               summary: Removed replicas are not being deleted.
               runbook: docs/operations.md#a-bad-disk
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_groups_moving{job="quillmark",instance="ill"}
+        values: 299x20
+      - series: quillmark_groups_moving{job="quillmark",instance="well"}
+        values: 2000-50x20
+    alert_rule_test:
+      - alertname: QuillmarkMovesStuck
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: page }
+            exp_annotations:
+              summary: Moves or rebuilds make no progress, so their groups may lack a copy or a majority.
+              runbook: docs/operations.md#a-move-that-does-not-end

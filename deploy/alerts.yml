@@ -87,3 +87,13 @@ groups:
         annotations:
           summary: Removed replicas are not being deleted.
           runbook: docs/operations.md#a-bad-disk
+
+      - alert: QuillmarkMovesStuck
+        expr: |
+          min_over_time(quillmark_groups_moving[10m]) > 0
+            and changes(quillmark_groups_moving[10m]) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Moves or rebuilds make no progress, so their groups may lack a copy or a majority.
+          runbook: docs/operations.md#a-move-that-does-not-end
