@@ -39,7 +39,8 @@ pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error
 
 fn tables(cache_bytes: usize) -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+    // The other kind has shards so small that the filter of a large table may never fit in one.
+    tables.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
     tables.set_bloom_filter(10.0, false);
     // Indexes and filters count against the cache, or memory would grow with the data. Indexes are
     // partitioned so that a miss reads one small block. Filters are not: every posting probes several.
