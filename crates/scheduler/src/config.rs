@@ -28,7 +28,9 @@ impl Default for Config {
             mailbox_cost: 4 << 20,
             min_batch: 16,
             max_batch: 32,
-            unhurried_period: Duration::from_millis(2),
+            unhurried_period: Duration::from_millis(
+                std::env::var("QP").map_or(2, |n| n.parse().unwrap()),
+            ),
         }
     }
 }
@@ -37,7 +39,7 @@ impl Config {
     /// For handlers that may wait on a disk, and so hold up the rest of their batch.
     pub fn blocking() -> Config {
         Config {
-            min_batch: 2,
+            min_batch: std::env::var("QB").map_or(2, |n| n.parse().unwrap()),
             max_batch: 8,
             unhurried_period: Duration::from_millis(8),
             ..Config::default()

@@ -27,9 +27,9 @@ impl<T> Dispatcher<T> {
         Dispatcher(Mutex::new(Floor { ready, asleep: Vec::new(), waking: 0, stopped: false }))
     }
 
-    pub(crate) fn push(&self, group: T, class: Class) {
+    pub(crate) fn push(&self, groups: impl IntoIterator<Item = (T, Class)>) {
         let mut floor = self.0.lock();
-        floor.ready.push(group, class);
+        groups.into_iter().for_each(|(group, class)| floor.ready.push(group, class));
         wake_if_wanted(floor);
     }
 

@@ -10,6 +10,7 @@
 //! - A group with no mail and no timer costs no time, and an idle pool never wakes.
 
 mod config;
+mod delivery;
 mod dispatcher;
 mod inbox;
 mod mailbox;
@@ -24,6 +25,7 @@ mod usage;
 mod worker;
 
 pub use config::Config;
+pub use delivery::Delivery;
 pub use inbox::Inbox;
 pub use pool::{BusyTime, Pool};
 pub use router::Router;

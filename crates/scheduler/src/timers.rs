@@ -6,6 +6,9 @@
 use parking_lot::{Condvar, Mutex};
 use std::{collections::BTreeSet, time::Instant};
 
+/// Bounds how long the timer thread keeps the workers out of the schedule.
+const RINGING_AT_ONCE: usize = 64;
+
 #[derive(Default)]
 pub(crate) struct Timers {
     schedule: Mutex<Schedule>,
@@ -38,15 +41,17 @@ impl Timers {
         }
     }
 
-    /// Waits for a timer to come due, and returns its time and key; `None` once stopped.
-    pub(crate) fn next_due(&self) -> Option<(Instant, u64)> {
+    /// Waits for timers to come due, and adds their times and keys to `due`. False once stopped.
+    pub(crate) fn wait_for_due(&self, due: &mut Vec<(Instant, u64)>) -> bool {
         let mut schedule = self.schedule.lock();
         while !schedule.stopped {
             let now = Instant::now();
-            let first = schedule.pending.first().map(|&(due, _)| due);
-            if first.is_some_and(|due| due <= now) {
-                return schedule.pending.pop_first();
+            let ringing = schedule.pending.extract_if(..=(now, u64::MAX), |_| true);
+            due.extend(ringing.take(RINGING_AT_ONCE));
+            if !due.is_empty() {
+                return true;
             }
+            let first = schedule.pending.first().map(|&(due, _)| due);
             // Keep a planned look even if its timer is gone, or every new timer would wake us.
             let planned = schedule.next_look.filter(|&look| look > now);
             schedule.next_look = planned.into_iter().chain(first).min();
@@ -55,7 +60,7 @@ impl Timers {
                 None => self.changed.wait(&mut schedule),
             }
         }
-        None
+        false
     }
 
     pub(crate) fn stop(&self) {

@@ -14,13 +14,16 @@ pub(crate) type Appliers = Router<Applier, Task<Waiter>>;
 
 impl Node {
     /// Entries are bounded by the node's budget, and reads by the gateway's credits.
-    pub(crate) fn apply(&self, group: GroupId, task: Task<Waiter>) {
-        let cost = task.cost() as u32;
-        match &task {
-            Task::Apply { tickets, .. } if tickets.is_empty() => {
-                self.appliers.send_unhurried(group, task, cost)
+    pub(crate) fn apply(&self, tasks: impl Iterator<Item = (GroupId, Task<Waiter>)>) {
+        let mut delivery = self.appliers.delivery();
+        for (group, task) in tasks {
+            let cost = task.cost() as u32;
+            match &task {
+                Task::Apply { tickets, .. } if tickets.is_empty() => {
+                    delivery.send_unhurried(group, task, cost)
+                }
+                _ => delivery.send(group, task, cost),
             }
-            _ => self.appliers.send(group, task, cost),
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Where an admitted request enters its group's mailbox, and where its reply leaves.
 
-use super::Replicas;
 use crate::Node;
 use quillmark_coordinator::Event;
 use quillmark_gateway::Ticket;
@@ -25,13 +24,11 @@ impl Node {
             Some(view) if view.own_replica(group).is_some() => {
                 // A backlogged group is paced anyway, so its requests need not each wake a worker.
                 let backlogged = matches!(&waiter, Waiter::Client(ticket) if ticket.backlogged());
-                let send = if backlogged { Replicas::send_unhurried } else { Replicas::send };
-                send(
-                    &self.replicas,
-                    group,
-                    Input::Request(Box::new(request), waiter),
-                    REQUEST_COST,
-                );
+                let input = Input::Request(Box::new(request), waiter);
+                match backlogged {
+                    true => self.replicas.delivery().send_unhurried(group, input, REQUEST_COST),
+                    false => self.replicas.send(group, input, REQUEST_COST),
+                }
             }
             Some(view) => self.reply(waiter, redirect(view, group).into()),
             None => self.reply(waiter, Refusal::not_leader(0).into()),

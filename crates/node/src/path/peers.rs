@@ -26,12 +26,13 @@ impl Inbound for Peers {
             return;
         }
         let log_is_full = node.log.queued_bytes() > LOG_QUEUE_BYTES;
+        let mut delivery = node.replicas.delivery();
         for envelope in
             messages.into_iter().filter(|envelope| view.assignment(envelope.group).is_some())
         {
             let (group, cost) = (envelope.group, envelope.cost() as u32);
             let shed = (log_is_full && matches!(envelope.body, Body::Append { .. }))
-                || node.replicas.try_send(group, Input::Message(envelope), cost).is_err();
+                || delivery.try_send(group, Input::Message(envelope), cost).is_err();
             if shed {
                 node.metrics.messages_shed.add(1);
             }

@@ -1,4 +1,4 @@
-//! What the log's thread does between one sync and the next.
+//! What a thread of the log does once its sync is over.
 
 use super::Replicas;
 use crate::control::Control;
@@ -8,6 +8,8 @@ use quillmark_model::{Envelope, GroupId, Urgency, Witness};
 use quillmark_replica::Input;
 use quillmark_store::Sink;
 use std::sync::Arc;
+
+static HURRY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("QH").is_ok());
 
 /// Who waits for a write to the log.
 pub(crate) enum AfterSync {
@@ -29,16 +31,22 @@ impl Sink<AfterSync> for Synced {
 
     fn synced(&self, done: Vec<AfterSync>) {
         let mut messages = Vec::with_capacity(done.len());
+        let mut delivery = self.replicas.delivery();
         for waiting in done {
             match waiting {
                 AfterSync::Replica { group, then_send, urgency } => {
-                    // Before its messages go, so that no answer to them can overtake it.
-                    self.replicas.send(group, Input::Persisted, 0);
+                    // Before its messages go, so that no answer to them can overtake it. A replica
+                    // that had messages to send has nothing more to do until one is answered.
+                    match then_send.is_empty() || *HURRY {
+                        true => delivery.send(group, Input::Persisted, 0),
+                        false => delivery.send_unhurried(group, Input::Persisted, 0),
+                    }
                     messages.extend(then_send.into_iter().map(|envelope| (envelope, urgency)));
                 }
                 AfterSync::Coordinator(token) => self.control.tell(Event::Stored(token)),
             }
         }
+        drop(delivery);
         self.mesh.send(messages);
     }
 }

@@ -72,9 +72,7 @@ impl Handler for Worker {
         if !effects.messages.is_empty() {
             node.mesh.send(effects.messages.drain(..));
         }
-        for (group, task) in effects.tasks.drain(..) {
-            node.apply(group, task);
-        }
+        node.apply(effects.tasks.drain(..));
         for (waiter, reply) in effects.replies.drain(..) {
             node.reply(waiter, reply);
         }
