@@ -9,7 +9,7 @@ pub struct Config {
     pub turn_messages: u32,
     /// A turn ends once it has cost this much.
     pub turn_cost: u64,
-    /// [`Router::try_send`](crate::Router::try_send) refuses while a mailbox holds more than this.
+    /// [`Delivery::try_send`](crate::Delivery::try_send) refuses while a mailbox holds more than this.
     pub mailbox_cost: u64,
     /// How many quiet groups a worker takes on before it is worth waking another.
     pub min_batch: usize,
@@ -28,9 +28,7 @@ impl Default for Config {
             mailbox_cost: 4 << 20,
             min_batch: 16,
             max_batch: 32,
-            unhurried_period: Duration::from_millis(
-                std::env::var("QP").map_or(2, |n| n.parse().unwrap()),
-            ),
+            unhurried_period: Duration::from_millis(2),
         }
     }
 }
@@ -39,7 +37,7 @@ impl Config {
     /// For handlers that may wait on a disk, and so hold up the rest of their batch.
     pub fn blocking() -> Config {
         Config {
-            min_batch: std::env::var("QB").map_or(2, |n| n.parse().unwrap()),
+            min_batch: 8,
             max_batch: 8,
             unhurried_period: Duration::from_millis(8),
             ..Config::default()

@@ -73,11 +73,6 @@ impl<S, M> Router<S, M> {
         self.delivery().send(key, message, cost);
     }
 
-    /// A [`Delivery::try_send`] by itself.
-    pub fn try_send(&self, key: u64, message: M, cost: u32) -> Result<(), M> {
-        self.delivery().try_send(key, message, cost)
-    }
-
     /// Gives the group a turn that begins after this call, even if it has no mail.
     pub fn wake(&self, key: u64) {
         self.delivery().update(key, Mailbox::wake);

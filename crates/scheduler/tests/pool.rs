@@ -105,9 +105,9 @@ fn five_backlogged_groups_run_on_five_workers_at_once() {
 #[test]
 fn a_full_mailbox_refuses_only_what_may_be_refused() {
     let router = Router::<(), u8>::new(Config { mailbox_cost: 10, ..Config::default() });
-    assert_eq!(router.try_send(1, 1, 11), Ok(()));
-    assert_eq!(router.try_send(1, 2, 1), Err(2));
-    assert_eq!(router.try_send(2, 3, 1), Ok(()));
+    assert_eq!(router.delivery().try_send(1, 1, 11), Ok(()));
+    assert_eq!(router.delivery().try_send(1, 2, 1), Err(2));
+    assert_eq!(router.delivery().try_send(2, 3, 1), Ok(()));
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl Options {
             node,
             sync_delay: Duration::ZERO,
             delete_delay: Duration::ZERO,
-            log_lanes: std::env::var("QS").map_or(3, |n| n.parse().unwrap()),
+            log_lanes: 3,
             log_file_bytes: 32 << 20,
             checkpoint_bytes: 256 << 20,
             cache_bytes: 256 << 20,

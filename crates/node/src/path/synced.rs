@@ -9,8 +9,6 @@ use quillmark_replica::Input;
 use quillmark_store::Sink;
 use std::sync::Arc;
 
-static HURRY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("QH").is_ok());
-
 /// Who waits for a write to the log.
 pub(crate) enum AfterSync {
     Replica { group: GroupId, then_send: Vec<Envelope>, urgency: Urgency },
@@ -35,12 +33,8 @@ impl Sink<AfterSync> for Synced {
         for waiting in done {
             match waiting {
                 AfterSync::Replica { group, then_send, urgency } => {
-                    // Before its messages go, so that no answer to them can overtake it. A replica
-                    // that had messages to send has nothing more to do until one is answered.
-                    match then_send.is_empty() || *HURRY {
-                        true => delivery.send(group, Input::Persisted, 0),
-                        false => delivery.send_unhurried(group, Input::Persisted, 0),
-                    }
+                    // Before its messages go, so that no answer to them can overtake it.
+                    delivery.send(group, Input::Persisted, 0);
                     messages.extend(then_send.into_iter().map(|envelope| (envelope, urgency)));
                 }
                 AfterSync::Coordinator(token) => self.control.tell(Event::Stored(token)),

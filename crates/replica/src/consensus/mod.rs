@@ -24,7 +24,6 @@ use raft::{
 
 /// How many entries a leader may apply that its followers hold durably and it does not yet.
 const MOST_AHEAD_OF_DISK: u64 = 64;
-static AHEAD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("QA").is_err());
 
 pub(crate) struct Consensus {
     raft: Raft<Log>,
@@ -150,7 +149,7 @@ impl Consensus {
     pub(crate) fn hand_next(&mut self) -> Option<(u64, Entry)> {
         let index = self.handed() + 1;
         let persisted = self.raft.raft_log.persisted;
-        let ahead = if self.is_leader() && *AHEAD { MOST_AHEAD_OF_DISK } else { 0 };
+        let ahead = if self.is_leader() { MOST_AHEAD_OF_DISK } else { 0 };
         if index > self.committed().min(persisted + ahead) {
             return None;
         }

@@ -10,11 +10,7 @@ const FLUSH_NICENESS: i32 = 3;
 const COMPACTION_NICENESS: i32 = 8;
 /// Every posting probes each table that compaction has not reached. With this many, heavy work must
 /// give way, long before RocksDB would slow all writes alike.
-pub(super) const MANY_NEW_TABLES: u32 = 16;
-
-fn knob(name: &str, default: i64) -> i64 {
-    std::env::var(name).map_or(default, |n| n.parse().unwrap())
-}
+pub(super) const MANY_NEW_TABLES: u32 = 20;
 
 pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error> {
     // Closing is a crash, so that the one way of starting up is always exercised.
@@ -68,12 +64,12 @@ fn background_work(options: &mut Options) -> Result<(), Error> {
     // Bursts of writeback and large unlinks hold up every sync on the disk.
     options.set_bytes_per_sync(MEBIBYTE as u64 / 4);
     options.set_writable_file_max_buffer_size(MEBIBYTE as u64 / 4);
-    options.set_ratelimiter(knob("QR", 100) * MEBIBYTE as i64, 4_000, 10);
+    options.set_ratelimiter(100 * MEBIBYTE as i64, 4_000, 10);
     options.set_target_file_size_base(16 * MEBIBYTE as u64);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_background_jobs(3);
     // Forced flushes make many small files, which are no reason to stall writes.
-    options.set_level_zero_file_num_compaction_trigger(knob("QL", 4) as i32);
+    options.set_level_zero_file_num_compaction_trigger(8);
     options.set_level_zero_slowdown_writes_trigger(64);
     options.set_level_zero_stop_writes_trigger(128);
     // Carries cleanup's deletions down to the data, which is what gives the space back.
