@@ -93,7 +93,7 @@ mod tests {
     #[test]
     fn heavy_work_yields_while_the_store_is_behind() {
         let mut governor = Governor::new();
-        let look = |looks| governor.adjust(Counts { all: looks * 1000, slow: 0 }, true);
+        let look = |looks: u64| governor.adjust(Counts { all: looks * 1000, slow: 0 }, true);
         assert_eq!((1..50).map(look).min_by(f64::total_cmp), Some(LEAST_SHARE));
     }
 }

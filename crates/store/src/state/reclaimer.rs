@@ -20,8 +20,6 @@ const POLL: Duration = Duration::from_millis(250);
 const MOST_HELD: usize = 2048;
 /// The pace rises with each such amount that waits, and so settles at the pace of compactions.
 const HASTENING_BYTES: u64 = 384 << 20;
-/// If more than this waits, space matters more than latency.
-const MOST_WAITING_BYTES: u64 = 2 << 30;
 /// Tables are unlinked a little after the change that makes them obsolete.
 const POLLS_AFTER_CHANGE: u32 = 8;
 
@@ -101,12 +99,10 @@ impl Tables {
         let Some(file) = oldest.and_then(|number| self.held.remove(&number)) else {
             return Ok(false);
         };
-        if waiting_bytes <= MOST_WAITING_BYTES {
-            let haste = 1 + waiting_bytes / HASTENING_BYTES;
-            shrink_slowly(&file, SHRINK_PAUSE / haste as u32, &|| {
-                self.state.0.reclaimer.0.is_closed()
-            })?;
-        }
+        let haste = 1 + waiting_bytes / HASTENING_BYTES;
+        shrink_slowly(&file, SHRINK_PAUSE / haste as u32, &|| {
+            self.state.0.reclaimer.0.is_closed()
+        })?;
         Ok(true)
     }
 }
