@@ -13,10 +13,16 @@ const COMPACTION_NICENESS: i32 = 8;
 pub(super) const MANY_NEW_TABLES: u32 = 20;
 
 pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error> {
-    // Closing is a crash, so that the one way of starting up is always exercised.
-    // Space that is reserved for a table and not used would be freed in one go, and hold up syncs.
-    let mut options = Options::default()
-        .get_options_from_string("avoid_flush_during_shutdown=true;allow_fallocate=false")?;
+    let without_setters = [
+        // Closing is a crash, so that the one way of starting up is always exercised.
+        "avoid_flush_during_shutdown=true",
+        // Space that is reserved for a table and not used would be freed in one go, and hold up syncs.
+        "allow_fallocate=false",
+        // Each piece of a table waits for the last. On a disk that is slower than the rate limit,
+        // they would otherwise queue up in front of the log's syncs.
+        "strict_bytes_per_sync=true",
+    ];
+    let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
     options.create_if_missing(create);
     options.set_atomic_flush(true);
     options.set_block_based_table_factory(&tables(cache_bytes));
