@@ -4,6 +4,7 @@ One file for each key decision: the problem, the options and their numbers, and 
 Figures are as measured at the commits named, not kept up to date.
 
 - [admission.md](admission.md): what to let in, so that no queue forms in front of a quiet write.
+- [against-etcd.md](against-etcd.md): the same quiet and hot load on etcd, and what makes that fair.
 - [baseline.md](baseline.md): the first version that ran the storm, against which later ones are timed.
 - [changed-tests.md](changed-tests.md): tests that were changed after they failed, and whether they still are as strict.
 - [checking-benchmark-answers.md](checking-benchmark-answers.md): checking every answer without keeping a history.
@@ -24,3 +25,4 @@ Figures are as measured at the commits named, not kept up to date.
 - [ready-queue.md](ready-queue.md): one shared ready queue, against one for each worker.
 - [simulator.md](simulator.md): the deterministic simulator, what it found, and the planted bugs.
 - [state-writes.md](state-writes.md): keeping quiet applies from queueing behind hot ones in RocksDB.
+- [three-failures.md](three-failures.md): naive designs that drain, delete and tick, run against ours.

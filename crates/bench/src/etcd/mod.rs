@@ -23,8 +23,9 @@ const START_LIMIT: Duration = Duration::from_secs(30);
 const MICROS_PER_CLOCK_TICK: u64 = 10_000;
 
 /// etcd's documentation advises its default timeouts on a local network, the largest quota for
-/// much data, and regular compaction.
-const FLAGS: [&str; 4] = [
+/// much data, and regular compaction. A shorter batch interval nearly halves its CPU a posting.
+const FLAGS: [&str; 5] = [
+    "--backend-batch-interval=10ms",
     "--quota-backend-bytes=8589934592",
     "--auto-compaction-retention=1h",
     "--logger=zap",
