@@ -104,24 +104,66 @@ fn a_lost_check_is_repeated() {
 
 #[test]
 fn a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again() {
-    let mut group = Group::new();
-    group.node(1).stalled = true;
-    group.write(1);
-    group.deliver_all();
-    group.restart(1);
-    group.turn(1, None);
-    assert_eq!(group.status(1).role, Role::Follower);
-
-    // Its node never looked absent, so only the new boot can free the followers' votes.
-    group.review();
-    for _ in 0..10 {
+    for state_was_flushed in [false, true] {
+        let mut group = Group::new();
+        let before = group.node(1).data.clone();
+        group.node(1).stalled = true;
+        group.write(1);
         group.deliver_all();
-        group.wait(A_WHILE);
+        if !state_was_flushed {
+            group.node(1).data = before;
+        }
+        group.restart(1);
+        group.turn(1, None);
+        assert_eq!(group.status(1).role, Role::Follower);
+
+        // Its node never looked absent, so only the new boot can free the followers' votes.
+        group.review();
+        for _ in 0..10 {
+            group.deliver_all();
+            group.wait(A_WHILE);
+        }
+        group.read(1);
+        group.deliver_all();
+        assert!(group.status(1).term > 1);
+        assert_eq!(group.versions(), [Some(1), Some(1)], "the write, then the read");
     }
-    group.read(1);
+}
+
+#[test]
+fn a_leader_gets_only_so_far_ahead_of_its_disk() {
+    let mut group = written_once();
+    group.node(1).stalled = true;
+    for _ in 0..100 {
+        group.write(1);
+        group.deliver_all();
+    }
+    assert_eq!(group.versions().len(), 64);
+}
+
+#[test]
+fn a_membership_waits_for_the_leaders_own_disk() {
+    let mut group = written_once();
+    let applied = group.status(1).applied;
+    group.node(1).stalled = true;
+    group.move_away(3);
     group.deliver_all();
-    assert!(group.status(1).term > 1);
-    assert_eq!(group.versions(), [Some(1), Some(1)], "the write, then the read");
+    assert_eq!(group.status(1).applied, applied);
+    group.node(1).stalled = false;
+    group.turn(1, None);
+    assert_eq!(group.status(1).applied, applied + 1);
+}
+
+#[test]
+#[should_panic(expected = "lost entries")]
+fn a_gap_in_the_log_that_was_never_applied_is_not_passed_over() {
+    let mut group = written_once();
+    let record = group.node(2).record.as_mut().unwrap();
+    let LogRecord::Tail(mut later) = record.clone() else { panic!("nothing is stored") };
+    later.first_index += 2;
+    record.absorb(LogRecord::Tail(later));
+    group.restart(2);
+    group.turn(2, None);
 }
 
 #[test]

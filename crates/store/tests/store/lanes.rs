@@ -48,7 +48,7 @@ fn a_commit_that_overtook_a_lost_one_never_counts() {
     let (directory, old) = (tempdir().unwrap(), tempdir().unwrap());
     let (directory, old) = (directory.path(), old.path());
     let (mut random, mut kept, mut overtakers) = (StdRng::seed_from_u64(1), Vec::new(), 0);
-    for _ in 0..40 {
+    for round in 0..40 {
         let node = open(directory);
         let finishing = node.finishing.clone();
         let held = finishing.lock();
@@ -61,18 +61,23 @@ fn a_commit_that_overtook_a_lost_one_never_counts() {
         drop(held);
         drop(node);
 
-        let mut has_gap = false;
+        let mut gap = None;
         for (entry, lane) in in_flight {
             if random.random_bool(0.4) {
                 restore(&lane, old);
-                has_gap = true;
-            } else if has_gap {
+                gap = gap.or(Some(lane));
+            } else if gap.is_some() {
                 overtakers += 1;
             } else {
                 kept.push(entry);
             }
         }
-        // The first start mends the log, and the second reads what that left.
+        // The first start mends the log, and the second reads what that left. Now and then a crash
+        // undoes the mending's last step, which is to fill the gap.
+        if let Some(lane) = gap.filter(|_| round % 2 == 0) {
+            drop(open(directory));
+            restore(&lane, old);
+        }
         for _ in 0..2 {
             assert_eq!(open(directory).recovered_tail(1).entries, kept);
         }

@@ -94,7 +94,7 @@ fn the_disk_stays_bounded_under_endless_overwrites() {
             node.flush();
             (0..16).for_each(|_| overwrite());
             let lanes = files(directory.path().join("log"), "");
-            lanes.iter().all(|lane| size(lane, "") < (4 << 20) / 2)
+            lanes.iter().map(|lane| size(lane, "")).sum::<u64>() < 4 << 20
         });
     }
     assert!(size(directory.path().join("state"), ".sst") < 1 << 20);
