@@ -53,7 +53,7 @@ impl Store {
         let mut threads = state.start_threads();
         let commits = Arc::clone(&backlog);
         threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits)));
-        for spares in stream.spares().cloned() {
+        for spares in stream.spares() {
             threads.push(signal::repeat("log-spares", move || spares.replenish()));
         }
 

@@ -41,8 +41,8 @@ impl Stream {
         self.lanes.len()
     }
 
-    pub(crate) fn spares(&self) -> impl Iterator<Item = &Arc<Spares>> {
-        self.lanes.iter().map(|lane| &lane.spares)
+    pub(crate) fn spares(&self) -> impl Iterator<Item = Arc<Spares>> {
+        self.lanes.iter().map(|lane| Arc::clone(&lane.spares))
     }
 
     /// The index of the last commit before any gap.
