@@ -169,7 +169,9 @@ impl Election {
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         let leader = self.live_leader(turn.world)?;
-        if turn.world.assignment(turn.group)?.wanted.contains(&leader) {
+        // The map may have called it back too late, when the group was already voting it out.
+        let is_wanted = turn.world.assignment(turn.group)?.wanted.contains(&leader);
+        if is_wanted && consensus.membership().voters.contains(&leader) {
             return None;
         }
         if self.doubt_at.take_if(|at| *at <= turn.now).is_some() {
