@@ -183,8 +183,9 @@ impl Election {
     fn plan<T>(&mut self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {
         let (stagger, doublings) =
             if demand == Demand::Waiting { (URGENT_STAGGER, 2) } else { (IDLE_STAGGER, 5) };
-        let rank =
-            candidates(consensus, turn).iter().take_while(|&&id| id != consensus.id()).count();
+        // Those who voted for a candidate wait for it, so it must not in turn wait for them.
+        let goes_first = |id: &ReplicaId| *id != consensus.id() && !consensus.is_candidate();
+        let rank = candidates(consensus, turn).into_iter().take_while(goes_first).count();
         let mut own_turn = turn.now + jittered(stagger * rank as u32, consensus, turn);
         if rank == 0 && demand == Demand::None && self.attempts == 0 && turn.group != DIRECTORY {
             own_turn =
