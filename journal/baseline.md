@@ -1,4 +1,19 @@
 # The baseline
 
-The first version on which `quillmark bench storm` ran from start to finish with right answers.
-Later versions are measured against it.
+4912a61 is the first version on which `quillmark bench storm` ran from start to finish with right answers. Later versions are measured
+against it. It was right and slow: it could not keep up with the quiet load alone, so its p99 is infinite in every window.
+
+Each commit's own `quillmark bench storm --short`, alternately, on an otherwise idle 32-core AMD EPYC virtual machine. These are all the
+runs made. No answer was wrong, and no election needless. 33,333 quiet writes a second were offered.
+
+| Run | Commit | Stressed p99, ms: calm | Hot | Wave | Cleanup | Quiet served/s, wave | Hot served/s, wave | CPU a write |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 4912a61 | inf | inf | inf | inf | 18,015 | 829 | 886 µs |
+| 2 | 10f646c | 5.3 | 7.0 | **11.1** | 9.1 | 33,246 | 45,480 | 255 µs |
+| 3 | 4912a61 | inf | inf | inf | inf | 15,737 | 17 | 981 µs |
+| 4 | 10f646c | 4.9 | 6.0 | 8.7 | 8.5 | 33,377 | 60,227 | 245 µs |
+| 5 | 4912a61 | inf | inf | inf | inf | 19,056 | 285 | 865 µs |
+| 6 | 10f646c | 9.7 | 6.2 | 8.8 | 7.5 | 33,215 | 59,875 | 238 µs |
+
+CPU is over all writes served, and hot ones are cheaper, so that column flatters the gain. A calm write now costs about 400 µs.
+Run 2 missed the 10 ms in the wave. Since 10f646c the node has changed only in when it campaigns.

@@ -32,3 +32,13 @@ parts, of which four are in memory at a time.
 **What it cannot see.** Votes, except through the role that a node reports. Missing syncs, unless the cluster is on
 other machines whose power is cut. A follower's copy, until that follower leads. A removal that repair or rebalancing
 later undoes is left out and counted, since nobody outside can tell when the new replica arrived.
+
+## The long runs
+
+| | `--seed 2027 --duration 30m`, at 58fab04 | `--seed 240 --groups 400000 --duration 5m`, at about 7050691 |
+|---|---|---|
+| Faults | 611, of all 16 kinds | 7, since each waits for the cluster to be whole again |
+| Writes acknowledged; refused at every attempt | 1,705,875; 256,205 | 1,275,599; 58,192 |
+| Reads answered | 2,835,329 | 1,690,924 |
+| Removals acknowledged; attempts at removed replicas | 13,683; 542,285 | 322; 161,961 |
+| Violations, of any of the 15 kinds | 0 | 0 |

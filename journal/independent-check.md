@@ -32,10 +32,12 @@ jumped by up to 3 s. The checker named each of 13 lies that were planted in a tr
 1. **A large hot group never caught up.** One account of 300 MB was written at 13 to 23 MB/s. The leader cut its log to
    48 MiB while the snapshot was on its way, so a new one was needed every 10 s, until the load stopped. It happened after a
    wipe, a move and a plain restart, in one try of each. After the restart `quillmark cluster wait` saw nothing amiss.
+   [Fixed](idle-replicas.md) in 22ee3d6.
 2. **A full node's rebuild takes three minutes,** even if its groups are empty: 183 s for 240,000 replicas, since each
    leader begins a move every 3 ms. That, or the first finding, would explain a rebuild once seen unfinished after 100 s.
 3. **Groups that have stopped for good look like moves.** When two or three disks were lost at once, just the groups with
-   two replicas on them stopped, and none came back empty. But the status showed healthy nodes, and no alert covers it.
+   two replicas on them stopped, and none came back empty. But the status showed healthy nodes, and no alert covered it.
+   One does since 99da459.
 4. **A node that was given up on keeps its roles until it hears of it,** as the guarantees allow. The checker flagged this
    in four runs. None of those replicas answered.
 5. **A write in doubt can run after a read that began past its deadline,** by up to 2.5 s here. That is allowed, and could

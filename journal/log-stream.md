@@ -42,4 +42,6 @@ memory, and a checkpointer.
 - Two things remain. Changing files syncs the directory on the log's thread, once per 32 MiB. And a purge may
   rewrite up to 32 live entries.
 
+Later the stream was dealt round three such engines: see [overlapping-syncs.md](overlapping-syncs.md).
+
 **Commits.** 78f883a holds both benchmarks (`examples/regions.rs`, `examples/load`).

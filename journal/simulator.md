@@ -39,6 +39,8 @@ seed means something only on the commit before its fix, since a fix changes what
 | 17668 | One edit gave up on three of the directory's five voters, because only the wanted replicas were counted. The map could never change again. | Every set of voters that a moving directory may have must keep its majority. 5791fbc |
 | 66102 | A candidate that was behind made the two that were ahead campaign at the same instant, round after round. | They take turns. 4910597 |
 | 55401 | The second fix above had a flaw: a replica that was called back counted as a voter throughout, so a second node was given up on while joint consensus still needed it. | After a call-back only one node may be missing. fd27c7a |
+| 74272 | As in 2189, but the map had called the leader back, so nobody asked it. Only a client's request freed the move. | Followers also ask a leader that their own membership has dropped. a0c1ba8 |
+| 86501 | Votes were split and the deciding member was void. The candidate gave the others 90 s to try, while they stayed loyal to it. | A candidate tries again after its back-off alone. 8d71906 |
 
 The property test in `replica/tests/group/wire.rs` found one more: a forged vote that arrived before
 the candidate's own sync panicked the Raft library (07313f7).
@@ -56,9 +58,10 @@ the candidate's own sync panicked the Raft library (07313f7).
 
 ## How much it has run
 
-On 7d9ca41, seeds 0 to 9,999 pass, at 180 a second on 6 threads: 6.2 million operations, 10,312
-crashes of all nodes, 2,759 wipes, 2,393 rollbacks and 75,052 acknowledged removals. A run of 100,000
-on 4910597 was stopped early, when seed 55401 had failed; it has yet to be repeated.
+On 8d71906, seeds 0 to 99,999 pass, at 720 a second on 29 threads: 63 million operations, 2.7 million
+faults and 740,642 acknowledged removals. They had passed on 58fab04 too. The last two bugs above were
+there all along, and came to light when a change of timing sent the same seeds down other paths. So
+there are probably more of their kind, at about one in 50,000 seeds.
 
 ## Planted bugs
 
