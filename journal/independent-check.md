@@ -43,3 +43,45 @@ jumped by up to 3 s. The checker named each of 13 lies that were planted in a tr
 5. **A write in doubt can run after a read that began past its deadline,** by up to 2.5 s here. That is allowed, and could
    explain 16 balances that a benchmark once called wrong, before e01cc3a. It is not confirmed: reading back 3,244 such
    writes in the old way, in two steps, gave no mismatch. No balance was wrong in any run.
+
+## Again, on separate machines
+
+The log's syncs now overlap, and a leader answers before its own sync. Another reader, who had written none of it, read
+those changes and found no fault. That reader then audited the recorder and checker above, and ran them on a sixth machine
+against five nodes on 4-core virtual machines. The load was 6,000 to 7,200 requests a second to 1,000 accounts, 30% of it to
+five, with bursts of large writes and with moves. The last run repeats the first two in short, after two fixes to elections.
+
+| Nothing was broken in | Power cuts, 926e10e | Mixed, 926e10e | Both, 8d71906 |
+|---|---|---|---|
+| Groups | 1,000 | 20,000 | 5,000 |
+| Attempts | 4,043,097 | 3,389,848 | 3,313,583 |
+| Writes acknowledged: none lost, undone or reordered | 1,251,101 | 1,026,916 | 972,885 |
+| Reads; aborts: all linearizable | 666,361; 167,412 | 552,983; 131,534 | 512,362; 129,636 |
+| Writes resent: none ran twice | 388,448 | 301,692 | 303,093 |
+| `BUSY`; writes only ever refused: none ran | 223,325; 272,010 | 241,251; 402,771 | 219,446; 371,658 |
+| Writes sent late: none ran | 26,206 | 22,239 | 21,396 |
+| Removals; requests to those replicas: none served | 7,070; 40,564 | 3,129; 36,398 | 4,684; 34,286 |
+| [Power cuts](power-loss.md); those of all five | 48; 18 | 13; 7 | 29; 13 |
+| Partitions; those one way | 0 | 9; 2 | 7; 2 |
+| Pauses; slowed or stalled logs | 0; 11 | 3; 1 | 5; 4 |
+| Wipes; rollbacks | 0 | 2; 1 | 1; 1 |
+
+The last two runs also capped the disks, and one lost and reordered packets. Each stalled a leader's log, cut all power,
+wiped another node, and brought those two up apart from the rest. Every move ended, and every account took a write
+afterwards. No node panicked, exited by itself or reported damage. Data was set aside twice, for the two rollbacks.
+
+With one node cut off or paused, all 1,000 accounts answered in 0.3 s, asked from 3 s into the fault, seven times of seven.
+With one link cut it took 8.2 s of retries at random nodes, probably because `Execute` was forwarded across that link.
+
+With TLS, at 926e10e, plain connections and missing or foreign certificates were refused on the client port, and the last
+two on the peer port. A client could write, but not move, change, release or inject. 400 connections of rubbish did no harm.
+
+**The check can fail.** It named all 13 planted lies in the first record. It also failed a cluster whose log was made to skip
+its syncs for 2 s before a power cut. There four nodes learnt from a witness that their disks had gone back, and all stopped.
+
+**Findings.** None of safety. The guarantee on damage spoke of the last commit where it is now the last three, and
+[some tests](changed-tests.md) had lost cases; 10f646c mended both. Every restart logs up to six warnings of "Corruption"
+from the log engine, whether or not anything was torn.
+
+**Not checked:** latency, damaged or full disks, votes, giving up on a node, and a client's certificate posing as a peer.
+The machines' clocks differ, so deadlines were judged to within 50 ms.

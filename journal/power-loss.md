@@ -3,6 +3,8 @@
 `kill -9` keeps the page cache, so it proves nothing about syncs. Here the machines lost power: their
 programs died without closing a connection, and whatever had been written without a sync was dropped.
 
+## With one sync at a time
+
 One run, at a2dcec8. Five nodes held 1,000 groups, each on a 4-core virtual machine of its own, with no
 injected sync delay and 400 ms on each deletion. A sixth machine, which was never cut, ran
 
@@ -29,8 +31,33 @@ their usual command line. Replicas were being moved throughout.
 All fifteen kinds of violation were zero: among them acknowledged writes lost, refused writes applied,
 non-linearizable accounts, and answers from removed replicas.
 
-The cuts did tear the logs: recovery cut off a broken tail or header 101 times. No node took that for
-damage or for a disk that had gone back in time, none logged an error, and none panicked.
+No node took a cut for damage or for a disk that had gone back in time, none logged an error, and none
+panicked. Recovery reported a broken tail or header 101 times, which was first taken to show torn logs.
+It does not: the engine says so at every restart, on reaching the unused end of a file.
+
+## With three syncs at a time, and answers before the leader's own
+
+Four more runs on the same kind of machines, three of them [checked independently](independent-check.md).
+The last was at 8d71906, and the others at 926e10e.
+
+| Checked by | Added to each sync | Cuts of 1, 2, 3 and 5 machines | Restarts | With a gap | Writes acknowledged |
+|---|---|---|---|---|---|
+| The second checker | 1 to 15 ms | 13, 12, 5, 18 | 142 | 47 | 1,251,101 |
+| The second checker | 1 ms | 3, 2, 1, 7 | 45 | 0 | 1,026,916 |
+| `quillmark chaos` | 1 to 15 ms | 6, 0, 5, 3 | 36 | 10 | 377,577 |
+| The second checker | 1 to 15 ms | 9, 6, 1, 13 | 89 | 24 | 972,885 |
+
+That is 104 cuts. No acknowledged write was lost, no refused one ran, and no cut was taken for damage
+or for a rollback.
+
+**Equal delays made no gaps,** even with the disks capped at 500 operations a second, since syncs then
+end in the order that they began. So the delay was drawn afresh every millisecond or so, through
+`InjectFault`. Before each restart a script read the labels in each lane's files, and 81 times a commit
+had overtaken one that was lost.
+
+Sixteen times a node's log was stalled or slowed just before its cut, so that it answered writes which it
+had not logged. In nine of those its state store wrote a table after the stall began, and so was
+probably ahead of its log.
 
 ## Limits
 
