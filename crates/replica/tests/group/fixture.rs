@@ -160,6 +160,12 @@ impl Group {
         self.review();
     }
 
+    /// Has the map give up that move, and want the founders again.
+    pub(crate) fn call_back(&mut self) {
+        self.assignment =
+            Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[4]), moving: Some(3) };
+    }
+
     /// Starts a new boot, with the writes that were synced and with all the data.
     pub(crate) fn restart(&mut self, node: NodeId) {
         let Node { data, record, .. } = self.node(node);

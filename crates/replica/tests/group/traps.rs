@@ -313,3 +313,25 @@ fn a_leader_that_is_being_moved_away_is_asked_whether_it_still_leads() {
     group.wait(A_WHILE);
     assert!(group.in_flight.contains(&envelope(2, 1, 1, Body::Doubt)));
 }
+
+#[test]
+fn a_leader_that_was_called_back_too_late_is_asked_whether_it_still_leads() {
+    let mut group = written_once();
+    group.move_away(1);
+    group.deliver_all();
+    group.send_snapshot();
+    assert!(!group.deliver(|envelope| envelope.body != Body::TakeOver).is_empty());
+    group.call_back();
+    group.turn(2, Some(Input::Review));
+    group.wait(A_WHILE);
+    assert!(group.in_flight.contains(&envelope(2, 1, 1, Body::Doubt)));
+}
+
+#[test]
+fn a_candidate_tries_again_soon_even_if_it_is_the_last_in_line() {
+    let mut group = written_once();
+    group.receive(envelope(1, 3, 1, Body::TakeOver));
+    group.in_flight.clear();
+    group.wait(A_WHILE);
+    assert!(group.in_flight.iter().any(|envelope| matches!(envelope.body, Body::Canvass { .. })));
+}
