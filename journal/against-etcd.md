@@ -24,6 +24,13 @@ etcd is 3.4.23, from Debian's `etcd-server`. No run had a wrong answer or an ele
 Latencies are those of all quiet writes, and CPU is summed over the three processes. The first two systems
 alternated on one VM. The tuned runs came afterwards, on another of the same kind. **Quote the tuned rows.**
 
+Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
+
+| | Calm p99, ms | Hot p99 | Hot postings/s |
+|---|---|---|---|
+| Quillmark | 2.2, 2.1, 2.4 | 3.7, 2.9, 3.0 | 61,300, 61,400, 61,300 |
+| etcd | 43, 40, 41 | 122, 164, 135 | 4,100, 3,300, 3,800 |
+
 ## How etcd is set up
 
 - *As advised:* default timeouts, as its tuning guide says for a local network; an 8 GiB quota; hourly compaction.

@@ -27,6 +27,9 @@ all of it: some eight bytes written for each one moved, the benchmark's own fill
 such times from up to 48 ms to about 4. The differences in p99 are those of the disk from run to run. The cure would be to slow compaction
 while syncs are slow, and RocksDB's C interface cannot change that limit once it is set.
 
+`move-on` is worse, since one node must compact all of it: 7 groups a second, at a p99 of 414 ms (10f646c, on another machine). An unfinished
+run before these changes showed 24 to 31 ms, so they may have harmed it. That was not looked into.
+
 ## Data four times memory
 
 I guessed at the page cache thrashing. The profile showed apply threads reading and checksumming large blocks, and the directory showed

@@ -22,7 +22,8 @@ Quiet p99 in ms on the stressed node, `storm --short`, one run each, back to bac
 
 One stall of the disk moves a short window's p99 by milliseconds, so only the medians and the calm are firm. Overlap is worth about
 0.7 ms at the median and costs about 4% more CPU. The second change does what it should in the histograms, where the log's p99 is
-now often above the whole request's. But these five nodes share one disk, and it was not measured by itself on separate ones.
+now often above the whole request's. But these five nodes share one disk, and it was not measured by itself on separate ones. It shows best in
+`slow-disk`: while one node's syncs take 20 ms, the p99 of all quiet writes was 44 ms before (on another machine), and is 6 ms now.
 
 A sync overlaps only one that is still under way 450 µs later, so a fast disk behaves as before. The gain was measured against an
 injected delay. It should carry over to a disk that works on several writes at once, as network disks do, and not to one that
