@@ -20,10 +20,7 @@ use rustc_hash::FxHashMap;
 use socket2::SockRef;
 use std::{
     io,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use tokio::{net::TcpListener, runtime::Handle, time::sleep};
@@ -44,17 +41,12 @@ pub(crate) struct Shared {
     pub(crate) runtime: Handle,
     /// One for each known address. A link that is not in use has no task and no socket.
     pub(crate) links: ArcSwap<FxHashMap<NodeId, Arc<Link>>>,
-    linger_micros: AtomicU64,
     inbound: OnceLock<Arc<dyn Inbound>>,
 }
 
 impl Shared {
     pub(crate) fn inbound(&self) -> &dyn Inbound {
         self.inbound.get().expect("nothing is queued or accepted before the start").as_ref()
-    }
-
-    pub(crate) fn linger(&self) -> Duration {
-        Duration::from_micros(self.linger_micros.load(Relaxed))
     }
 }
 
@@ -64,7 +56,6 @@ impl Mesh {
     pub fn new(node: NodeId, options: Options, telemetry: Arc<Telemetry>, runtime: Handle) -> Mesh {
         Mesh(Arc::new(Shared {
             node,
-            linger_micros: AtomicU64::new(options.linger.as_micros() as u64),
             options,
             metrics: Metrics::new(telemetry),
             runtime,
@@ -100,11 +91,6 @@ impl Mesh {
             };
             addresses.iter().map(link).collect::<FxHashMap<_, _>>()
         });
-    }
-
-    /// Changes [`Options::linger`].
-    pub fn set_linger(&self, linger: Duration) {
-        self.0.linger_micros.store(linger.as_micros() as u64, Relaxed);
     }
 
     /// Queues messages for the nodes that host their receivers. Never blocks. Pass many at once:

@@ -9,7 +9,7 @@ pub struct Options {
     /// This node's credentials. Without them, connections are plain and peers are believed.
     pub tls: Option<Identity>,
     /// The least time between two frames to a peer, unless the second is full. It trades latency
-    /// for fewer packets. [`Mesh::set_linger`](crate::Mesh::set_linger) changes it later.
+    /// for fewer packets.
     pub linger: Duration,
     /// A link is closed after this long without traffic.
     pub idle_timeout: Duration,

@@ -100,7 +100,7 @@ impl Link {
             }
             Turn::Free(writer)
                 if state.outbox.fills_a_frame()
-                    || writer.rested() < shared.linger().max(BUSY_WITHIN) =>
+                    || writer.rested() < shared.options.linger.max(BUSY_WITHIN) =>
             {
                 self.hand_over(state, writer);
             }
@@ -108,7 +108,7 @@ impl Link {
             taken => {
                 state.turn = taken;
                 // The task may be lingering over a frame that is now full.
-                if !shared.linger().is_zero() && state.outbox.fills_a_frame() {
+                if !shared.options.linger.is_zero() && state.outbox.fills_a_frame() {
                     drop(state);
                     self.wake_task.notify_one();
                 }

@@ -81,7 +81,7 @@ async fn write_frames(link: &Link, mut writer: Box<Writer>, shared: &Shared) -> 
     loop {
         let finished = poll_fn(|context| writer.poll_finish(context, &shared.metrics));
         timeout(shared.options.stall_timeout, finished).await??;
-        let linger = shared.linger().saturating_sub(writer.rested());
+        let linger = shared.options.linger.saturating_sub(writer.rested());
         if link.fills_a_frame() {
             // Waiting would save no packets, but other links on this thread need their turn.
             yield_now().await;

@@ -38,6 +38,10 @@ fn assert_complete_and_ordered(sender: &Node, receiver: &Node) {
     eventually(|| timed() == 2 * EACH as u64);
 }
 
+fn lingering_pair(linger: Duration) -> (Node, Node) {
+    pair(Options { linger, ..Options::default() }, Options::default())
+}
+
 #[test]
 fn each_urgency_keeps_its_order() {
     let (sender, receiver) = plain_pair();
@@ -59,12 +63,13 @@ fn each_urgency_keeps_its_order_with_tls_and_a_linger() {
 
 #[test]
 fn a_message_sent_alone_is_never_stranded() {
-    let (sender, receiver) = plain_pair();
-    for number in 0..300 {
-        sender.mesh.set_linger(Duration::from_micros(number % 3 * 700));
-        let urgency = if number % 50 == 0 { Lazy } else { Quiet };
-        sender.mesh.send([(message(0, number, 10), urgency)]);
-        receiver.await_messages(number as usize + 1);
+    for linger_micros in [0, 700, 1400] {
+        let (sender, receiver) = lingering_pair(Duration::from_micros(linger_micros));
+        for number in 0..300 {
+            let urgency = if number % 50 == 0 { Lazy } else { Quiet };
+            sender.mesh.send([(message(0, number, 10), urgency)]);
+            receiver.await_messages(number as usize + 1);
+        }
     }
 }
 
@@ -97,12 +102,13 @@ fn an_append_as_large_as_the_map_arrives() {
 
 #[test]
 fn a_linger_holds_messages_back_until_a_frame_is_full() {
-    let (sender, receiver) = plain_pair();
+    let (sender, receiver) = lingering_pair(Duration::from_secs(3600));
+    let fill_a_frame = || sender.mesh.send([(message(1, 0, 40_000), Backlogged)]);
     sender.mesh.send([(message(0, 0, 10), Quiet)]);
+    fill_a_frame();
     receiver.await_messages(1);
-    sender.mesh.set_linger(Duration::from_secs(3600));
     (1..=100).for_each(|number| sender.mesh.send([(message(0, number, 10), Quiet)]));
-    sender.mesh.send([(message(1, 0, 40_000), Backlogged)]);
+    fill_a_frame();
     receiver.await_messages(101);
     assert!(receiver.count("frames_received") <= 3);
 }
