@@ -80,8 +80,8 @@ two on the peer port. A client could write, but not move, change, release or inj
 its syncs for 2 s before a power cut. There four nodes learnt from a witness that their disks had gone back, and all stopped.
 
 **Findings.** None of safety. The guarantee on damage spoke of the last commit where it is now the last three, and
-[some tests](changed-tests.md) had lost cases; 10f646c mended both. Every restart logs up to six warnings of "Corruption"
-from the log engine, whether or not anything was torn.
+[some tests](changed-tests.md) had lost cases; 10f646c mended both. Every restart logged up to six warnings of "Corruption"
+from the log engine, whether or not anything was torn. They are now filtered out.
 
 **Not checked:** latency, damaged or full disks, votes, giving up on a node, and a client's certificate posing as a peer.
 The machines' clocks differ, so deadlines were judged to within 50 ms.

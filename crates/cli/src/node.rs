@@ -9,6 +9,10 @@ use std::{
 };
 use tracing_subscriber::EnvFilter;
 
+/// At every start, the log engine calls the unused end of a recycled file "corruption". The store
+/// tells real damage from that, and reports it itself.
+const LOG_FILTER: &str = "warn,quillmark=info,raft_engine::file_pipe_log::pipe_builder=error";
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The file that lists the cluster's nodes
@@ -88,8 +92,7 @@ pub(crate) fn run(Arguments { cluster, id, data, flags }: Arguments) -> Result<(
 }
 
 fn start_logging(json: bool) {
-    let filter =
-        EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| "warn,quillmark=info".into());
+    let filter = EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| LOG_FILTER.into());
     let stderr = std::io::stderr;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
