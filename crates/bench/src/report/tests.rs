@@ -72,6 +72,20 @@ fn refusals_elections_and_wrong_answers_each_fail_a_run() {
 }
 
 #[test]
+fn an_election_is_needless_unless_the_scenario_has_failed_a_node() {
+    let needless = |name| {
+        let mut record = steady(name);
+        let samples = record.nodes.get_mut(&1).unwrap();
+        (0..).zip(samples).for_each(|(second, sample)| sample.elections = second);
+        let windows = Report::new(record).windows.into_iter();
+        windows.map(|it| it.figure("nodes.needless_elections").unwrap()).collect::<Vec<_>>()
+    };
+    // The last figure is the whole run's.
+    assert_eq!(needless("kill"), [10.0, 0.0, 0.0, 0.0, 10.0, 20.0]);
+    assert_eq!(needless("storm"), [10.0, 10.0, 10.0, 10.0, 40.0]);
+}
+
+#[test]
 fn shares_merge_through_json_and_a_missing_one_fails_the_run() {
     let share = |index| {
         let record = Record { shares: vec![index], share_count: 2, ..steady("calm") };
