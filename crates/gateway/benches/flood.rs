@@ -63,14 +63,14 @@ impl Backend for StandIn {
         Inspection::default()
     }
     async fn start_move(&self, _: MoveRequest) -> Result<Removals, Status> {
-        unimplemented!()
+        Err(Status::unimplemented("the stand-in only serves requests"))
     }
     async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {
-        unimplemented!()
+        Err(Status::unimplemented("the stand-in only serves requests"))
     }
     fn release(&self) {}
     fn inject_fault(&self, _: InjectFaultRequest) -> Result<(), Status> {
-        unimplemented!()
+        Err(Status::unimplemented("the stand-in only serves requests"))
     }
 }
 

@@ -26,6 +26,7 @@ mod pipeline;
 mod process;
 mod tally;
 mod ticket;
+mod unsent;
 mod web;
 mod wire;
 

@@ -1,12 +1,13 @@
 //! The replies that one `Pipeline` stream has not sent yet.
 //!
 //! They hold no credits, so a client that stops reading costs the others nothing. It is bounded by
-//! no longer reading that client's requests.
+//! no longer reading that client's requests. All streams together are bounded in `unsent.rs`.
 
-use crate::{door::Door, ticket::Answer};
+use crate::{door::Door, ticket::Answer, unsent::Holder};
 use parking_lot::Mutex;
 use prost::Message;
 use quillmark_proto::{Refusal, Reply, ReplyBatch, limits::BATCH_BYTES, refusal::Reason};
+use quillmark_telemetry::Gauge;
 use std::{
     collections::VecDeque,
     sync::Arc,
@@ -23,10 +24,12 @@ const MOST_BYTES: usize = 64 << 20;
 const SMALL_REPLY_BYTES: usize = 1 << 10;
 /// Batches stop growing here, so that a quiet reply never waits behind a long one.
 const FULL_BATCH_BYTES: usize = 64 << 10;
+/// An empty queue keeps room for this many replies, whatever it once held.
+const IDLE_CAPACITY: usize = 256;
 
 pub(crate) struct Outbox {
     door: Arc<Door>,
-    contents: Mutex<Contents>,
+    contents: Arc<Mutex<Contents>>,
     drained: Notify,
 }
 
@@ -36,6 +39,12 @@ struct Contents {
     queues: [VecDeque<(Answer, usize)>; 2],
     /// The memory that they take.
     bytes: usize,
+    /// The same for the whole node.
+    node_bytes: Gauge,
+    /// Since when some have waited without any leaving.
+    unread_since: Option<Instant>,
+    /// Whether the node has given up on this client, and keeps no more replies for it.
+    abandoned: bool,
     /// Tickets that are still out.
     expected: usize,
     /// Why no more requests will come.
@@ -45,7 +54,10 @@ struct Contents {
 
 impl Outbox {
     pub(crate) fn new(door: Arc<Door>) -> Outbox {
-        Outbox { door, contents: Mutex::default(), drained: Notify::new() }
+        let node_bytes = door.tally.unsent.bytes.clone();
+        let contents = Arc::new(Mutex::new(Contents { node_bytes, ..Contents::default() }));
+        door.tally.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
+        Outbox { door, contents, drained: Notify::new() }
     }
 
     /// Keeps the stream open for one more call of [`Outbox::fulfil`].
@@ -92,7 +104,8 @@ impl Outbox {
 
     /// Whether the client must read some replies before it is heard again.
     pub(crate) fn is_full(&self) -> bool {
-        self.contents.lock().bytes > PAUSE_BYTES
+        let contents = self.contents.lock();
+        contents.bytes > PAUSE_BYTES || contents.abandoned
     }
 
     /// Waits until replies have left a full outbox.
@@ -103,6 +116,11 @@ impl Outbox {
     /// Whatever is ready, quiet replies first. It never waits for a batch to fill.
     pub(crate) fn poll_batch(&self, cx: &Context<'_>) -> Poll<Option<Result<ReplyBatch, Status>>> {
         let mut contents = self.contents.lock();
+        if contents.abandoned {
+            return Poll::Ready(Some(Err(Status::unavailable(
+                "its replies went unread for too long",
+            ))));
+        }
         let was_full = contents.bytes > PAUSE_BYTES;
         let answers = contents.take_batch();
         if answers.is_empty() {
@@ -114,11 +132,12 @@ impl Outbox {
             contents.sender = Some(cx.waker().clone());
             return Poll::Pending;
         }
+        let now = Instant::now();
+        contents.unread_since = (contents.bytes > 0).then_some(now);
         drop(contents);
         if was_full {
             self.drained.notify_one();
         }
-        let now = Instant::now();
         let replies = answers.into_iter().map(|answer| answer.depart(&self.door.telemetry, now));
         Poll::Ready(Some(Ok(ReplyBatch { replies: replies.collect() })))
     }
@@ -127,8 +146,7 @@ impl Outbox {
         if let Some(refusal) = answer.reply.refusal() {
             self.door.tally.refused(refusal.reason());
         }
-        contents.bytes += size + size_of::<Answer>();
-        contents.queues[usize::from(answer.backlogged)].push_back((answer, size));
+        contents.push(answer, size);
     }
 
     fn change(&self, change: impl FnOnce(&mut Contents)) {
@@ -139,10 +157,44 @@ impl Outbox {
         if let Some(sender) = sender {
             sender.wake();
         }
+        self.door.tally.unsent.enforce_limit();
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        self.contents.abandon();
+    }
+}
+
+impl Holder for Mutex<Contents> {
+    fn unread_since(&self) -> Option<Instant> {
+        self.lock().unread_since
+    }
+
+    fn abandon(&self) {
+        let mut contents = self.lock();
+        contents.set_bytes(0);
+        (contents.queues, contents.unread_since, contents.abandoned) = (<_>::default(), None, true);
     }
 }
 
 impl Contents {
+    fn push(&mut self, answer: Answer, size: usize) {
+        if !self.abandoned {
+            self.unread_since.get_or_insert_with(Instant::now);
+            self.set_bytes(self.bytes + size + size_of::<Answer>());
+            self.queues[usize::from(answer.backlogged)].push_back((answer, size));
+        }
+    }
+
+    fn set_bytes(&mut self, bytes: usize) {
+        if bytes != self.bytes {
+            self.node_bytes.add(bytes as i64 - self.bytes as i64);
+            self.bytes = bytes;
+        }
+    }
+
     fn take_batch(&mut self) -> Vec<Answer> {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for queue in &mut self.queues {
@@ -150,10 +202,13 @@ impl Contents {
                 batch.is_empty() || batch_bytes + *size <= FULL_BATCH_BYTES
             }) {
                 batch_bytes += size;
-                self.bytes -= size + size_of::<Answer>();
                 batch.push(answer);
             }
+            if queue.is_empty() {
+                queue.shrink_to(IDLE_CAPACITY);
+            }
         }
+        self.set_bytes(self.bytes - batch_bytes - batch.len() * size_of::<Answer>());
         batch
     }
 }

@@ -121,6 +121,41 @@ async fn results_that_a_client_does_not_collect_are_bounded() {
 }
 
 #[tokio::test]
+async fn many_clients_that_do_not_read_share_one_bound_and_alone_pay_for_it() {
+    let reads =
+        |count| (0..count).map(|tag| Request { ops: vec![Op::get("k")], ..write(tag, tag) });
+    let (mut port, large) = (Port::open().await, done_with(1_000_000));
+    let (mut healthy, mut deaf) = (port.pipeline().await, Vec::new());
+    for _ in 0..12 {
+        let pipeline = port.pipeline().await;
+        pipeline.send(reads(50));
+        deaf.push(pipeline);
+        for _ in 0..50 {
+            port.take().await.1.reply(large.clone());
+            assert!(port.counter("unsent_reply_bytes") <= 256 << 20);
+        }
+        healthy.send(reads(20));
+        for _ in 0..20 {
+            port.take().await.1.reply(large.clone());
+        }
+        for _ in 0..20 {
+            assert_eq!(healthy.verdict().await.1, None);
+        }
+    }
+    // The error is no refusal, since the requests that it leaves unanswered have run.
+    let end = loop {
+        match deaf[0].next().await {
+            Ok(reply) => assert_eq!(reply.unwrap().refusal(), None),
+            Err(status) => break status,
+        }
+    };
+    assert_eq!(end.code(), Code::Unavailable);
+    assert_eq!(refusal::<()>(Err(end)), None);
+    drop(deaf);
+    until(|| port.counter("unsent_reply_bytes") == 0).await;
+}
+
+#[tokio::test]
 async fn streams_and_connections_are_bounded() {
     let port = Port::with(Options { connections: 2, pipelines: 1, ..Options::default() }).await;
     let first = port.pipeline().await;
