@@ -27,7 +27,7 @@ A second reader judged these at 4f2e3a8. None hid a breach of safety. Four were 
 |---|---|---|
 | `the_leader_answers_only_after_its_own_sync` became `a_write_is_answered_once_any_two_have_synced_it_and_no_sooner`. b585af9 | Yes. The promise is a majority, not the leader. | Yes. It refuses an answer on one sync, the leader's or a follower's. |
 | `a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again` also expects the write's answer. b585af9 | Yes. Both followers have synced that write, and the read must still see it. | **No.** The fixture's restart keeps what was applied, so the leader now comes back with the entry. It now also comes back without it. |
-| `damage.rs` uses one lane, and `lanes.rs` is new. 2ed5dee | Yes. It looks for every commit in one file. | For one lane. A crash while a gap is closed is now tested too. With several lanes, commits are still only lost whole, from a log that was never cut; the [power cuts](power-loss.md) go further. |
+| `damage.rs` uses one lane, and `lanes.rs` is new. 2ed5dee | Yes. It looks for every commit in one file. | For one lane. A crash while a gap is closed is now tested too. Torn commits in several lanes, and gaps in a log that has been cut, got tests later. |
 | The log may take 2 MiB a lane, not 4 MiB in all. 2ed5dee | No, though this reader first thought so. | **No.** That is 6 MiB in all. The old bound is back. |
 | `Tail::absorb` no longer asserts that there is no gap. b585af9 | Yes. A leader that applied more than it logged leaves one. | In effect: a replica whose data ends before the gap refuses to load. A test now trips that assertion. |
 

@@ -12,8 +12,6 @@ use std::{
 };
 use tempfile::{TempDir, tempdir};
 
-const SECTOR: usize = 512;
-
 /// A closed store whose group 1 has entries `2..=last`.
 fn store_with(last: u64, bytes: usize) -> TempDir {
     let directory = tempdir().unwrap();
@@ -62,16 +60,6 @@ fn a_power_cut_loses_only_the_write_that_it_tears() {
         }
     }
     assert!(torn >= 30, "only {torn} writes were torn");
-}
-
-/// Puts some sectors of `file` back as they were. Returns whether that changed anything.
-fn tear(file: &Path, mut before: Vec<u8>, random: &mut StdRng) -> bool {
-    let after = fs::read(file).unwrap();
-    before.resize(after.len(), 0);
-    let sectors = before.chunks(SECTOR).zip(after.chunks(SECTOR));
-    let mixed: Vec<_> = sectors.map(|(old, new)| if random.random() { old } else { new }).collect();
-    fs::write(file, mixed.concat()).unwrap();
-    mixed.concat() != after
 }
 
 #[test]

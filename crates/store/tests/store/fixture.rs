@@ -4,6 +4,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::*;
 use quillmark_store::{Job, Log, OpenError, Options, Recovered, Sink, State, Store, Write};
+use rand::{Rng, rngs::StdRng};
 use std::{
     fs,
     os::unix::fs::FileExt,
@@ -13,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+const SECTOR: usize = 512;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
 pub(crate) const SUCCESSOR: ReplicaId = ReplicaId(2 << 20 | 1);
@@ -182,6 +184,16 @@ pub(crate) fn flip_byte(path: &Path, offset: usize) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset as u64).unwrap();
     file.write_all_at(&[!byte[0]], offset as u64).unwrap();
+}
+
+/// Puts some sectors of `file` back as they were. Returns whether that changed anything.
+pub(crate) fn tear(file: &Path, mut before: Vec<u8>, random: &mut StdRng) -> bool {
+    let after = fs::read(file).unwrap();
+    before.resize(after.len(), 0);
+    let sectors = before.chunks(SECTOR).zip(after.chunks(SECTOR));
+    let mixed: Vec<_> = sectors.map(|(old, new)| if random.random() { old } else { new }).collect();
+    fs::write(file, mixed.concat()).unwrap();
+    mixed.concat() != after
 }
 
 #[track_caller]

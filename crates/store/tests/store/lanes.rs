@@ -85,6 +85,95 @@ fn a_commit_that_overtook_a_lost_one_never_counts() {
     assert!(overtakers >= 15, "only {overtakers} commits overtook a lost one");
 }
 
+/// Logs other things until every lane has given up the file that is now its oldest.
+fn cut(directory: &Path) {
+    let options = Options { log_file_bytes: 8 << 10, checkpoint_bytes: 64 << 10, ..small() };
+    let node = Node::open_with(directory, Options { log_lanes: LANES, ..options }).unwrap();
+    let lanes = files(directory.join("log"), "");
+    let oldest: Vec<_> = lanes.iter().map(|lane| files(lane, ".raftlog").remove(0)).collect();
+    let fill = |bytes| node.sync(Write::Values(vec![("filler".into(), Some(payload(0, bytes)))]));
+    (0..3 * LANES).for_each(|_| fill(4000));
+    eventually(|| {
+        (0..130).for_each(|_| fill(1));
+        node.flush();
+        oldest.iter().all(|file| !file.exists())
+    });
+}
+
+/// Power fails while three commits are in flight. Each may be whole, torn or not written at all.
+fn assert_power_cuts_lose_only_what_follows_a_gap(now_and_then: impl Fn(&Path)) {
+    let (directory, old) = (tempdir().unwrap(), tempdir().unwrap());
+    let (directory, old) = (directory.path(), old.path());
+    let (mut random, mut kept) = (StdRng::seed_from_u64(1), Vec::new());
+    let (mut torn, mut overtakers) = (0, 0);
+    for round in 0..40 {
+        if round % 8 == 0 {
+            now_and_then(directory);
+        }
+        let node = open(directory);
+        let finishing = node.finishing.clone();
+        let held = finishing.lock();
+        let first = kept.len() as u64 + 2;
+        kept.push(begin(&node, directory, first, &mut random).0);
+        copy_tree(directory.join("log"), old);
+        let in_flight: Vec<_> = (first + 1..first + LANES)
+            .map(|index| begin(&node, directory, index, &mut random))
+            .collect();
+        drop(held);
+        drop(node);
+
+        let mut has_gap = false;
+        for (entry, lane) in in_flight {
+            let file = files(&lane, ".raftlog").pop().unwrap();
+            let before = fs::read(old.join(file.strip_prefix(directory.join("log")).unwrap()));
+            let is_lost = random.random_bool(0.4)
+                && match before {
+                    Ok(before) => {
+                        let is_torn = tear(&file, before, &mut random);
+                        torn += u64::from(is_torn);
+                        is_torn
+                    }
+                    // The commit began a new file, whose name did not last.
+                    Err(_) => {
+                        restore(&lane, old);
+                        true
+                    }
+                };
+            overtakers += u64::from(has_gap && !is_lost);
+            has_gap |= is_lost;
+            kept.extend((!has_gap).then_some(entry));
+        }
+        for _ in 0..2 {
+            assert_eq!(open(directory).recovered_tail(1).entries, kept);
+        }
+    }
+    assert!(torn.min(overtakers) >= 8, "only {torn} torn, and {overtakers} overtakers");
+}
+
+#[test]
+fn a_torn_commit_is_a_gap_in_any_lane() {
+    assert_power_cuts_lose_only_what_follows_a_gap(|_| {});
+}
+
+#[test]
+fn a_gap_is_closed_in_a_log_that_has_been_cut() {
+    assert_power_cuts_lose_only_what_follows_a_gap(cut);
+}
+
+#[test]
+fn a_log_that_has_been_cut_still_reports_a_missing_commit() {
+    let (directory, old) = (tempdir().unwrap(), tempdir().unwrap());
+    cut(directory.path());
+    let node = open(directory.path());
+    copy_tree(directory.path().join("log"), &old);
+    let (_, lane) = begin(&node, directory.path(), 2, &mut StdRng::seed_from_u64(1));
+    node.done.recv_timeout(PATIENCE).unwrap();
+    node.append(1, 3, 15);
+    drop(node);
+    restore(&lane, old.path());
+    assert_damaged(&directory);
+}
+
 #[test]
 fn a_lane_that_lacks_an_acknowledged_commit_is_reported() {
     for (later_commits, is_applied) in [(1, false), (3, false), (9, false), (0, true)] {
