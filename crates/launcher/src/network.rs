@@ -25,11 +25,6 @@ impl Network {
         self.cuts.send_if_modified(|cuts| cuts.insert((from, to)));
     }
 
-    /// Undoes [`Network::cut`].
-    pub fn heal(&self, from: u32, to: u32) {
-        self.cuts.send_if_modified(|cuts| cuts.remove(&(from, to)));
-    }
-
     /// Undoes every cut.
     pub fn heal_all(&self) {
         self.cuts.send_modify(BTreeSet::clear);
@@ -133,7 +128,7 @@ mod tests {
         }
         assert_eq!(callee.try_read(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
 
-        network.heal(1, 2);
+        network.heal_all();
         assert_eq!(callee.read_u8().await.unwrap(), 7);
     }
 }
