@@ -70,10 +70,10 @@ impl Petitioner {
             return outbox.push(Action::Answer { token, result: Err(CommandError::Busy) });
         }
         let ticket = self.errands.ticket(outbox);
-        if let Command::Move { move_id, .. } = &mut command {
-            // Forwarding may repeat the command, and only a move with an id can be repeated.
+        if let Command::Move { move_id: id, .. } | Command::Change { id, .. } = &mut command {
+            // Forwarding may repeat the command, and only one with an id can be repeated safely.
             let unique = u128::from(ticket.boot.0) << 64 | u128::from(ticket.number);
-            move_id.get_or_insert(unique.to_be_bytes());
+            id.get_or_insert(unique.to_be_bytes());
         }
         let petition = Petition::Command(command);
         self.errands.start(ticket, Purpose::Operator(token), petition, now + TIMEOUT);

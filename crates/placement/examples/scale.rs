@@ -4,8 +4,8 @@
 
 use quillmark_model::{BootId, ClusterId, DIRECTORY, DiskId, NodeId};
 use quillmark_placement::{
-    Command, Conditions, Delta, Founder, Load, Location, MOST_GROUPS_PER_COMMAND, Map, plan,
-    rebalance,
+    Change, Command, Conditions, Delta, Founder, Load, Location, MOST_GROUPS_PER_COMMAND, Map,
+    plan, rebalance,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,7 +34,11 @@ fn main() {
         "a tenth more join",
         (2..2 + tenth).map(|extra| join(nodes + extra)).collect(),
     );
-    change(&mut map, "a tenth retire", (1..=tenth).map(Command::Retire).collect());
+    change(
+        &mut map,
+        "a tenth retire",
+        (1..=tenth).map(|node| Change::Retire(node).into()).collect(),
+    );
     scatter(&mut map, tenth + 1);
 }
 

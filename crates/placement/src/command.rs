@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, time::Duration};
 /// The most groups that one command may name.
 pub const MOST_GROUPS_PER_COMMAND: usize = 100_000;
 
-/// The caller's name for a move, which makes repeating it harmless.
-pub type MoveId = [u8; 16];
+/// The caller's name for a command, which makes repeating it harmless.
+pub type CommandId = [u8; 16];
 
 /// What the planning node believes. Wrong beliefs lead to poor choices, never to unsafe ones.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub enum Command {
         /// The node that takes them, or 0 to let the planner choose.
         to: NodeId,
         /// For an hour, a move with the same id starts nothing.
-        move_id: Option<MoveId>,
+        move_id: Option<CommandId>,
     },
     /// Leaders report the moves of these versions complete. Outdated reports are ignored.
     Done(Vec<(GroupId, MapVersion)>),
@@ -47,16 +47,34 @@ pub enum Command {
         /// The node's disk in the map, so that a delayed request cannot undo a later one.
         replaces: Option<DiskId>,
     },
+    /// Does as an operator says.
+    Change {
+        /// What to do.
+        change: Change,
+        /// For an hour, a change with the same id does nothing, and so cannot undo a later one.
+        id: Option<CommandId>,
+    },
+    /// Gives up on a node's disk, and rebuilds its replicas elsewhere.
+    Lose(NodeId),
+}
+
+/// What an operator can ask for, besides a move.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
     /// Prepares a node to be stopped for a while.
     Drain(NodeId),
     /// Ends a drain, or calls off a retirement that has not finished.
     Resume(NodeId),
     /// Moves everything off a node, and then shuts it out for good.
     Retire(NodeId),
-    /// Gives up on a node's disk, and rebuilds its replicas elsewhere.
-    Lose(NodeId),
     /// Pauses or resumes evening out and retirements. Repairs go on regardless.
     PauseRebalancer(bool),
+}
+
+impl From<Change> for Command {
+    fn from(change: Change) -> Command {
+        Command::Change { change, id: None }
+    }
 }
 
 /// What an accepted command comes to, once the delta planned with it (if any) is committed.
@@ -97,8 +115,8 @@ pub enum Refused {
     AlreadyMoving(GroupId),
     #[error("this move id was already used for a different move")]
     MoveIdReused,
-    #[error("too many moves were made in the last hour; try again later")]
-    TooManyMoves,
+    #[error("too many moves and changes were made in the last hour; try again later")]
+    TooManyCommands,
     #[error("node {node} is {standing:?}")]
     WrongStanding { node: NodeId, standing: Standing },
     #[error("the map has a different disk for node {node}")]
@@ -116,6 +134,6 @@ pub enum Refused {
 impl Refused {
     /// Whether the same command may succeed later, with nobody doing anything about it.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Refused::AlreadyMoving(_) | Refused::TooManyMoves)
+        matches!(self, Refused::AlreadyMoving(_) | Refused::TooManyCommands)
     }
 }

@@ -1,8 +1,8 @@
 //! The difference between two consecutive versions of the map.
 
 use crate::{
-    Invalid, Map, MoveId, NodeRecord, Span,
-    map::{Rebalancer, RecentMove},
+    CommandId, Invalid, Map, NodeRecord, Span,
+    map::{Rebalancer, RecentCommand},
     spans::Pins,
 };
 use quillmark_model::{Assignment, GroupId, MapVersion, NodeId};
@@ -19,7 +19,7 @@ pub struct Delta {
     runs: Vec<Run>,
     directory: Option<Assignment>,
     rebalancer: Rebalancer,
-    moves: Vec<(MoveId, RecentMove)>,
+    commands: Vec<(CommandId, RecentCommand)>,
 }
 
 /// Leaves `skip` groups after the last run alone, and gives the next `count` a placement.
@@ -45,14 +45,14 @@ impl Delta {
             runs: Vec::new(),
             directory: (new.directory != old.directory).then(|| new.directory.clone()),
             rebalancer: new.rebalancer,
-            moves: changed_entries(&old.recent_moves, &new.recent_moves),
+            commands: changed_entries(&old.recent_commands, &new.recent_commands),
         };
         delta.pack(new.spans.changed_since(&old.spans));
         let same = delta.nodes.is_empty()
             && delta.runs.is_empty()
             && delta.directory.is_none()
             && delta.rebalancer == old.rebalancer
-            && delta.moves.is_empty();
+            && delta.commands.is_empty();
         (!same).then_some(delta)
     }
 
@@ -122,17 +122,17 @@ impl Map {
             }
         }
         next.spans.overwrite(edits);
-        for &(id, recent) in &delta.moves {
-            next.remember_move(id, recent);
+        for &(id, recent) in &delta.commands {
+            next.remember_command(id, recent);
         }
         *self = next;
         Ok(())
     }
 
-    /// Records a move, and forgets those that came over an hour before it.
-    pub(crate) fn remember_move(&mut self, id: MoveId, recent: RecentMove) {
-        let moves = Arc::make_mut(&mut self.recent_moves);
-        moves.retain(|_, earlier| earlier.is_remembered(recent.time));
-        moves.insert(id, recent);
+    /// Records a command, and forgets those that came over an hour before it.
+    pub(crate) fn remember_command(&mut self, id: CommandId, recent: RecentCommand) {
+        let commands = Arc::make_mut(&mut self.recent_commands);
+        commands.retain(|_, earlier| earlier.is_remembered(recent.time));
+        commands.insert(id, recent);
     }
 }

@@ -1,8 +1,12 @@
 //! The next version of the map, while it is being planned.
 
-use crate::{Conditions, Delta, Map, NodeRecord, Refused, Span, Standing};
-use quillmark_model::{Assignment, NodeId, ReplicaId, Replicas};
+use crate::{
+    CommandId, Conditions, Delta, Map, NodeRecord, Refused, Span, Standing, map::RecentCommand,
+};
+use quillmark_model::{Assignment, MapVersion, NodeId, ReplicaId, Replicas};
 use std::sync::Arc;
+
+const MOST_RECENT_COMMANDS: usize = 1 << 16;
 
 /// Planners edit a copy of the map freely. The delta is whatever differs at the end.
 #[derive(Clone)]
@@ -19,6 +23,22 @@ impl<'a> Draft<'a> {
 
     pub(crate) fn into_delta(self) -> Option<Delta> {
         Delta::between(self.base, &self.map)
+    }
+
+    /// The version that obeyed the command with this id, if that was lately.
+    pub(crate) fn recorded_at(&self, id: Option<CommandId>) -> Option<MapVersion> {
+        let earlier = self.map.recent_commands.get(&id?)?;
+        earlier.is_remembered(self.conditions.now).then_some(earlier.version)
+    }
+
+    pub(crate) fn remember(&mut self, id: Option<CommandId>) -> Result<(), Refused> {
+        let Some(id) = id else { return Ok(()) };
+        let recent = RecentCommand { version: self.map.version, time: self.conditions.now };
+        self.map.remember_command(id, recent);
+        if self.map.recent_commands.len() > MOST_RECENT_COMMANDS {
+            return Err(Refused::TooManyCommands);
+        }
+        Ok(())
     }
 
     pub(crate) fn standing(&self, node: NodeId) -> Result<Standing, Refused> {

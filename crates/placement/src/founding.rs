@@ -89,7 +89,7 @@ impl Map {
             spans,
             directory,
             rebalancer: Default::default(),
-            recent_moves: Arc::default(),
+            recent_commands: Arc::default(),
         })
     }
 

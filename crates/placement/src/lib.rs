@@ -31,7 +31,7 @@ mod validate;
 mod zones;
 
 pub use command::{
-    Command, Conditions, MOST_GROUPS_PER_COMMAND, MoveId, Outcome, Refused, Removal,
+    Change, Command, CommandId, Conditions, MOST_GROUPS_PER_COMMAND, Outcome, Refused, Removal,
 };
 pub use delta::Delta;
 pub use founding::{DEFAULT_PEERS, Founder};

@@ -1,6 +1,6 @@
 //! The map, and the questions that it answers.
 
-use crate::{MoveId, NodeRecord, Span, founding::FoundingRecord, spans::Spans};
+use crate::{CommandId, NodeRecord, Span, founding::FoundingRecord, spans::Spans};
 use quillmark_model::{Assignment, ClusterId, DIRECTORY, GroupId, MapVersion, NodeId, ReplicaId};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use std::{
@@ -19,7 +19,7 @@ pub struct Map {
     pub(crate) spans: Spans,
     pub(crate) directory: Assignment,
     pub(crate) rebalancer: Rebalancer,
-    pub(crate) recent_moves: Arc<BTreeMap<MoveId, RecentMove>>,
+    pub(crate) recent_commands: Arc<BTreeMap<CommandId, RecentCommand>>,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,12 +30,12 @@ pub(crate) struct Rebalancer {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecentMove {
+pub(crate) struct RecentCommand {
     pub(crate) version: MapVersion,
     pub(crate) time: Duration,
 }
 
-impl RecentMove {
+impl RecentCommand {
     pub(crate) fn is_remembered(&self, now: Duration) -> bool {
         now.saturating_sub(self.time) <= Duration::from_secs(3600)
     }
@@ -196,7 +196,7 @@ struct Unchecked {
     spans: Spans,
     directory: Assignment,
     rebalancer: Rebalancer,
-    recent_moves: Arc<BTreeMap<MoveId, RecentMove>>,
+    recent_commands: Arc<BTreeMap<CommandId, RecentCommand>>,
 }
 
 impl<'de> Deserialize<'de> for Map {

@@ -1,15 +1,14 @@
 //! Starting the moves that an operator asks for, and finishing moves of every kind.
 
 use crate::{
-    MOST_GROUPS_PER_COMMAND, MoveId, Refused, Removal, Span, Standing,
+    CommandId, MOST_GROUPS_PER_COMMAND, Refused, Removal, Span, Standing,
     draft::{Draft, wanted_on},
-    map::{RecentMove, is_arriving},
+    map::is_arriving,
     quorum::wants_majority,
     survey::Survey,
 };
 use quillmark_model::{Assignment, DIRECTORY, GroupId, MapVersion, NodeId, ReplicaId, Replicas};
 
-const MOST_RECENT_MOVES: usize = 1 << 16;
 /// When the planner chooses, it does so afresh for at least this many parts of a move.
 const PARTS: u64 = 16;
 
@@ -19,16 +18,11 @@ impl Draft<'_> {
         groups: &[GroupId],
         from: NodeId,
         to: NodeId,
-        move_id: Option<MoveId>,
+        move_id: Option<CommandId>,
     ) -> Result<Vec<Removal>, Refused> {
         let groups = self.check_names(groups, from, to)?;
-        let earlier = move_id.and_then(|id| self.map.recent_moves.get(&id));
-        if let Some(earlier) = earlier.filter(|earlier| earlier.is_remembered(self.conditions.now))
-        {
-            return groups
-                .into_iter()
-                .map(|group| self.recall(group, from, earlier.version))
-                .collect();
+        if let Some(recorded) = self.recorded_at(move_id) {
+            return groups.into_iter().map(|group| self.recall(group, from, recorded)).collect();
         }
         let (removals, sources) = self.find_sources(&groups, from, to)?;
         let mut edits = match to {
@@ -44,7 +38,7 @@ impl Draft<'_> {
             pin(edit, [from, to]);
         }
         self.overwrite(edits);
-        move_id.map(|id| self.remember(id)).transpose()?;
+        self.remember(move_id)?;
         Ok(removals)
     }
 
@@ -163,16 +157,6 @@ impl Draft<'_> {
             return Err(Refused::CostsMajority { group, other: to });
         }
         Ok(())
-    }
-
-    fn remember(&mut self, id: MoveId) -> Result<(), Refused> {
-        self.map
-            .remember_move(id, RecentMove { version: self.map.version, time: self.conditions.now });
-        if self.map.recent_moves.len() > MOST_RECENT_MOVES {
-            Err(Refused::TooManyMoves)
-        } else {
-            Ok(())
-        }
     }
 
     pub(crate) fn finish_moves(

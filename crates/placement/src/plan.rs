@@ -1,6 +1,6 @@
 //! From commands to the next delta.
 
-use crate::{Command, Conditions, Delta, Map, Outcome, Refused, draft::Draft};
+use crate::{Change, Command, Conditions, Delta, Map, Outcome, Refused, draft::Draft};
 
 /// Turns `commands` into at most one delta, and one answer each. Each command sees the effects of
 /// those before it, so every answer, even a refusal, holds only once the delta is committed.
@@ -31,11 +31,17 @@ impl Draft<'_> {
             Command::Join { node, location, disk, replaces } => {
                 self.join(*node, location, *disk, *replaces)?
             }
-            Command::Drain(node) => self.drain(*node)?,
-            Command::Resume(node) => self.resume(*node)?,
-            Command::Retire(node) => self.retire(*node)?,
+            Command::Change { id, .. } if self.recorded_at(*id).is_some() => {}
+            Command::Change { change, id } => {
+                match *change {
+                    Change::Drain(node) => self.drain(node)?,
+                    Change::Resume(node) => self.resume(node)?,
+                    Change::Retire(node) => self.retire(node)?,
+                    Change::PauseRebalancer(paused) => self.map.rebalancer.paused = paused,
+                }
+                self.remember(*id)?;
+            }
             Command::Lose(node) => self.lose(*node)?,
-            Command::PauseRebalancer(paused) => self.map.rebalancer.paused = *paused,
         }
         Ok(Outcome::Recorded)
     }

@@ -11,7 +11,7 @@ use quillmark_coordinator::Event as Control;
 use quillmark_model::{
     Applied, Body, CopyId, DIRECTORY, Envelope, GroupId, Membership, NodeId, Position, ReplicaId,
 };
-use quillmark_placement::Command;
+use quillmark_placement::{Change, Command};
 use quillmark_replica::{Input, Snapshot};
 
 /// Later than any real term or index, so that a replica that still listened would have to answer.
@@ -22,9 +22,9 @@ impl Simulation {
         let node = self.any_node();
         match self.dice.within(0..100) {
             0..70 => self.move_groups(),
-            70..77 => self.command("commands: drain", Command::Drain(node)),
-            77..87 => self.command("commands: resume", Command::Resume(node)),
-            87..92 => self.command("commands: retire", Command::Retire(node)),
+            70..77 => self.command("commands: drain", Change::Drain(node).into()),
+            77..87 => self.command("commands: resume", Change::Resume(node).into()),
+            87..92 => self.command("commands: retire", Change::Retire(node).into()),
             _ if self.machines.len() < MOST_NODES as usize => {
                 self.counts.note("commands: add");
                 self.add_machine();

@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
 };
 use quillmark_model::{DIRECTORY, Data, GroupId, NodeId, ReplicaId, World};
-use quillmark_placement::{Command, Map, REPLICAS, Standing};
+use quillmark_placement::{Change, Map, REPLICAS, Standing};
 use quillmark_replica::{Role, Status};
 use std::sync::Arc;
 
@@ -48,7 +48,7 @@ impl Simulation {
         });
         // This comes last, since a write would hide what the directory's followers had missed.
         self.await_goal("edit the map", |simulation| {
-            simulation.command("commands: pause", Command::PauseRebalancer(true));
+            simulation.command("commands: pause", Change::PauseRebalancer(true).into());
             require!(simulation.map()?.is_paused(), "the directory takes no write");
             Ok(())
         });
@@ -70,7 +70,7 @@ impl Simulation {
         for node in self.nodes() {
             let record = map.as_ref().and_then(|map| map.node(node));
             if record.is_some_and(|record| record.standing == Standing::Drained) {
-                self.command("commands: resume", Command::Resume(node));
+                self.command("commands: resume", Change::Resume(node).into());
             }
         }
         if let Some(dead) = self.dead

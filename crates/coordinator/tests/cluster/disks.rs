@@ -6,7 +6,7 @@ use crate::{
 };
 use quillmark_coordinator::{Event, Health, RebuildReason};
 use quillmark_model::{NodeId, ReplicaId, Willingness, World};
-use quillmark_placement::{Command, Standing};
+use quillmark_placement::{Change, Command, Standing};
 
 /// Checks that `node` is vouched for in exactly the groups that it does not share with `missing`.
 #[track_caller]
@@ -35,7 +35,7 @@ fn a_restarted_node_waits_for_a_missing_witness_until_released() {
 fn a_vouch_counts_only_once_the_map_is_as_new_as_the_vouchers() {
     let mut cluster = Cluster::founded(3);
     cluster.kill(3);
-    cluster.command(1, Command::PauseRebalancer(true)).unwrap();
+    cluster.command(1, Change::PauseRebalancer(true).into()).unwrap();
     cluster.host(3).sync_time = SECOND / 2;
     cluster.start(3);
     cluster.run_until(3 * SECOND, |cluster| cluster.view(3).is_some_and(|view| view.vouched(0)));

@@ -1,9 +1,9 @@
 //! Edits to the map.
 
 use crate::harness::{Cluster, SECOND};
-use quillmark_coordinator::{CommandError, StartError, StopReason};
+use quillmark_coordinator::{CommandError, Event, StartError, StopReason};
 use quillmark_model::World;
-use quillmark_placement::{Command, Refused};
+use quillmark_placement::{Change, Command, Refused, Standing};
 
 #[test]
 fn a_move_asked_of_any_node_is_done_and_enforced() {
@@ -15,14 +15,34 @@ fn a_move_asked_of_any_node_is_done_and_enforced() {
     cluster.run_for(SECOND);
     cluster.settle();
     assert!(groups.iter().all(|&group| cluster.view(7).unwrap().own_replica(group).is_none()));
-    assert_eq!(cluster.command(8, Command::Drain(99)), Err(Refused::UnknownNode(99).into()));
+    assert_eq!(cluster.command(8, Change::Drain(99).into()), Err(Refused::UnknownNode(99).into()));
 }
 
 #[test]
 fn a_command_times_out_while_the_directory_has_no_majority() {
     let mut cluster = Cluster::founded(3);
     (1..=2).for_each(|node| cluster.kill(node));
-    assert_eq!(cluster.command(3, Command::PauseRebalancer(true)), Err(CommandError::TimedOut));
+    assert_eq!(
+        cluster.command(3, Change::PauseRebalancer(true).into()),
+        Err(CommandError::TimedOut)
+    );
+}
+
+#[test]
+fn a_late_copy_of_a_change_cannot_undo_a_later_one() {
+    let mut cluster = Cluster::founded(8);
+    let standing = |cluster: &Cluster| cluster.view(8).unwrap().map().node(7).unwrap().standing;
+    // So that node 8 knows whom to ask.
+    cluster.command(8, Change::PauseRebalancer(true).into()).unwrap();
+    cluster.delays = (1..8).map(|to| ((8, to), 5 * SECOND)).collect();
+    cluster.give(8, Event::Command { token: 0, command: Change::Drain(7).into() });
+    cluster.run_for(SECOND / 100);
+    cluster.delays.clear();
+    cluster.run_until(2 * SECOND, |cluster| standing(cluster) == Standing::Drained);
+
+    cluster.command(2, Change::Resume(7).into()).unwrap();
+    cluster.run_for(8 * SECOND);
+    assert_eq!(standing(&cluster), Standing::Active);
 }
 
 #[test]
@@ -30,7 +50,7 @@ fn a_node_far_behind_catches_up_and_stored_deltas_stay_few() {
     let mut cluster = Cluster::founded(3);
     cluster.kill(1);
     for edit in 0..300 {
-        cluster.command(3, Command::PauseRebalancer(edit % 2 == 0)).unwrap();
+        cluster.command(3, Change::PauseRebalancer(edit % 2 == 0).into()).unwrap();
     }
     (1..=3).for_each(|node| cluster.start(node));
     cluster.run_for(2 * SECOND);
@@ -44,7 +64,7 @@ fn the_directory_alone_can_bring_the_map_back() {
     let mut cluster = Cluster::founded(3);
     let disks = cluster.hosts.values().map(|host| host.disk.clone()).collect::<Vec<_>>();
     for edit in 0..300 {
-        cluster.command(3, Command::PauseRebalancer(edit % 2 == 0)).unwrap();
+        cluster.command(3, Change::PauseRebalancer(edit % 2 == 0).into()).unwrap();
     }
     (1..=3).for_each(|node| cluster.kill(node));
     (1..=3).zip(disks).for_each(|(node, disk)| cluster.start_on(node, disk));
@@ -54,7 +74,7 @@ fn the_directory_alone_can_bring_the_map_back() {
 #[test]
 fn a_retired_node_stops_for_good() {
     let mut cluster = Cluster::founded(5);
-    cluster.command(2, Command::Retire(1)).unwrap();
+    cluster.command(2, Change::Retire(1).into()).unwrap();
     cluster.run_until(30 * SECOND, |cluster| cluster.hosts[&1].stopped.is_some());
     assert_eq!(cluster.try_start(1), Err(StartError::Barred(StopReason::Retired)));
     cluster.settle();

@@ -8,10 +8,10 @@ pub(crate) use status::groups_moving;
 use crate::{Node, path::Waiter};
 use quillmark_coordinator::Event;
 use quillmark_gateway::{Backend, Removals, Ticket};
-use quillmark_placement::Command;
+use quillmark_placement::Change;
 use quillmark_proto::{
     ChangeReply, ChangeRequest, ClusterMap, InjectFaultRequest, Inspection, MoveRequest,
-    NodeStatus, Request, change_request::Change,
+    NodeStatus, Request, change_request::Change as Asked,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -48,14 +48,14 @@ impl Backend for Front {
     }
 
     async fn change(&self, request: ChangeRequest) -> Result<ChangeReply, Status> {
-        let command =
+        let change =
             match request.change.ok_or_else(|| Status::invalid_argument("no change was named"))? {
-                Change::Drain(node) => Command::Drain(node),
-                Change::Resume(node) => Command::Resume(node),
-                Change::Retire(node) => Command::Retire(node),
-                Change::PauseRebalancer(paused) => Command::PauseRebalancer(paused),
+                Asked::Drain(node) => Change::Drain(node),
+                Asked::Resume(node) => Change::Resume(node),
+                Asked::Retire(node) => Change::Retire(node),
+                Asked::PauseRebalancer(paused) => Change::PauseRebalancer(paused),
             };
-        let recorded = self.0.control.command(command).await?;
+        let recorded = self.0.control.command(change.into()).await?;
         let committed =
             recorded.map_err(|refused| Status::failed_precondition(refused.to_string()))?;
         Ok(ChangeReply { map_version: committed.version })

@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use proptest::prelude::*;
 use quillmark_model::{Assignment, DIRECTORY, GroupId, NodeId, ReplicaId};
-use quillmark_placement::{Command, Delta, Map, Standing, plan, rebalance};
+use quillmark_placement::{Change, Command, Delta, Map, Standing, plan, rebalance};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Clone)]
@@ -30,10 +30,10 @@ fn request() -> impl Strategy<Value = Request> {
         5 => (1..3_usize).prop_map(|stride| Request::Done { stride }),
         2 => node().prop_map(Request::Join),
         2 => node().prop_map(|node| Request::Plain(Command::Lose(node))),
-        1 => node().prop_map(|node| Request::Plain(Command::Retire(node))),
-        1 => node().prop_map(|node| Request::Plain(Command::Drain(node))),
-        1 => node().prop_map(|node| Request::Plain(Command::Resume(node))),
-        1 => any::<bool>().prop_map(|paused| Request::Plain(Command::PauseRebalancer(paused))),
+        1 => node().prop_map(|node| Request::Plain(Change::Retire(node).into())),
+        1 => node().prop_map(|node| Request::Plain(Change::Drain(node).into())),
+        1 => node().prop_map(|node| Request::Plain(Change::Resume(node).into())),
+        1 => any::<bool>().prop_map(|paused| Request::Plain(Change::PauseRebalancer(paused).into())),
     ]
 }
 
@@ -138,8 +138,8 @@ fn check_recovery(mut cluster: Cluster) {
     let drained =
         cluster.map.nodes().iter().filter(|(_, record)| record.standing == Standing::Drained);
     let commands: Vec<_> = drained
-        .map(|(&node, _)| Command::Resume(node))
-        .chain([Command::PauseRebalancer(false)])
+        .map(|(&node, _)| Change::Resume(node).into())
+        .chain([Change::PauseRebalancer(false).into()])
         .collect();
     cluster.run_all(&commands);
     cluster.settle();
@@ -176,7 +176,7 @@ proptest! {
             bytes
         };
         let exercise = |map: &Map| {
-            let commands = [Command::Lose(1), Command::Retire(2), Command::Move { groups: vec![0], from: 3, to: 0, move_id: None }];
+            let commands = [Command::Lose(1), Change::Retire(2).into(), Command::Move { groups: vec![0], from: 3, to: 0, move_id: None }];
             let _ = (map.founding(0), map.loads(), map.neighbours(1));
             let _ = (plan(map, &commands, &Default::default()), rebalance(map, &Default::default()));
         };

@@ -3,7 +3,7 @@ use crate::{
     moves::{five_nodes, moving},
 };
 use quillmark_model::{DIRECTORY, ReplicaId};
-use quillmark_placement::{Command, Refused, Standing};
+use quillmark_placement::{Change, Command, Refused, Standing};
 
 fn costs_majority(cluster: &mut Cluster, command: Command) -> bool {
     matches!(cluster.run(command), Err(Refused::CostsMajority { .. }))
@@ -28,11 +28,11 @@ fn a_new_disk_is_rebuilt_in_place_and_a_delayed_join_cannot_undo_it() {
 #[test]
 fn nothing_may_cost_a_group_its_majority() {
     let mut cluster = five_nodes();
-    cluster.run(Command::Drain(1)).unwrap();
-    assert!(costs_majority(&mut cluster, Command::Drain(2)));
-    cluster.run(Command::Resume(1)).unwrap();
+    cluster.run(Change::Drain(1).into()).unwrap();
+    assert!(costs_majority(&mut cluster, Change::Drain(2).into()));
+    cluster.run(Change::Resume(1).into()).unwrap();
     cluster.conditions.down.insert(1);
-    for command in [Command::Drain(2), Command::Retire(2), Command::Lose(2)] {
+    for command in [Change::Drain(2).into(), Change::Retire(2).into(), Command::Lose(2)] {
         assert!(costs_majority(&mut cluster, command));
     }
     cluster.run(Command::Lose(1)).unwrap();
@@ -42,8 +42,8 @@ fn nothing_may_cost_a_group_its_majority() {
     cluster.run(Command::Lose(2)).unwrap();
     cluster.settle();
     assert_eq!(cluster.run(Command::Lose(3)), Err(Refused::TooFewNodes));
-    assert_eq!(cluster.run(Command::Retire(3)), Err(Refused::TooFewNodes));
-    cluster.run(Command::Drain(3)).unwrap();
+    assert_eq!(cluster.run(Change::Retire(3).into()), Err(Refused::TooFewNodes));
+    cluster.run(Change::Drain(3).into()).unwrap();
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_lost_node_returns_only_with_a_new_disk_and_a_retired_one_never() {
     cluster.settle();
     assert_eq!(cluster.map.directory().wanted.len(), 5);
     cluster.assert_even(0.05);
-    cluster.run(Command::Retire(5)).unwrap();
+    cluster.run(Change::Retire(5).into()).unwrap();
     cluster.settle();
     let retired = Refused::WrongStanding { node: 5, standing: Standing::Retired };
     assert_eq!(cluster.run(cluster.joining(5)), Err(retired));

@@ -3,7 +3,7 @@ use crate::{
     moves::{five_nodes, moving},
 };
 use quillmark_model::{GroupId, NodeId};
-use quillmark_placement::{Command, Standing};
+use quillmark_placement::{Change, Command, Standing};
 
 /// Like a real cluster, this one completes only some of its moves between steps.
 fn settle_gradually(cluster: &mut Cluster) {
@@ -28,7 +28,12 @@ fn five_nodes_grow_to_eight_and_shrink_to_five() {
 
         let least: u64 = leavers.iter().map(|node| cluster.map.loads()[node].replicas).sum();
         cluster.moved = 0;
-        assert!(cluster.run_all(&leavers.map(Command::Retire)).iter().all(Result::is_ok));
+        assert!(
+            cluster
+                .run_all(&leavers.map(|node| Change::Retire(node).into()))
+                .iter()
+                .all(Result::is_ok)
+        );
         settle_gradually(&mut cluster);
         cluster.assert_even(0.05);
         assert!(cluster.moved <= least * 21 / 20, "{} against {least}", cluster.moved);
@@ -45,7 +50,7 @@ fn a_large_cluster_stays_even_sparse_and_zoned_through_churn() {
         cluster.settle();
         cluster.assert_even(0.1);
         cluster
-            .run(if round % 2 == 0 { Command::Lose(round) } else { Command::Retire(round) })
+            .run(if round % 2 == 0 { Command::Lose(round) } else { Change::Retire(round).into() })
             .unwrap();
         cluster.settle();
         cluster.assert_even(0.1);
@@ -103,14 +108,14 @@ fn an_operators_move_is_neither_answered_nor_undone() {
 #[test]
 fn a_pause_stops_everything_but_repairs() {
     let mut cluster = five_nodes();
-    cluster.run(Command::PauseRebalancer(true)).unwrap();
+    cluster.run(Change::PauseRebalancer(true).into()).unwrap();
     cluster.join(6);
     cluster.settle();
     assert_eq!(cluster.moved, 0);
     cluster.run(Command::Lose(1)).unwrap();
     cluster.settle();
     assert_eq!(cluster.moved, 3600);
-    cluster.run(Command::PauseRebalancer(false)).unwrap();
+    cluster.run(Change::PauseRebalancer(false).into()).unwrap();
     cluster.settle();
     cluster.assert_even(0.05);
 }
