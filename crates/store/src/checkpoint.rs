@@ -123,7 +123,6 @@ impl Checkpointer {
             self.save();
         }
         self.stream.purge();
-        self.state.check_if_behind();
         Some(())
     }
 

@@ -10,8 +10,8 @@ use std::{
 };
 
 /// Freeing a large file at once holds up every sync on its file system.
-const SHRINK_STEP: u64 = 512 << 10;
-pub(crate) const SHRINK_PAUSE: Duration = Duration::from_millis(16);
+pub(crate) const SHRINK_STEP: u64 = 512 << 10;
+const SHRINK_PAUSE: Duration = Duration::from_millis(4);
 
 /// Makes the names in `directory` durable.
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
@@ -35,7 +35,7 @@ pub(crate) fn remove_slowly(path: &Path, give_up: &dyn Fn() -> bool) -> io::Resu
     }
     // Shrinking a file that has another name, in a backup say, would destroy that one too.
     if metadata.is_file() && metadata.nlink() == 1 {
-        shrink_slowly(&File::options().write(true).open(path)?, SHRINK_PAUSE / 4, give_up)?;
+        shrink_slowly(&File::options().write(true).open(path)?, SHRINK_PAUSE, give_up)?;
     }
     if give_up() { Ok(()) } else { fs::remove_file(path) }
 }

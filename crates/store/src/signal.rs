@@ -4,7 +4,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::{
     sync::atomic::{AtomicBool, Ordering},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// Work shared with threads that sleep until there is some, or until the store closes.
@@ -59,6 +59,19 @@ impl<T> Signal<T> {
 
     pub(crate) fn is_closed(&self) -> bool {
         self.closed.load(Ordering::Relaxed)
+    }
+}
+
+/// As a calendar that threads share, holding the start of the next free turn.
+impl Signal<Option<Instant>> {
+    /// Books a turn of `length`, and sleeps until it starts. `None` once closed.
+    pub(crate) fn take_turn(&self, length: Duration) -> Option<()> {
+        let now = Instant::now();
+        let mut next = self.lock();
+        let turn = next.map_or(now, |next| next.max(now));
+        *next = Some(turn + length);
+        drop(next);
+        self.pause(turn - now)
     }
 }
 

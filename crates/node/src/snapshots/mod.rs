@@ -15,7 +15,7 @@ use std::time::Duration;
 use tokio::{runtime::Handle, time::Instant};
 
 /// In each direction. Received bytes are written to the disk that the log syncs on.
-const BYTES_PER_SECOND: f64 = 64_000_000.0;
+const BYTES_PER_SECOND: f64 = 96_000_000.0;
 /// Makes a flood of tiny snapshots count for the work that installing each one causes.
 const BYTES_PER_SNAPSHOT: usize = 24_000;
 

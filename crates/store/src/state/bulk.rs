@@ -57,8 +57,9 @@ impl<'a> Bulk<'a> {
         self.state.commit(mem::take(&mut self.batch));
         while self.yields
             && (self.state.property("rocksdb.num-immutable-mem-table") >= MOST_UNFLUSHED
-                || self.state.check_if_behind())
+                || self.state.is_behind())
             && self.state.property("rocksdb.background-errors") == 0
+            && !self.state.0.merging.is_closed()
         {
             thread::sleep(BACK_OFF);
         }

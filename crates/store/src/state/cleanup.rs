@@ -66,16 +66,6 @@ impl Cleanup {
         self.queue.lock().push_back(garbage);
         self.queue.notify_one();
     }
-
-    /// Waits for a turn to delete `keys` keys. `None` once closed.
-    fn wait_turn(&self, keys: usize) -> Option<()> {
-        let now = Instant::now();
-        let mut next = self.pace.lock();
-        let turn = next.map_or(now, |next| next.max(now));
-        *next = Some(turn + PAUSE_PER_KEY * keys as u32);
-        drop(next);
-        self.pace.pause(turn - now)
-    }
 }
 
 impl State {
@@ -141,7 +131,7 @@ impl State {
                 next = keys.pop();
             }
             // The seek is charged too, so that a flood of empty copies is paced as well.
-            self.0.cleanup.wait_turn(keys.len() + 16)?;
+            self.0.cleanup.pace.take_turn(PAUSE_PER_KEY * (keys.len() as u32 + 16))?;
             keys.iter().for_each(|key| bulk.delete(key));
         }
         bulk.delete(&Key::Garbage(group, copy).encode());

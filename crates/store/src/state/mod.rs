@@ -7,6 +7,7 @@ mod chunk;
 mod cleanup;
 mod flusher;
 mod keys;
+mod merging;
 mod reclaimer;
 mod snapshot;
 mod tuning;
@@ -21,6 +22,7 @@ use cleanup::{Cleanup, Garbage, Reason};
 use dashmap::DashMap;
 use flusher::Flusher;
 use keys::COPY_PREFIX_BYTES;
+use merging::{Brake, Merging};
 use parking_lot::{RwLock, RwLockReadGuard};
 use quillmark_model::{Applied, Change, CopyId, Data, GroupId, ReplicaId};
 use quillmark_telemetry::Telemetry;
@@ -31,7 +33,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     thread::JoinHandle,
 };
@@ -48,11 +50,12 @@ struct Inner {
     database: DB,
     /// The owner and applied index of each copy written in this boot, for checkpoints.
     progress: DashMap<GroupId, (ReplicaId, u64), FxBuildHasher>,
+    write_options: WriteOptions,
     flusher: Flusher,
+    merging: Arc<Merging>,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
     synced: AtomicU64,
-    is_behind: AtomicBool,
     /// By group. Shared while its current copy changes, and exclusive while a snapshot is taken.
     changing: [RwLock<()>; STRIPES],
 }
@@ -68,15 +71,18 @@ pub(crate) struct Current<A = Applied> {
 impl State {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<State, OpenError> {
         tuning::allow_many_open_files();
-        let tuning = tuning::options(options.cache_bytes, directory.is_new)?;
+        let merging = Arc::<Merging>::default();
+        let brake = Brake::new(Arc::clone(&merging));
+        let tuning = tuning::options(options.cache_bytes, directory.is_new, brake)?;
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,
             progress: DashMap::default(),
+            write_options: tuning::write_options(),
             flusher: Flusher::default(),
+            merging,
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(options.delete_delay),
             synced: AtomicU64::new(0),
-            is_behind: AtomicBool::new(false),
             changing: [const { RwLock::new(()) }; STRIPES],
         }));
         if directory.is_new {
@@ -91,7 +97,8 @@ impl State {
     }
 
     pub(crate) fn start_threads(&self) -> Vec<JoinHandle<()>> {
-        let mut threads = vec![self.start_flusher(), self.start_reclaimer()];
+        let mut threads =
+            vec![self.start_flusher(), self.start_counting_runs(), self.start_reclaimer()];
         for _ in 0..cleanup::THREADS {
             let state = self.clone();
             threads.push(signal::repeat("cleanup", move || state.clean_next()));
@@ -101,6 +108,7 @@ impl State {
 
     pub(crate) fn close(&self) {
         self.0.flusher.close();
+        self.0.merging.close();
         self.0.reclaimer.0.close();
         self.0.cleanup.close();
     }
@@ -113,30 +121,15 @@ impl State {
                 "Memory in the state store's memtables.",
                 "size-all-mem-tables",
             ),
-            (
-                "state_compaction_debt_bytes",
-                "Bytes that compaction has yet to rewrite.",
-                "estimate-pending-compaction-bytes",
-            ),
         ];
         for (name, help, property) in gauges {
             let (inner, property) = (Arc::downgrade(&self.0), format!("rocksdb.{property}"));
             let read = move || inner.upgrade().map_or(0, |inner| State(inner).property(&property));
             telemetry.gauge_with(name, help, read);
         }
-    }
-
-    /// Whether compaction had fallen behind at the last look. It never waits.
-    pub fn is_behind(&self) -> bool {
-        self.0.is_behind.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn check_if_behind(&self) -> bool {
-        let tables = self.0.database.property_value("rocksdb.num-files-at-level0").or_fatal(READ);
-        let is_behind =
-            tables.and_then(|count| count.parse().ok()) >= Some(tuning::MANY_NEW_TABLES);
-        self.0.is_behind.store(is_behind, Ordering::Relaxed);
-        is_behind
+        let merging = Arc::clone(&self.0.merging);
+        let help = "Sorted runs in the state store. They pile up when compaction is behind.";
+        telemetry.gauge_with("state_sorted_runs", help, move || merging.runs().into());
     }
 
     /// The index of the log's last synced commit.
@@ -198,11 +191,7 @@ impl State {
     }
 
     fn commit(&self, batch: WriteBatch) {
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        // A batch's keys are neighbours, so each search of the memtable can start from the last.
-        options.set_memtable_insert_hint_per_batch(true);
-        self.0.database.write_opt(batch, &options).or_fatal("write the state store");
+        self.0.database.write_opt(batch, &self.0.write_options).or_fatal("write the state store");
     }
 
     fn property(&self, name: &str) -> u64 {

@@ -1,6 +1,10 @@
 //! RocksDB's settings. What they serve is the log's sync time on a disk that both share.
 
-use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, Error, LogLevel, Options};
+use super::merging::Brake;
+use rocksdb::{
+    BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env, Error, LogLevel, Options,
+    WriteOptions,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::thread;
 
@@ -8,11 +12,8 @@ const MEBIBYTE: usize = 1 << 20;
 /// RocksDB's own "low priority" is 19. On busy cores that starves flushes, and then writes stall.
 const FLUSH_NICENESS: i32 = 3;
 const COMPACTION_NICENESS: i32 = 8;
-/// Every posting probes each table that compaction has not reached. With this many, heavy work must
-/// give way, long before RocksDB would slow all writes alike.
-pub(super) const MANY_NEW_TABLES: u32 = 20;
 
-pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error> {
+pub(super) fn options(cache_bytes: usize, create: bool, brake: Brake) -> Result<Options, Error> {
     let without_setters = [
         // Closing is a crash, so that the one way of starting up is always exercised.
         "avoid_flush_during_shutdown=true",
@@ -21,6 +22,10 @@ pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error
         // Each piece of a table waits for the last. On a disk that is slower than the rate limit,
         // they would otherwise queue up in front of the log's syncs.
         "strict_bytes_per_sync=true",
+        // Runs of a like size are merged once there are five. Merging everything takes place when the
+        // newer runs outweigh the oldest, and then in pieces, so that it needs little room.
+        "compaction_options_universal={size_ratio=60;min_merge_width=5;max_read_amp=24;\
+            max_size_amplification_percent=200;incremental=true}",
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
     options.create_if_missing(create);
@@ -28,6 +33,7 @@ pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error
     options.set_block_based_table_factory(&tables(cache_bytes));
     options.set_compression_type(DBCompressionType::Lz4);
     memtables(&mut options);
+    compaction(&mut options, brake);
     background_work(&mut options)?;
     // An idle node stays idle.
     options.set_stats_dump_period_sec(0);
@@ -39,11 +45,20 @@ pub(super) fn options(cache_bytes: usize, create: bool) -> Result<Options, Error
     Ok(options)
 }
 
+pub(super) fn write_options() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    // A batch's keys are neighbours, so each search of the memtable can start from the last.
+    options.set_memtable_insert_hint_per_batch(true);
+    options
+}
+
 fn tables(cache_bytes: usize) -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     // The other kind has shards so small that the filter of a large table may never fit in one.
     tables.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
-    tables.set_bloom_filter(10.0, false);
+    // Every posting probes a dozen runs for a key that is in none, and each mistake is a read.
+    tables.set_bloom_filter(14.0, false);
     // Indexes and filters count against the cache, or memory would grow with the data. Indexes are
     // partitioned so that a miss reads one small block. Filters are not: every posting probes several.
     tables.set_cache_index_and_filter_blocks(true);
@@ -66,20 +81,28 @@ fn memtables(options: &mut Options) {
     options.set_enable_write_thread_adaptive_yield(false);
 }
 
-fn background_work(options: &mut Options) -> Result<(), Error> {
-    // Bursts of writeback and large unlinks hold up every sync on the disk.
-    options.set_bytes_per_sync(MEBIBYTE as u64 / 4);
-    options.set_writable_file_max_buffer_size(MEBIBYTE as u64 / 4);
-    options.set_ratelimiter(100 * MEBIBYTE as i64, 4_000, 10);
-    options.set_target_file_size_base(16 * MEBIBYTE as u64);
-    options.set_avoid_unnecessary_blocking_io(true);
-    options.set_max_background_jobs(3);
+fn compaction(options: &mut Options, brake: Brake) {
+    // Writes are spread over all groups, so merging into levels would rewrite whole levels each time.
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    // A level for each run, or it would have to be one large file.
+    options.set_num_levels(40);
+    options.set_compaction_filter_factory(brake);
     // Forced flushes make many small files, which are no reason to stall writes.
-    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_level_zero_file_num_compaction_trigger(6);
     options.set_level_zero_slowdown_writes_trigger(64);
     options.set_level_zero_stop_writes_trigger(128);
     // Carries cleanup's deletions down to the data, which is what gives the space back.
     options.add_compact_on_deletion_collector_factory(1024, 1000, 0.5);
+}
+
+fn background_work(options: &mut Options) -> Result<(), Error> {
+    // Bursts of writeback and large unlinks hold up every sync on the disk.
+    options.set_bytes_per_sync(MEBIBYTE as u64 / 4);
+    options.set_writable_file_max_buffer_size(MEBIBYTE as u64 / 4);
+    options.set_ratelimiter(250 * MEBIBYTE as i64, 4_000, 10);
+    options.set_target_file_size_base(16 * MEBIBYTE as u64);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_max_background_jobs(3);
     let mut environment = Env::new()?;
     with_niceness(FLUSH_NICENESS, || environment.set_high_priority_background_threads(1));
     with_niceness(COMPACTION_NICENESS, || environment.set_low_priority_background_threads(2));
