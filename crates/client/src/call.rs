@@ -1,5 +1,7 @@
 //! One request, from its submission to its answer.
 
+use crate::wire::{self, Tagged};
+use bytes::Bytes;
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use std::time::Duration;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
@@ -38,7 +40,10 @@ pub(crate) struct Flight {
 }
 
 pub(crate) struct Call {
-    request: Request,
+    untagged: Bytes,
+    /// The caller's own, for the answer.
+    tag: u64,
+    writes: bool,
     callback: Box<dyn FnOnce(Reply) + Send>,
     permit: OwnedSemaphorePermit,
     began: Instant,
@@ -65,7 +70,9 @@ impl Call {
     ) -> Call {
         let began = Instant::now();
         Call {
-            request,
+            tag: request.tag,
+            writes: request.writes(),
+            untagged: wire::encode_untagged(request),
             callback,
             permit,
             began,
@@ -81,11 +88,11 @@ impl Call {
     }
 
     /// The next copy to send, which differs from the others only in its tag.
-    pub(crate) fn launch(&mut self, id: u64, flight: Flight) -> Request {
+    pub(crate) fn launch(&mut self, id: u64, flight: Flight) -> Tagged {
         self.copies = self.copies.wrapping_add(1);
         self.copies_in_doubt += 1;
         self.flight = Some(flight);
-        Request { tag: Tag { call: id, copy: self.copies }.into(), ..self.request.clone() }
+        Tagged { tag: Tag { call: id, copy: self.copies }.into(), untagged: self.untagged.clone() }
     }
 
     /// Notes that one copy had no effect and never will.
@@ -102,7 +109,7 @@ impl Call {
     }
 
     pub(crate) fn may_have_written(&self) -> bool {
-        self.copies_in_doubt > 0 && self.request.writes()
+        self.copies_in_doubt > 0 && self.writes
     }
 
     /// The pause while waiting for a failover, which takes hundreds of milliseconds.
@@ -120,7 +127,7 @@ impl Call {
     pub(crate) fn answer(self, reply: Reply) {
         // Released first, so that the callback may submit the next request.
         drop(self.permit);
-        (self.callback)(Reply { tag: self.request.tag, ..reply });
+        (self.callback)(Reply { tag: self.tag, ..reply });
     }
 
     /// Every refusal leaves through here, so that none denies a write that may have happened.

@@ -32,6 +32,7 @@ mod map;
 mod node;
 mod options;
 mod refresh;
+mod wire;
 
 pub use answer::{Committed, Error, Page};
 pub use client::Client;

@@ -1,9 +1,11 @@
 //! The task behind one `Pipeline` stream.
 
-use crate::{NodeConnection, Options};
+use crate::{
+    NodeConnection, Options,
+    wire::{Batch, Tagged},
+};
 use futures::Stream;
-use prost::encoding::message::encoded_len;
-use quillmark_proto::{GetStatusRequest, Reply, Request, RequestBatch, limits};
+use quillmark_proto::{GetStatusRequest, Reply, limits};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time};
 use tonic::{Code, Status};
@@ -44,7 +46,7 @@ impl From<time::error::Elapsed> for Closure {
 
 /// The lane's end of a link. Dropping it ends the task.
 pub(crate) struct Link {
-    requests: mpsc::Sender<Request>,
+    requests: mpsc::Sender<Tagged>,
     probes: mpsc::Sender<()>,
 }
 
@@ -66,7 +68,7 @@ impl Link {
     }
 
     /// Whether the request was queued.
-    pub(crate) fn send(&self, request: Request) -> bool {
+    pub(crate) fn send(&self, request: Tagged) -> bool {
         self.requests.try_send(request).is_ok()
     }
 
@@ -91,15 +93,14 @@ impl Reporter {
 async fn run(
     address: &str,
     options: &Options,
-    queued: mpsc::Receiver<Request>,
+    queued: mpsc::Receiver<Tagged>,
     mut probes: mpsc::Receiver<()>,
     reporter: &Reporter,
 ) -> Result<std::convert::Infallible, Closure> {
     let node = NodeConnection::open(address, options.tls.as_ref()).await;
     let node = node.map_err(|_| Closure::Unreachable)?;
-    let mut ledger = node.ledger();
-    let opened = time::timeout(PATIENCE, ledger.pipeline(batches(queued, options.linger))).await?;
-    let mut replies = opened.map_err(refused)?.into_inner();
+    let opened = time::timeout(PATIENCE, node.pipeline(batches(queued, options.linger))).await?;
+    let mut replies = opened.map_err(refused)?;
     reporter.report(Event::Alive).await;
 
     let read = async {
@@ -130,21 +131,21 @@ fn refused(status: Status) -> Closure {
 }
 
 /// Each batch is whatever is queued when the connection is ready for more.
-fn batches(queued: mpsc::Receiver<Request>, linger: Duration) -> impl Stream<Item = RequestBatch> {
+fn batches(queued: mpsc::Receiver<Tagged>, linger: Duration) -> impl Stream<Item = Batch> {
     futures::stream::unfold(queued, move |mut queued| async move {
         let first = queued.recv().await?;
         if !linger.is_zero() {
             time::sleep(linger).await;
         }
-        let mut bytes = encoded_len(1, &first);
+        let mut bytes = first.length_in_batch();
         let mut requests = vec![first];
         // Stopping at half leaves room for the largest request.
         while bytes < limits::BATCH_BYTES / 2
             && let Ok(request) = queued.try_recv()
         {
-            bytes += encoded_len(1, &request);
+            bytes += request.length_in_batch();
             requests.push(request);
         }
-        Some((RequestBatch { requests }, queued))
+        Some((Batch(requests), queued))
     })
 }

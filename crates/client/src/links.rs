@@ -3,8 +3,8 @@
 use crate::{
     Map, Options,
     link::{Event, Link},
+    wire::Tagged,
 };
-use quillmark_proto::Request;
 use rustc_hash::FxHashMap;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
@@ -56,7 +56,7 @@ impl Links {
     }
 
     /// Whether the request was queued.
-    pub(crate) fn send(&self, node: u32, request: Request) -> bool {
+    pub(crate) fn send(&self, node: u32, request: Tagged) -> bool {
         matches!(self.nodes.get(&node), Some(State::Trusted { link, .. }) if link.send(request))
     }
 

@@ -1,10 +1,19 @@
 //! A connection to one particular node.
 
+use crate::wire::Batch;
+use futures::Stream;
 use quillmark_proto::{
-    admin_client::AdminClient, cluster_client::ClusterClient, ledger_client::LedgerClient,
+    ReplyBatch, admin_client::AdminClient, cluster_client::ClusterClient,
+    ledger_client::LedgerClient,
 };
 use std::{error::Error, iter, time::Duration};
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::{
+    Status, Streaming,
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    transport::{Channel, ClientTlsConfig, Endpoint},
+};
+use tonic_prost::ProstCodec;
 
 /// Large enough that flow control never holds back a stream of replies.
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -30,7 +39,7 @@ impl ConnectError {
     /// Keeps the innermost error, since the outer ones say only "transport error".
     pub(crate) fn caused_by(address: &str, error: &(dyn Error + 'static)) -> ConnectError {
         let root = iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-        match root.downcast_ref::<tonic::Status>() {
+        match root.downcast_ref::<Status>() {
             Some(status) => ConnectError::new(address, status.message()),
             None => ConnectError::new(address, root.to_string()),
         }
@@ -60,6 +69,18 @@ impl NodeConnection {
     /// `Execute` and `Pipeline`.
     pub fn ledger(&self) -> LedgerClient<Channel> {
         LedgerClient::new(self.channel.clone())
+    }
+
+    /// `Pipeline`, for requests that are already encoded.
+    pub(crate) async fn pipeline(
+        &self,
+        batches: impl Stream<Item = Batch> + Send + 'static,
+    ) -> Result<Streaming<ReplyBatch>, Status> {
+        let mut grpc = Grpc::new(self.channel.clone());
+        grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        let path = PathAndQuery::from_static("/quillmark.v1.Ledger/Pipeline");
+        let call = grpc.streaming(tonic::Request::new(batches), path, ProstCodec::default());
+        Ok(call.await?.into_inner())
     }
 
     /// `GetMap`, `Move` and `GetStatus`.
