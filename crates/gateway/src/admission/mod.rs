@@ -168,7 +168,8 @@ impl Admission {
         let heat = self.heat.add(group, account, charge, now);
         let backlogged = heat > BACKLOGGED_HEAT;
         self.check_group(&applicant, backlogged)?;
-        self.check_node(&applicant, heat > WARM_HEAT)?;
+        self.check_node(&applicant, heat > WARM_HEAT)
+            .inspect_err(|_| self.pressure.note_refusal())?;
 
         let places = self.places(charge);
         self.bytes += u64::from(charge);
@@ -238,7 +239,7 @@ impl Admission {
         let held = self.connection_places.of(connection);
         let share = self.connection_places.even_share(window, connection).max(1);
         let may_burst = || {
-            held < 4 * share
+            held < (4 * share).max(self.credits.node_requests / 16)
                 && occupied * 16 < self.credits.node_requests * 15
                 && self.demand.is_modest(connection)
         };
