@@ -6,6 +6,7 @@ use crate::{
     deadline::CallDeadline,
     tally::Tally,
     ticket::Destination,
+    unsent::Unsent,
     wire::Encoded,
 };
 use parking_lot::Mutex;
@@ -48,6 +49,7 @@ pub(crate) struct Door {
     pub(crate) admission: Arc<Mutex<Admission>>,
     pub(crate) telemetry: Arc<Telemetry>,
     pub(crate) tally: Tally,
+    pub(crate) unsent: Unsent,
 }
 
 impl Door {
@@ -63,7 +65,12 @@ impl Door {
             "Requests in flight at which shedding is full",
             Admission::window,
         );
-        Arc::new(Door { admission, tally: Tally::new(&telemetry), telemetry })
+        Arc::new(Door {
+            admission,
+            tally: Tally::new(&telemetry),
+            unsent: Unsent::new(&telemetry),
+            telemetry,
+        })
     }
 
     /// Hands a request to the node if there is room for it. Only then is `destination` called.

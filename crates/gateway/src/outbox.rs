@@ -54,9 +54,9 @@ struct Contents {
 
 impl Outbox {
     pub(crate) fn new(door: Arc<Door>) -> Outbox {
-        let node_bytes = door.tally.unsent.bytes.clone();
+        let node_bytes = door.unsent.bytes.clone();
         let contents = Arc::new(Mutex::new(Contents { node_bytes, ..Contents::default() }));
-        door.tally.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
+        door.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
         Outbox { door, contents, drained: Notify::new() }
     }
 
@@ -157,7 +157,7 @@ impl Outbox {
         if let Some(sender) = sender {
             sender.wake();
         }
-        self.door.tally.unsent.enforce_limit();
+        self.door.unsent.enforce_limit();
     }
 }
 

@@ -1,13 +1,12 @@
 //! What the gateway keeps count of.
 
-use crate::{admission::Busy, unsent::Unsent};
+use crate::admission::Busy;
 use quillmark_proto::refusal::Reason;
 use quillmark_telemetry::{Counter, Telemetry};
 
 pub(crate) struct Tally {
     pub(crate) admitted: Counter,
     pub(crate) forwarded: Counter,
-    pub(crate) unsent: Unsent,
     /// By the reason's number, from 1.
     refusals: [Counter; 6],
     /// In the order of [`Busy`].
@@ -27,7 +26,6 @@ impl Tally {
         Tally {
             admitted: telemetry.counter("requests_admitted_total", "Requests let in"),
             forwarded: telemetry.counter("requests_forwarded_total", "Calls sent on to a leader"),
-            unsent: Unsent::new(telemetry),
             refusals: ["busy", "expired", "not_leader", "invalid", "denied", "outcome_unknown"]
                 .map(refusals),
             limits: [

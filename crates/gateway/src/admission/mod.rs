@@ -169,7 +169,7 @@ impl Admission {
         let backlogged = heat > BACKLOGGED_HEAT;
         self.check_group(&applicant, backlogged)?;
         self.check_node(&applicant, heat > WARM_HEAT)
-            .inspect_err(|_| self.pressure.note_refusal())?;
+            ?;
 
         let places = self.places(charge);
         self.bytes += u64::from(charge);

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 /// A request counts for between one and two of these.
-const GENERATION: Duration = Duration::from_millis(200);
+const GENERATION: Duration = Duration::from_millis(100);
 
 pub(super) struct Occupancy {
     generation: u32,

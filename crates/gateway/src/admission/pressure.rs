@@ -12,41 +12,24 @@ const FEWEST_SAMPLES: u64 = 8;
 const SHRINK: f64 = 0.75;
 const GROW: f64 = 1.1;
 const FLOOR: f64 = 0.125;
-/// With this many refused for each one served, refusing needs much of the processors' time. Those let
-/// in must leave it that, or the rest wait in their sockets until it is too late to answer at all.
-const FLOOD_RATIO: u64 = 3;
-const FLOOD_FLOOR: f64 = FLOOR / 4.0;
 
 pub(super) struct Pressure {
     target: Duration,
     began: Instant,
     samples: u64,
     slow_samples: u64,
-    refusals: u64,
     slow_intervals: u32,
     allowance: f64,
 }
 
 impl Pressure {
     pub(super) fn new(target: Duration, began: Instant) -> Pressure {
-        Pressure {
-            target,
-            began,
-            samples: 0,
-            slow_samples: 0,
-            refusals: 0,
-            slow_intervals: 0,
-            allowance: 1.0,
-        }
+        Pressure { target, began, samples: 0, slow_samples: 0, slow_intervals: 0, allowance: 1.0 }
     }
 
     pub(super) fn observe(&mut self, delay: Duration) {
         self.samples += 1;
         self.slow_samples += u64::from(delay > self.target);
-    }
-
-    pub(super) fn note_refusal(&mut self) {
-        self.refusals += 1;
     }
 
     /// Judges by the median. The least delay would be a cached read's, and the greatest a stuck
@@ -59,15 +42,13 @@ impl Pressure {
         if self.samples >= FEWEST_SAMPLES && self.slow_samples * 2 > self.samples {
             self.slow_intervals = self.slow_intervals.saturating_add(1);
             if self.slow_intervals > SLOW_INTERVALS_TOLERATED {
-                let is_flooded = self.refusals >= self.samples * FLOOD_RATIO;
-                let floor = if is_flooded { FLOOD_FLOOR } else { FLOOR.min(self.allowance * GROW) };
-                self.allowance = (self.allowance * SHRINK).max(floor);
+                self.allowance = (self.allowance * SHRINK).max(FLOOR);
             }
         } else {
             self.slow_intervals = 0;
             self.allowance = (self.allowance * GROW.powf(intervals)).min(1.0);
         }
-        (self.began, self.samples, self.slow_samples, self.refusals) = (now, 0, 0, 0);
+        (self.began, self.samples, self.slow_samples) = (now, 0, 0);
     }
 
     pub(super) fn scale(&self, limit: u64) -> u64 {
