@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
     thread,
     time::Duration,
@@ -16,6 +16,17 @@ const SHRINK_PAUSE: Duration = Duration::from_millis(4);
 /// Makes the names in `directory` durable.
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// Whether the file system in `directory` can read and write past the page cache.
+pub(crate) fn allows_direct_io(directory: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    let flags = libc::O_DIRECT;
+    #[cfg(not(target_os = "linux"))]
+    let flags = 0;
+    let probe = directory.join(".probe");
+    let opened = File::options().append(true).create(true).custom_flags(flags).open(&probe);
+    fs::remove_file(probe).is_ok() && opened.is_ok()
 }
 
 /// The names in `directory`.

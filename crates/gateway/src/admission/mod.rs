@@ -168,8 +168,7 @@ impl Admission {
         let heat = self.heat.add(group, account, charge, now);
         let backlogged = heat > BACKLOGGED_HEAT;
         self.check_group(&applicant, backlogged)?;
-        self.check_node(&applicant, heat > WARM_HEAT)
-            ?;
+        self.check_node(&applicant, heat > WARM_HEAT)?;
 
         let places = self.places(charge);
         self.bytes += u64::from(charge);

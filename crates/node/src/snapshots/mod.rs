@@ -14,10 +14,12 @@ use rustc_hash::FxHashMap;
 use std::time::Duration;
 use tokio::{runtime::Handle, time::Instant};
 
-/// In each direction. Received bytes are written to the disk that the log syncs on.
-const BYTES_PER_SECOND: f64 = 96_000_000.0;
+/// A node's groups have several leaders, so no one of them need send fast.
+const SENT_BYTES_PER_SECOND: f64 = 32_000_000.0;
+/// These are written to the disk that the log syncs on.
+const RECEIVED_BYTES_PER_SECOND: f64 = 96_000_000.0;
 /// Makes a flood of tiny snapshots count for the work that installing each one causes.
-const BYTES_PER_SNAPSHOT: usize = 24_000;
+const BYTES_PER_SNAPSHOT: usize = 96_000;
 
 pub(crate) struct Snapshots {
     runtime: Handle,
@@ -31,15 +33,15 @@ impl Snapshots {
         Snapshots {
             runtime,
             outboxes: Mutex::default(),
-            sending: Pacer::new(),
-            receiving: Pacer::new(),
+            sending: Pacer::new(SENT_BYTES_PER_SECOND),
+            receiving: Pacer::new(RECEIVED_BYTES_PER_SECOND),
         }
     }
 
     /// Lets snapshots have only this fraction of their bandwidth.
     pub(crate) fn set_share(&self, share: f64) {
         for pacer in [&self.sending, &self.receiving] {
-            pacer.0.lock().bytes_per_second = BYTES_PER_SECOND * share;
+            pacer.0.lock().share = share;
         }
     }
 
@@ -54,6 +56,7 @@ struct Pacer(Mutex<Pace>);
 
 struct Pace {
     bytes_per_second: f64,
+    share: f64,
     booked_until: Instant,
 }
 
@@ -61,15 +64,16 @@ impl Pacer {
     /// The timer is coarse, so a little unused time can be made up for.
     const SLACK: Duration = Duration::from_millis(4);
 
-    fn new() -> Pacer {
-        Pacer(Mutex::new(Pace { bytes_per_second: BYTES_PER_SECOND, booked_until: Instant::now() }))
+    fn new(bytes_per_second: f64) -> Pacer {
+        Pacer(Mutex::new(Pace { bytes_per_second, share: 1.0, booked_until: Instant::now() }))
     }
 
     async fn spend(&self, bytes: usize) {
         let now = Instant::now();
         let until = {
             let mut pace = self.0.lock();
-            let length = Duration::from_secs_f64(bytes as f64 / pace.bytes_per_second);
+            let length =
+                Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
             pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
             pace.booked_until
         };

@@ -59,7 +59,7 @@ impl Lane {
         let spares = Arc::new(Spares::open(path, file_bytes)?);
         let newest = inspection::check_files(path, id)?;
         match &newest {
-            None if is_new => spares.make(false)?,
+            None if is_new => spares.make()?,
             None => return Err(OpenError::damaged("the log's files are missing")),
             Some(_) => {}
         }

@@ -88,7 +88,7 @@ impl Spares {
         match next {
             // It fails if the spare has been taken meanwhile, and is then too late anyway.
             Some(spare) => _ = self.warm(&spare),
-            None => self.make(true).or_fatal("prepare a log file"),
+            None => self.make().or_fatal("prepare a log file"),
         }
         Some(())
     }
@@ -100,17 +100,15 @@ impl Spares {
         Ok(())
     }
 
-    /// Makes a spare: `gently` if a log is being synced meanwhile.
-    pub(super) fn make(&self, gently: bool) -> io::Result<()> {
+    /// Makes a spare, gently, since a log may be syncing to the same disk.
+    pub(super) fn make(&self) -> io::Result<()> {
         let path = self.new_path();
         let mut file = File::create(&path)?;
         let zeros = vec![0; FILL_STEP];
         for start in (0..self.file_bytes as usize).step_by(FILL_STEP) {
             file.write_all(&zeros[..FILL_STEP.min(self.file_bytes as usize - start)])?;
-            if gently {
-                file.sync_data()?;
-                self.pool.pause(FILL_PAUSE);
-            }
+            file.sync_data()?;
+            self.pool.pause(FILL_PAUSE);
         }
         file.sync_all()?;
         self.pool.lock().ready.push(path);

@@ -16,7 +16,9 @@ pub(crate) use bulk::Bulk;
 pub(crate) use keys::{Key, Table};
 pub use snapshot::{SnapshotReader, Staging};
 
-use crate::{OpenError, Options, directory::Directory, error::OrFatal, signal};
+use crate::{
+    OpenError, Options, directory::Directory, error::OrFatal, files::allows_direct_io, signal,
+};
 use bytes::Bytes;
 use cleanup::{Cleanup, Garbage, Reason};
 use dashmap::DashMap;
@@ -73,7 +75,10 @@ impl State {
         tuning::allow_many_open_files();
         let merging = Arc::<Merging>::default();
         let brake = Brake::new(Arc::clone(&merging));
-        let tuning = tuning::options(options.cache_bytes, directory.is_new, brake)?;
+        let mut tuning = tuning::options(options.cache_bytes, directory.is_new, brake)?;
+        if allows_direct_io(directory.path()) {
+            tuning = tuning::bypass_page_cache(&tuning)?;
+        }
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,
             progress: DashMap::default(),

@@ -1,12 +1,12 @@
 //! RocksDB's settings. What they serve is the log's sync time on a disk that both share.
 
 use super::merging::Brake;
+use crate::with_niceness;
 use rocksdb::{
     BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env, Error, LogLevel, Options,
     WriteOptions,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::thread;
 
 const MEBIBYTE: usize = 1 << 20;
 /// RocksDB's own "low priority" is 19. On busy cores that starves flushes, and then writes stall.
@@ -53,6 +53,18 @@ pub(super) fn write_options() -> WriteOptions {
     options
 }
 
+/// Keeps flushes and compactions out of the page cache. They would push out what reads need, and
+/// filling and freeing so many pages takes a quarter of their time.
+pub(super) fn bypass_page_cache(options: &Options) -> Result<Options, Error> {
+    let settings = [
+        "use_direct_io_for_flush_and_compaction=true",
+        "use_direct_io_for_compaction_reads=true",
+        // A sync may have to wait for each such read.
+        "compaction_readahead_size=256K",
+    ];
+    options.clone().get_options_from_string(settings.join(";"))
+}
+
 fn tables(cache_bytes: usize) -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     // The other kind has shards so small that the filter of a large table may never fit in one.
@@ -91,8 +103,9 @@ fn compaction(options: &mut Options, brake: Brake) {
     options.set_level_zero_file_num_compaction_trigger(6);
     options.set_level_zero_slowdown_writes_trigger(64);
     options.set_level_zero_stop_writes_trigger(128);
-    // Carries cleanup's deletions down to the data, which is what gives the space back.
-    options.add_compact_on_deletion_collector_factory(1024, 1000, 0.5);
+    // Carries cleanup's deletions down to the data, which is what gives the space back, but only
+    // from tables that hold little else. A few in every flush would have each one rewrite a run.
+    options.add_compact_on_deletion_collector_factory(0, 0, 0.5);
 }
 
 fn background_work(options: &mut Options) -> Result<(), Error> {
@@ -108,18 +121,6 @@ fn background_work(options: &mut Options) -> Result<(), Error> {
     with_niceness(COMPACTION_NICENESS, || environment.set_low_priority_background_threads(2));
     options.set_env(&environment);
     Ok(())
-}
-
-/// Threads inherit the niceness of the thread that starts them.
-fn with_niceness(niceness: i32, start_threads: impl FnOnce() + Send) {
-    let start = || {
-        // Elsewhere it would apply to the whole process.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::nice(niceness);
-        }
-        start_threads();
-    };
-    thread::scope(|scope| _ = scope.spawn(start));
 }
 
 /// Every table stays open, and the customary 1,024 files would hold only about 10 GB.
