@@ -16,7 +16,7 @@ use quillmark_mesh::Mesh;
 use quillmark_model::{BootId, ClusterId, DIRECTORY, DiskId, World};
 use quillmark_replica::{Budget, Limits};
 use quillmark_scheduler::{Config, Pool};
-use quillmark_store::{OpenError, Recovered, Store, with_niceness};
+use quillmark_store::{OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use std::{
@@ -34,8 +34,6 @@ use tokio::{
 
 /// They wait on cold reads, so there are more of them than there is work for when all is cached.
 const APPLY_THREADS: usize = 16;
-/// When the cores run out, refusing requests goes before running them.
-const POOL_NICENESS: i32 = 6;
 
 /// Runs a node until it is told to stop or cannot go on.
 ///
@@ -66,13 +64,10 @@ pub fn run(settings: Settings) -> Result<Exit, Error> {
     );
 
     let (node, coordinator, mailbox) = assemble(settings, identity, telemetry, &store, recovered)?;
-    let (workers, appliers) = with_niceness(POOL_NICENESS, || {
-        let (worker, applier) = (|_| Worker::new(node.clone()), |_| ApplyWorker(node.clone()));
-        (
-            Pool::start(&node.replicas, "worker", node.settings.workers, worker),
-            Pool::start(&node.appliers, "apply", APPLY_THREADS, applier),
-        )
-    });
+    let workers =
+        Pool::start(&node.replicas, "worker", node.settings.workers, |_| Worker::new(node.clone()));
+    let appliers =
+        Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
     metrics::watch(&node, workers.busy());
     node.mesh.start(peer_port, Arc::new(Peers(node.clone())))?;
     let store = Arc::new(store);

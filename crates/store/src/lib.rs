@@ -26,6 +26,5 @@ pub use error::{BadChunk, FATAL_EXIT_CODE, OpenError};
 pub use log::{Health, Job, Log, Sink, Write};
 pub use options::Options;
 pub use recovery::Recovered;
-pub use signal::with_niceness;
 pub use state::{SnapshotReader, Staging, State};
 pub use store::Store;

@@ -88,7 +88,7 @@ pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHand
 }
 
 /// Gives the threads that `start_threads` starts a lower priority than the caller's.
-pub fn with_niceness<T: Send>(niceness: i32, start_threads: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn with_niceness<T: Send>(niceness: i32, start_threads: impl FnOnce() -> T + Send) -> T {
     // Threads inherit the niceness of the thread that starts them, which cannot take it back.
     let start = || {
         // Elsewhere it would apply to the whole process.

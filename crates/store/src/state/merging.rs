@@ -31,11 +31,11 @@ const POLL: Duration = Duration::from_millis(250);
 const STEP_BYTES: usize = 128 << 10;
 /// The pace with few runs, and how many more runs double it.
 const LEAST_BYTES_PER_SECOND: f64 = 24e6;
-const FEW_RUNS: u32 = 8;
+const FEW_RUNS: u32 = 12;
 const RUNS_PER_DOUBLING: f64 = 5.0;
 /// Every posting probes each run. With this many, heavy work must give way, long before RocksDB
 /// would slow all writes alike.
-const TOO_MANY_RUNS: u32 = 28;
+const TOO_MANY_RUNS: u32 = 32;
 
 /// What all compactions share.
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! RocksDB's settings. What they serve is the log's sync time on a disk that both share.
 
 use super::merging::Brake;
-use crate::with_niceness;
+use crate::signal::with_niceness;
 use rocksdb::{
     BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env, Error, LogLevel, Options,
     WriteOptions,
@@ -22,9 +22,9 @@ pub(super) fn options(cache_bytes: usize, create: bool, brake: Brake) -> Result<
         // Each piece of a table waits for the last. On a disk that is slower than the rate limit,
         // they would otherwise queue up in front of the log's syncs.
         "strict_bytes_per_sync=true",
-        // Runs of a like size are merged once there are five. Merging everything takes place when the
+        // Runs of a like size are merged once there are eight. Merging everything takes place when the
         // newer runs outweigh the oldest, and then in pieces, so that it needs little room.
-        "compaction_options_universal={size_ratio=60;min_merge_width=5;max_read_amp=24;\
+        "compaction_options_universal={size_ratio=60;min_merge_width=8;max_read_amp=28;\
             max_size_amplification_percent=200;incremental=true}",
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
@@ -100,7 +100,7 @@ fn compaction(options: &mut Options, brake: Brake) {
     options.set_num_levels(40);
     options.set_compaction_filter_factory(brake);
     // Forced flushes make many small files, which are no reason to stall writes.
-    options.set_level_zero_file_num_compaction_trigger(6);
+    options.set_level_zero_file_num_compaction_trigger(9);
     options.set_level_zero_slowdown_writes_trigger(64);
     options.set_level_zero_stop_writes_trigger(128);
     // Carries cleanup's deletions down to the data, which is what gives the space back, but only
