@@ -4,7 +4,7 @@
 
 use crate::{
     Node,
-    governor::Governor,
+    governor::{Governor, Shares},
     path::{AfterSync, Waiter},
 };
 use bytes::Bytes;
@@ -186,10 +186,12 @@ impl Driver {
         let (node, now) = (&self.node, self.node.clock.now());
         if now - self.governed_at >= GOVERNING_INTERVAL {
             self.governed_at = now;
-            let share = self.governor.look(&node.metrics.telemetry, node.state.is_behind());
-            node.budget.set_backlog_share(share);
-            node.snapshots.set_share(share);
-            node.metrics.heavy_share.set((share * 100.0) as u64);
+            let Shares { writing, merging } =
+                self.governor.look(&node.metrics.telemetry, node.state.is_behind());
+            node.budget.set_backlog_share(writing);
+            node.snapshots.set_share(writing);
+            node.state.set_merging_share(merging);
+            node.metrics.heavy_share.set((writing * 100.0) as u64);
         }
     }
 

@@ -1,5 +1,5 @@
-//! Takes bandwidth from hot groups and snapshots while quiet requests are slow, or compaction is
-//! so far behind that they soon would be.
+//! Takes bandwidth from hot groups, snapshots and compaction while quiet requests are slow. While
+//! compaction is so far behind that they soon would be, it takes it from the first two.
 //!
 //! Fixed limits suit one machine. On a slower one, or beside a compaction, the same limits would
 //! fill the disk and the cores, and no queue discipline helps a quiet write then.
@@ -25,6 +25,14 @@ pub(crate) struct Governor {
     looks_since: u32,
 }
 
+/// The fractions of their limits that heavy work may have.
+pub(crate) struct Shares {
+    /// For hot groups and snapshots.
+    pub(crate) writing: f64,
+    /// For compaction, which has to work off what those write.
+    pub(crate) merging: f64,
+}
+
 #[derive(Default, Clone, Copy)]
 struct Counts {
     all: u64,
@@ -36,12 +44,13 @@ impl Governor {
         Governor { share: 1.0, seen: Counts::default(), looks_since: 0 }
     }
 
-    /// The fraction of their limits that heavy work may have. Call it about ten times a second.
-    pub(crate) fn look(&mut self, telemetry: &Telemetry, store_is_behind: bool) -> f64 {
-        self.adjust(Counts::of(&telemetry.stage(Stage::Total, false)), store_is_behind)
+    /// Call it about ten times a second.
+    pub(crate) fn look(&mut self, telemetry: &Telemetry, store_is_behind: bool) -> Shares {
+        let share = self.adjust(Counts::of(&telemetry.stage(Stage::Total, false)));
+        Shares { writing: if store_is_behind { LEAST_SHARE } else { share }, merging: share }
     }
 
-    fn adjust(&mut self, now: Counts, store_is_behind: bool) -> f64 {
+    fn adjust(&mut self, now: Counts) -> f64 {
         let (all, slow) = (now.all - self.seen.all, now.slow - self.seen.slow);
         self.looks_since += 1;
         let steps = match all {
@@ -49,7 +58,6 @@ impl Governor {
             _ if self.looks_since < 10 => return self.share,
             _ => 10.0,
         };
-        let steps = if store_is_behind { steps.min(-1.0) } else { steps };
         (self.seen, self.looks_since) = (now, 0);
         self.share = (self.share + STEP * steps.max(-MOST_STEPS_DOWN)).clamp(LEAST_SHARE, 1.0);
         self.share
@@ -78,7 +86,7 @@ mod tests {
         let mut after = |looks: u32, all: u64, slow: u64| {
             let look = |_| {
                 counts = Counts { all: counts.all + all, slow: counts.slow + slow };
-                governor.adjust(counts, false)
+                governor.adjust(counts)
             };
             (0..looks).map(look).collect::<Vec<_>>().pop().unwrap()
         };
@@ -91,9 +99,8 @@ mod tests {
     }
 
     #[test]
-    fn heavy_work_yields_while_the_store_is_behind() {
-        let mut governor = Governor::new();
-        let look = |looks: u64| governor.adjust(Counts { all: looks * 1000, slow: 0 }, true);
-        assert_eq!((1..50).map(look).min_by(f64::total_cmp), Some(LEAST_SHARE));
+    fn heavy_writes_yield_to_compaction_while_the_store_is_behind() {
+        let Shares { writing, merging } = Governor::new().look(&Telemetry::new(), true);
+        assert_eq!((writing, merging), (LEAST_SHARE, 1.0));
     }
 }

@@ -41,6 +41,8 @@ const TOO_MANY_RUNS: u32 = 32;
 #[derive(Default)]
 pub(super) struct Merging {
     runs: AtomicU32,
+    /// How much of the pace is being withheld, in hundredths.
+    withheld: AtomicU32,
     /// When the next step may start.
     next: Signal<Option<Instant>>,
 }
@@ -62,7 +64,8 @@ impl Merging {
     pub(super) fn time_for(&self, bytes: u64) -> Duration {
         let excess = self.runs().clamp(FEW_RUNS, TOO_MANY_RUNS) - FEW_RUNS;
         let haste = (f64::from(excess) / RUNS_PER_DOUBLING).exp2();
-        Duration::from_secs_f64(bytes as f64 / (LEAST_BYTES_PER_SECOND * haste))
+        let share = f64::from(100 - self.withheld.load(Relaxed)) / 100.0;
+        Duration::from_secs_f64(bytes as f64 / (LEAST_BYTES_PER_SECOND * haste * share))
     }
 
     fn spend(&self, bytes: usize) {
@@ -74,6 +77,11 @@ impl State {
     /// Whether compaction had fallen behind at the last look. It never waits.
     pub fn is_behind(&self) -> bool {
         self.0.merging.runs() >= TOO_MANY_RUNS
+    }
+
+    /// Lets compaction have only this fraction of the pace that it would choose.
+    pub fn set_merging_share(&self, share: f64) {
+        self.0.merging.withheld.store(100 - ((share * 100.0) as u32).clamp(1, 100), Relaxed);
     }
 
     pub(super) fn start_counting_runs(&self) -> JoinHandle<()> {
