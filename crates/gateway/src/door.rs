@@ -15,6 +15,9 @@ use quillmark_telemetry::{Stage, Telemetry};
 use std::{fmt::Display, sync::Arc, time::Instant};
 use tonic::Status;
 
+/// Larger writes, spread so thinly that no group is backlogged, can outrun compaction.
+const SMALL_CHARGE: u32 = 4 << 10;
+
 /// A valid request whose deadline is resolved and had not passed on arrival.
 #[derive(Clone)]
 pub(crate) struct Checked {
@@ -84,7 +87,10 @@ impl Door {
         let (account, now) = (&request.account[..], Instant::now());
         let group = group_of(account, backend.groups());
         let applicant = Applicant { connection: arrival.connection, group, account, charge };
-        let verdict = self.admission.lock().admit(applicant, now);
+        let verdict = match charge > SMALL_CHARGE && request.writes() && backend.is_swamped() {
+            true => Err(Busy::Disk),
+            false => self.admission.lock().admit(applicant, now),
+        };
         let grant = verdict.inspect_err(|&limit| self.tally.shed(limit))?;
 
         let backlogged = grant.backlogged;

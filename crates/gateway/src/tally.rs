@@ -10,7 +10,7 @@ pub(crate) struct Tally {
     /// By the reason's number, from 1.
     refusals: [Counter; 6],
     /// In the order of [`Busy`].
-    limits: [Counter; 4],
+    limits: [Counter; 5],
 }
 
 impl Tally {
@@ -33,6 +33,7 @@ impl Tally {
                 ("heavy_group", "the node was nearly full and their group was busy"),
                 ("heavy_connection", "the node was nearly full and their connection was busy"),
                 ("node_full", "the node was full"),
+                ("disk_behind", "they were large writes and compaction was far behind"),
             ]
             .map(limits),
         }

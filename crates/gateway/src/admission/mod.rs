@@ -94,6 +94,8 @@ pub(crate) enum Busy {
     HeavyConnection,
     /// The node is full.
     Node,
+    /// The disk is far behind, and this write is not small.
+    Disk,
 }
 
 impl Busy {
@@ -101,6 +103,7 @@ impl Busy {
         match self {
             Busy::Group => 2_000, // About one commit, which frees the group's credits.
             Busy::HeavyGroup | Busy::HeavyConnection | Busy::Node => 10_000,
+            Busy::Disk => 100_000,
         }
     }
 }

@@ -23,6 +23,10 @@ impl Backend for Front {
         self.0.submit(group, request, Waiter::Client(ticket));
     }
 
+    fn is_swamped(&self) -> bool {
+        self.0.state.is_swamped()
+    }
+
     fn groups(&self) -> u64 {
         self.0.settings.cluster.groups
     }

@@ -33,14 +33,17 @@ const STEP_BYTES: usize = 128 << 10;
 const LEAST_BYTES_PER_SECOND: f64 = 24e6;
 const FEW_RUNS: u32 = 12;
 const RUNS_PER_DOUBLING: f64 = 5.0;
-/// Every posting probes each run. With this many, heavy work must give way, long before RocksDB
-/// would slow all writes alike.
-const TOO_MANY_RUNS: u32 = 32;
+/// Every posting probes each run. With this many, heavy work must give way, and soon all large
+/// writes, before RocksDB would slow all writes alike. The pace is by then no limit.
+const BEHIND_RUNS: u32 = 48;
+const SWAMPED_RUNS: u32 = 60;
 
 /// What all compactions share.
 #[derive(Default)]
 pub(super) struct Merging {
     runs: AtomicU32,
+    /// Those of them that compactions have taken up.
+    taken: AtomicU32,
     /// How much of the pace is being withheld, in hundredths.
     withheld: AtomicU32,
     /// When the next step may start.
@@ -60,9 +63,15 @@ impl Merging {
         self.runs.load(Relaxed)
     }
 
+    /// A run that waits counts twice. A large compaction may hold its runs for minutes, and that
+    /// alone is no sign of trouble.
+    fn weighed_runs(&self) -> u32 {
+        self.runs() + self.runs().saturating_sub(self.taken.load(Relaxed))
+    }
+
     /// How long merging `bytes` should take at present.
     pub(super) fn time_for(&self, bytes: u64) -> Duration {
-        let excess = self.runs().clamp(FEW_RUNS, TOO_MANY_RUNS) - FEW_RUNS;
+        let excess = self.runs().clamp(FEW_RUNS, BEHIND_RUNS) - FEW_RUNS;
         let haste = (f64::from(excess) / RUNS_PER_DOUBLING).exp2();
         let share = f64::from(100 - self.withheld.load(Relaxed)) / 100.0;
         Duration::from_secs_f64(bytes as f64 / (LEAST_BYTES_PER_SECOND * haste * share))
@@ -76,7 +85,12 @@ impl Merging {
 impl State {
     /// Whether compaction had fallen behind at the last look. It never waits.
     pub fn is_behind(&self) -> bool {
-        self.0.merging.runs() >= TOO_MANY_RUNS
+        self.0.merging.weighed_runs() >= BEHIND_RUNS
+    }
+
+    /// Whether it had fallen further still.
+    pub fn is_swamped(&self) -> bool {
+        self.0.merging.weighed_runs() >= SWAMPED_RUNS
     }
 
     /// Lets compaction have only this fraction of the pace that it would choose.
@@ -88,8 +102,11 @@ impl State {
         let state = self.clone();
         signal::repeat("merging", move || {
             let levels = state.0.database.property_value("rocksdb.levelstats").or_fatal(READ);
-            state.0.merging.runs.store(count_runs(&levels.unwrap_or_default()), Relaxed);
-            state.0.merging.next.pause(POLL)
+            let (merging, runs) = (&state.0.merging, count_runs(&levels.unwrap_or_default()));
+            let taken = state.property("rocksdb.num-running-compaction-sorted-runs") as u32;
+            merging.runs.store(runs, Relaxed);
+            merging.taken.store(taken, Relaxed);
+            merging.next.pause(POLL)
         })
     }
 }
@@ -155,7 +172,7 @@ mod tests {
     #[test]
     fn the_pace_rises_with_the_runs_but_only_so_far() {
         let time_with = |runs| Merging { runs: AtomicU32::new(runs), ..Merging::default() };
-        let [none, few, more, many, flood] = [0, FEW_RUNS, FEW_RUNS + 5, TOO_MANY_RUNS, 999]
+        let [none, few, more, many, flood] = [0, FEW_RUNS, FEW_RUNS + 5, BEHIND_RUNS, 999]
             .map(|runs| time_with(runs).time_for(24_000_000));
         assert_eq!([none, few, more * 2], [Duration::from_secs(1); 3]);
         assert!(many < more && many == flood);

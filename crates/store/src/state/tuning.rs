@@ -22,6 +22,8 @@ pub(super) fn options(cache_bytes: usize, create: bool, brake: Brake) -> Result<
         // Each piece of a table waits for the last. On a disk that is slower than the rate limit,
         // they would otherwise queue up in front of the log's syncs.
         "strict_bytes_per_sync=true",
+        // It would otherwise start from the limit on compaction, and not bite before writes stop.
+        "delayed_write_rate=16M",
         // Runs of a like size are merged once there are eight. Merging everything takes place when the
         // newer runs outweigh the oldest, and then in pieces, so that it needs little room.
         "compaction_options_universal={size_ratio=60;min_merge_width=8;max_read_amp=28;\
@@ -101,7 +103,7 @@ fn compaction(options: &mut Options, brake: Brake) {
     options.set_compaction_filter_factory(brake);
     // Forced flushes make many small files, which are no reason to stall writes.
     options.set_level_zero_file_num_compaction_trigger(9);
-    options.set_level_zero_slowdown_writes_trigger(64);
+    options.set_level_zero_slowdown_writes_trigger(80);
     options.set_level_zero_stop_writes_trigger(128);
     // Carries cleanup's deletions down to the data, which is what gives the space back, but only
     // from tables that hold little else. A few in every flush would have each one rewrite a run.
@@ -115,10 +117,10 @@ fn background_work(options: &mut Options) -> Result<(), Error> {
     options.set_ratelimiter(250 * MEBIBYTE as i64, 4_000, 10);
     options.set_target_file_size_base(16 * MEBIBYTE as u64);
     options.set_avoid_unnecessary_blocking_io(true);
-    options.set_max_background_jobs(3);
+    options.set_max_background_jobs(4);
     let mut environment = Env::new()?;
     with_niceness(FLUSH_NICENESS, || environment.set_high_priority_background_threads(1));
-    with_niceness(COMPACTION_NICENESS, || environment.set_low_priority_background_threads(2));
+    with_niceness(COMPACTION_NICENESS, || environment.set_low_priority_background_threads(3));
     options.set_env(&environment);
     Ok(())
 }
