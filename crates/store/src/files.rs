@@ -3,14 +3,14 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::MetadataExt,
     path::Path,
     thread,
     time::Duration,
 };
 
 /// Freeing a large file at once holds up every sync on its file system.
-pub(crate) const SHRINK_STEP: u64 = 512 << 10;
+const SHRINK_STEP: u64 = 512 << 10;
 const SHRINK_PAUSE: Duration = Duration::from_millis(4);
 
 /// Makes the names in `directory` durable.
@@ -18,15 +18,10 @@ pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Whether the file system in `directory` can read and write past the page cache.
-pub(crate) fn allows_direct_io(directory: &Path) -> bool {
-    #[cfg(target_os = "linux")]
-    let flags = libc::O_DIRECT;
-    #[cfg(not(target_os = "linux"))]
-    let flags = 0;
-    let probe = directory.join(".probe");
-    let opened = File::options().append(true).create(true).custom_flags(flags).open(&probe);
-    fs::remove_file(probe).is_ok() && opened.is_ok()
+/// The room left on the file system that holds `path`.
+pub(crate) fn free_bytes(path: &Path) -> io::Result<u64> {
+    let figures = rustix::fs::statvfs(path)?;
+    Ok(figures.f_bavail * figures.f_frsize)
 }
 
 /// The names in `directory`.

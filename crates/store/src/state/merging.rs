@@ -70,7 +70,7 @@ impl Merging {
     }
 
     /// How long merging `bytes` should take at present.
-    pub(super) fn time_for(&self, bytes: u64) -> Duration {
+    fn time_for(&self, bytes: u64) -> Duration {
         let excess = self.runs().clamp(FEW_RUNS, BEHIND_RUNS) - FEW_RUNS;
         let haste = (f64::from(excess) / RUNS_PER_DOUBLING).exp2();
         let share = f64::from(100 - self.withheld.load(Relaxed)) / 100.0;

@@ -16,9 +16,7 @@ pub(crate) use bulk::Bulk;
 pub(crate) use keys::{Key, Table};
 pub use snapshot::{SnapshotReader, Staging};
 
-use crate::{
-    OpenError, Options, directory::Directory, error::OrFatal, files::allows_direct_io, signal,
-};
+use crate::{OpenError, Options, directory::Directory, error::OrFatal, signal};
 use bytes::Bytes;
 use cleanup::{Cleanup, Garbage, Reason};
 use dashmap::DashMap;
@@ -75,10 +73,7 @@ impl State {
         tuning::allow_many_open_files();
         let merging = Arc::<Merging>::default();
         let brake = Brake::new(Arc::clone(&merging));
-        let mut tuning = tuning::options(options.cache_bytes, directory.is_new, brake)?;
-        if allows_direct_io(directory.path()) {
-            tuning = tuning::bypass_page_cache(&tuning)?;
-        }
+        let tuning = tuning::options(options.cache_bytes, directory.is_new, brake)?;
         let state = State(Arc::new(Inner {
             database: DB::open(&tuning, directory.state())?,
             progress: DashMap::default(),

@@ -3,11 +3,11 @@
 //! Unlinking a table frees all its blocks at once, and on a disk mounted with `discard` that holds
 //! up every sync for about a millisecond per megabyte. RocksDB cannot be told to go slower through
 //! its C interface. So tables are held open here, which makes unlinking them free nothing, and are
-//! then shrunk step by step, as fast as compaction may replace them. A crash merely frees them at once.
+//! then shrunk step by step. A crash merely frees them at once.
 
 use super::State;
 use crate::{
-    files::{SHRINK_STEP, names, shrink_slowly},
+    files::{free_bytes, names, shrink_slowly},
     signal::{self, Signal},
 };
 use rustix::process::{Resource, getrlimit};
@@ -22,6 +22,12 @@ use std::{
 };
 
 const POLL: Duration = Duration::from_millis(250);
+/// The pace is 32 MB/s, and that again for each such amount that waits, up to a limit.
+const STEP_PAUSE: Duration = Duration::from_millis(16);
+const HASTENING_BYTES: u64 = 384 << 20;
+const MOST_HASTE: u64 = 10;
+/// There are no pauses unless the disk has this much free, and as much again as waits.
+const SPARE_BYTES: u64 = 2 << 30;
 /// Tables are unlinked a little after the change that makes them obsolete.
 const POLLS_AFTER_CHANGE: u32 = 8;
 
@@ -33,6 +39,7 @@ struct Tables {
     directory: PathBuf,
     named: BTreeMap<String, File>,
     deleted: VecDeque<File>,
+    deleted_bytes: u64,
     /// Of both together. Tables beyond this are freed at once, rather than use up all descriptors.
     most_held: usize,
     version: u64,
@@ -47,6 +54,7 @@ impl State {
             directory: self.0.database.path().to_owned(),
             named: BTreeMap::new(),
             deleted: VecDeque::new(),
+            deleted_bytes: 0,
             most_held: (descriptors / 4) as usize,
             version: 0,
             polls_left: 0,
@@ -73,8 +81,14 @@ impl Tables {
         let Some(polls_left) = self.polls_left.checked_sub(1) else { return Ok(()) };
         self.polls_left = polls_left;
         let mut present = BTreeSet::from_iter(names(&self.directory)?);
-        let gone = self.named.extract_if(.., |name, _| !present.remove(name));
-        self.deleted.extend(gone.map(|(_, file)| file));
+        for (_, file) in self.named.extract_if(.., |name, _| !present.remove(name)) {
+            let metadata = file.metadata()?;
+            // Shrinking a table that has another name, in a backup say, would destroy that one too.
+            if metadata.nlink() == 0 {
+                self.deleted_bytes += metadata.len();
+                self.deleted.push_back(file);
+            }
+        }
         let room = self.most_held.saturating_sub(self.named.len() + self.deleted.len());
         for name in present.into_iter().filter(|name| name.ends_with(".sst")).take(room) {
             // A table that is already gone needs no holding.
@@ -88,12 +102,33 @@ impl Tables {
     /// Returns whether there was nothing to do.
     fn reclaim_one(&mut self) -> io::Result<bool> {
         let Some(file) = self.deleted.pop_front() else { return Ok(true) };
-        // Shrinking a table that has another name, in a backup say, would destroy that one too.
-        if file.metadata()?.nlink() == 0 {
-            // Somewhat faster, since shrinking takes time of its own.
-            let pause = self.state.0.merging.time_for(SHRINK_STEP) * 3 / 4;
-            shrink_slowly(&file, pause, &|| self.state.0.reclaimer.0.is_closed())?;
-        }
+        let waiting = self.deleted_bytes;
+        self.deleted_bytes -= file.metadata()?.len();
+        let pause = pause_between_steps(waiting, free_bytes(&self.directory)?);
+        shrink_slowly(&file, pause, &|| self.state.0.reclaimer.0.is_closed())?;
         Ok(false)
+    }
+}
+
+/// A full disk would stop the node, which is worse than any slow sync.
+fn pause_between_steps(waiting_bytes: u64, free_bytes: u64) -> Duration {
+    match free_bytes >= SPARE_BYTES + waiting_bytes {
+        true => STEP_PAUSE / MOST_HASTE.min(1 + waiting_bytes / HASTENING_BYTES) as u32,
+        false => Duration::ZERO,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn space_comes_back_faster_as_more_waits_and_at_once_on_a_full_disk() {
+        const GIB: u64 = 1 << 30;
+        assert_eq!(pause_between_steps(0, 100 * GIB), STEP_PAUSE);
+        assert_eq!(pause_between_steps(GIB, 100 * GIB), STEP_PAUSE / 3);
+        assert_eq!(pause_between_steps(40 * GIB, 100 * GIB), STEP_PAUSE / 10);
+        assert_eq!(pause_between_steps(40 * GIB, 30 * GIB), Duration::ZERO);
+        assert_eq!(pause_between_steps(0, GIB), Duration::ZERO);
     }
 }

@@ -55,18 +55,6 @@ pub(super) fn write_options() -> WriteOptions {
     options
 }
 
-/// Keeps flushes and compactions out of the page cache. They would push out what reads need, and
-/// filling and freeing so many pages takes a quarter of their time.
-pub(super) fn bypass_page_cache(options: &Options) -> Result<Options, Error> {
-    let settings = [
-        "use_direct_io_for_flush_and_compaction=true",
-        "use_direct_io_for_compaction_reads=true",
-        // A sync may have to wait for each such read.
-        "compaction_readahead_size=256K",
-    ];
-    options.clone().get_options_from_string(settings.join(";"))
-}
-
 fn tables(cache_bytes: usize) -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     // The other kind has shards so small that the filter of a large table may never fit in one.
@@ -116,6 +104,8 @@ fn background_work(options: &mut Options) -> Result<(), Error> {
     options.set_writable_file_max_buffer_size(MEBIBYTE as u64 / 4);
     options.set_ratelimiter(250 * MEBIBYTE as i64, 4_000, 10);
     options.set_target_file_size_base(16 * MEBIBYTE as u64);
+    // A sync may have to wait for each such read.
+    options.set_compaction_readahead_size(MEBIBYTE / 4);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_background_jobs(4);
     let mut environment = Env::new()?;
