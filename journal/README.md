@@ -27,5 +27,6 @@ Figures are as measured at the commits named, not kept up to date.
 - [ready-queue.md](ready-queue.md): one shared ready queue, against one for each worker.
 - [simulator.md](simulator.md): the deterministic simulator, what it found, and the planted bugs.
 - [state-writes.md](state-writes.md): keeping quiet applies from queueing behind hot ones in RocksDB.
+- [tiered-merging.md](tiered-merging.md): levels against tiers, a pace that follows need, and direct I/O.
 - [tunnels.md](tunnels.md): where the time goes on 60 virtual machines.
 - [three-failures.md](three-failures.md): naive designs that drain, delete and tick, run against ours.

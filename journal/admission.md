@@ -43,3 +43,22 @@ At 507,000 requests a second, 84% of them refused, the gateway used 2.9 to 4.8 Â
 included. A quarter of the profile was in the kernel's wake-up path, so refusals were gathered and handed to
 the sender a slice at a time. That changed nothing measurable (3.2 to 4.4 Âµs before). A second profile
 put a fifth of the time in sending on loopback.
+
+## Five times capacity
+
+With a real cluster and its load generator on the same 32 cores, millions of requests got no answer by their deadline. I blamed the
+gateway, and was mostly wrong. The failures came by *sender*, to all five nodes at once, while no request waited over about 100 ms in a
+node: a client's thread had fallen a second behind. Single runs of `overload-5x`, at 700,000 to 830,000 requests a second:
+
+| | Unanswered in time | Served, of capacity | Light users served |
+|---|---|---|---|
+| Before | 2,600,000 | 72% | 98.7% |
+| **The client encodes once, on the caller's thread** (a109676) | 290,000 | 90% | 98.9% |
+| And a quarter as many let in during a flood (ddb7a85, removed in 6f29067) | 0 and 59,000 | 77% and 71% | 99.4% and 98.1% |
+| Or workers and appliers at a lower priority (bf2b040, removed in 78eb328) | 0 and 225,000 | 93% | 99.2% and 99.4% |
+
+Letting fewer in makes batches smaller, and so each write dearer. The lower priority was tempting, but in three alternating runs of `hot`
+it raised quiet p99.9 every time: 9.1, 8.0 and 20 ms, against 6.8, 6.8 and 7.5. The main job comes first.
+
+A node that was cut off refused some hundred writes before it noticed, because those stuck in it still counted as load. They now stop
+counting after 100 to 200 ms.

@@ -1,5 +1,7 @@
 # When compaction falls behind
 
+[Merging in tiers](tiered-merging.md) later removed most of the cause.
+
 **Problem.** Two scenarios did not just miss their bars, but collapsed. `move-off` missed 12% of its quiet writes, with a node at 9.5
 cores. `cold` served 13 writes a second of 20,000. The storm had shown neither, because it moves only 400 MB.
 
