@@ -27,3 +27,13 @@ disk so, in front of everything else. A bare loop of syncs beside a writer of 16
 
 RocksDB can pace its deletions, but not through its C interface. So the store holds each table open, which makes unlinking it free
 nothing, and then shrinks it (46372fe). The log never frees a file that it can reuse.
+
+## Keeping huge pages whole
+
+In `soak`, one node at a time grew by 100 to 250 MB. It looks like no leak of ours: the kernel was mending huge pages that jemalloc had split
+by giving memory back, at its limit of 96 MB a minute, and the node that had grown held that much more of them. Only a quarter of a node's
+memory was still in huge pages.
+
+Putting off the giving back for ten minutes (753ffd9) kept three quarters in them, and gave the best `storm` yet, in one run: p99 4.4 ms
+in the wave and 4.6 in cleanup, for 0.17 GiB more. But in `cold` a node passed its limit of 2 GiB while it was filled, and was killed. Half a
+millisecond is not worth that, so it went again (2d502ec). Fewer arenas, or one for memtables alone, may give both; neither was tried.
