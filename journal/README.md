@@ -10,7 +10,7 @@ Figures are as measured at the commits named, not kept up to date.
 - [checking-benchmark-answers.md](checking-benchmark-answers.md): checking every answer without keeping a history.
 - [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
 - [client.md](client.md): one task for a lane, and how a client notices a silent leader.
-- [independent-check.md](independent-check.md): the promises, checked under faults by a second recorder and checker.
+- [independent-check.md](independent-check.md): the promises, checked three times under faults, by other recorders and checkers.
 - [founding-crowd.md](founding-crowd.md): how 2,000 nodes drowned their founder, and the cure.
 - [compaction-debt.md](compaction-debt.md): two collapses under bulk data, and what still stalls the disk.
 - [heavy-work.md](heavy-work.md): pacing hot groups and chores where they start, and a governor.

@@ -85,3 +85,49 @@ from the log engine, whether or not anything was torn. They are now filtered out
 
 **Not checked:** latency, damaged or full disks, votes, giving up on a node, and a client's certificate posing as a peer.
 The machines' clocks differ, so deadlines were judged to within 50 ms.
+
+## A third time, with full groups and tiered merging
+
+Someone else who had written none of the node checked 04462ef, with a new checker and a recorder adapted from the one above.
+Five nodes ran on 4-core virtual machines, with a sixth to add. Of 5,000 groups, 800 were filled to 2 MiB, and half of each was
+then overwritten without pause. The load was 4,000 requests a second, 30% of it to five groups, with bursts, moves, drains and
+the `quillmark` command. The checker replays each group's history and compares every value. At the end each group was listed
+in full from **each of its three replicas**, by making each lead in turn.
+
+| Faults | Power | Disks and nodes | Slow disks |
+|---|---|---|---|
+| Power cuts; those of every node | 24; 7 | 11; 6 | 3; 2 |
+| Partitions; those one way; pauses | 6; 4; 5 | 4; 1; 2 | 0 |
+| Besides | 100 streams left unread | A rollback and a wipe; a node added, one retired and one given up on. Each met a power cut. | Two disks at 35 MiB/s, one short of room, and a lossy link |
+| Attempts; writes acknowledged | 2,832,496; 1,059,218 | 2,679,036; 974,113 | 1,550,844; 446,241 |
+
+Of 121 times that a node stopped, it had been merging in about the last half second 111 times, flushing 34 times and copying a
+snapshot 59 times. It held deleted tables 46 times, and had cleanup pending 45 times. Up to 48 sorted runs piled up.
+
+| Promise | Seen in the three runs | Verdict |
+|---|---|---|
+| An acknowledged write is never lost, undone or reordered | 2,479,572 writes, 25 GB; 7,200 replicas listed, 15 GB | Held |
+| Reads and aborts are linearizable | 1,322,921 reads, 302,179 aborts | Held |
+| A resent write runs once, and its copies get one outcome | 610,335 resent, 163,292 answered again | Held |
+| A removed replica never serves, even after a restart | 8,746 removals, 153,946 requests to them | Held, but see 1 |
+| Overload gets `BUSY`, and a refused write never runs | 329,292 `BUSY`, 611,169 writes only ever refused | Held |
+| A write past its deadline never runs | 75,320, of which 2,654 expired at a paused node | Held |
+| An old or empty disk catches up before it answers | One of each, brought up in a minority with one sound node | Held |
+| A connected majority carries on | In six pauses of 6 s, 4,582 of 4,585 groups that were asked answered before it ended | Held, as far as sampled |
+| All recover, and every move ends | Every group took a write; 380 moves done, 21 refused | Held |
+| An operator's change takes effect once | 635 changes; 94,351 views of them | Held |
+| A retired node is refused for good | It exited, and did so again when started | Held |
+| Unread replies are bounded | 69 streams were ended, and 31 got every reply once; no node passed 1.1 GiB | Held |
+| The Rust client's answers are right | 35,698 `add`, `get` and `scan` commands | Held |
+
+No node panicked or reported damage. The checker named each of 21 lies that were planted in each run's record.
+
+1. **The second run raised one kind of alarm,** 407 times. The node that was given up on while cut off went on showing roles for
+   95 removed replicas, until the cut healed. The guarantees allow that. It served none of the 17,730 requests sent to it while cut off.
+2. **Disk use is several times the data.** In a trial before this commit, under heavier overwriting, 1.25 GiB of data took over
+   7 GiB, some 3 GiB of it in deleted tables that were still held open. The reclaimer now hurries when room is short. At this
+   commit and the lighter load, the peak was 5.9 GiB.
+
+**Not checked:** latency (promise 4), 240,000 replicas on a node, TLS, damaged or full disks, `release`, and votes. Cuts of the log
+were not observed, nor whether a `BUSY` came from compaction being behind. Deadlines were judged to within 90 ms. Of the writes in
+doubt that ran, 4,687 could be placed only within a range of versions.
