@@ -126,7 +126,7 @@ No node panicked or reported damage. The checker named each of 21 lies that were
    95 removed replicas, until the cut healed. The guarantees allow that. It served none of the 17,730 requests sent to it while cut off.
 2. **Disk use is several times the data.** In a trial before this commit, under heavier overwriting, 1.25 GiB of data took over
    7 GiB, some 3 GiB of it in deleted tables that were still held open. The reclaimer now hurries when room is short. At this
-   commit and the lighter load, the peak was 5.9 GiB.
+   commit and the lighter load, every 8 GiB disk kept 1.7 GiB free or more.
 
 **Not checked:** latency (promise 4), 240,000 replicas on a node, TLS, damaged or full disks, `release`, and votes. Cuts of the log
 were not observed, nor whether a `BUSY` came from compaction being behind. Deadlines were judged to within 90 ms. Of the writes in
