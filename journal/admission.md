@@ -62,3 +62,6 @@ it raised quiet p99.9 every time: 9.1, 8.0 and 20 ms, against 6.8, 6.8 and 7.5. 
 
 A node that was cut off refused some hundred writes before it noticed, because those stuck in it still counted as load. They now stop
 counting after 100 to 200 ms.
+
+The client is not the whole cause. With the load on a machine of its own, and three nodes of two cores each (04462ef), three runs at about
+300,000 requests a second left 242,000, 0 and 43,000 unanswered in time. They served 87 to 92% of capacity, and every light request.

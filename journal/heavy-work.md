@@ -38,3 +38,19 @@ down to 30% (30ee283). On a poor machine this trades the hot groups' throughput 
 - **Thread priorities.** Raising the log, mesh and gateway threads changed nothing that could be told from noise. With
   `SCHED_FIFO` a bare thread's oversleep fell from 1.5 to 0.18 ms at p99, but the client's p99 did not follow.
 - **One mesh thread,** to save wake-ups. It saturates under `hot`. There are two.
+
+## What is left in `kill`
+
+On one machine, other nodes' groups take 13 to 15 ms at p99 in the 3.5 s in which a killed node starts again. Nearly all of it is one
+stretch of 300 ms, just after the process starts, in which groups that it does not even hold are slow too. A checkpoint falls at the same
+moment, but does so in `cut-off` too, harmlessly. So I took the nodes apart, onto five machines of 8 cores and one for the load (04462ef):
+
+| Others' p99, ms | Before | Failover | Away | Restart | Taking the lead back |
+|---|---|---|---|---|---|
+| First kill | 8.0 | 10.0 | 9.3 | 10.0 | 8.7 |
+| Second | 11.3 | 8.8 | 9.0 | 9.0 | **397** |
+| Third | 9.1 | 8.4 | 9.2 | 10.1 | 9.0 |
+
+There the restart is lost in the noise, so on one machine it is probably the starting process that hurts its neighbours, not anything it sends.
+The 397 is another node that answered no client for 1,001 ms, so that 648 writes were refused or late. No request spent over 100 ms inside that
+node, and the client's TCP had resent data that was only delayed. That points at the network between the two, and is not proved.
