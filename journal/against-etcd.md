@@ -52,3 +52,5 @@ Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
 - Later releases of etcd may do much better, and were not tried. Nor were separate machines.
 - etcd gives more: one order over all keys, transactions across accounts, old versions, and watches. It is built
   for a little metadata, not for this load.
+
+Alternating once more, at 04462ef, quiet p99 beside the hot load was 2.9, 2.9 and 3.0 ms, against etcd's 145, 129 and 180.

@@ -17,3 +17,14 @@ runs made. No answer was wrong, and no election needless. 33,333 quiet writes a 
 
 CPU is over all writes served, and hot ones are cheaper, so that column flatters the gain. A calm write now costs about 400 µs.
 Run 2 missed the 10 ms in the wave. Since 10f646c the node has changed only in when it campaigns.
+
+The same again, after the state store began to [merge in tiers](tiered-merging.md):
+
+| Run | Commit | Stressed p99, ms: calm | Hot | Wave | Cleanup | Hot served/s, wave | CPU a write |
+|---|---|---|---|---|---|---|---|
+| 1 | 4912a61 | inf | inf | inf | inf | 304 | 870 µs |
+| 2 | 04462ef | 5.3 | 7.8 | 9.5 | 8.7 | 57,031 | 254 µs |
+| 3 | 4912a61 | inf | inf | inf | inf | 277 | 913 µs |
+| 4 | 04462ef | 5.4 | 5.8 | 7.7 | 6.9 | 61,060 | 244 µs |
+| 5 | 4912a61 | inf | inf | inf | inf | 60 | 925 µs |
+| 6 | 04462ef | 5.4 | 5.4 | 7.0 | 6.1 | 61,002 | 243 µs |
