@@ -2,7 +2,7 @@
 
 use crate::{
     Backend, Credits, Ticket,
-    admission::{self, Admission, Applicant, Busy},
+    admission::{Admission, Applicant, Busy, Weight},
     deadline::CallDeadline,
     tally::Tally,
     ticket::Destination,
@@ -15,14 +15,11 @@ use quillmark_telemetry::{Stage, Telemetry};
 use std::{fmt::Display, sync::Arc, time::Instant};
 use tonic::Status;
 
-/// Larger writes, spread so thinly that no group is backlogged, can outrun compaction.
-const SMALL_CHARGE: u32 = 4 << 10;
-
 /// A valid request whose deadline is resolved and had not passed on arrival.
 #[derive(Clone)]
 pub(crate) struct Checked {
     pub(crate) request: Request,
-    pub(crate) charge: u32,
+    pub(crate) weight: Weight,
 }
 
 impl Checked {
@@ -33,7 +30,7 @@ impl Checked {
         if request.deadline_unix_micros <= now {
             return Err(Refusal::new(Reason::Expired, ""));
         }
-        Ok(Checked { charge: admission::charge(&request, encoded.0.len()), request })
+        Ok(Checked { weight: Weight::of(&request, encoded.0.len()), request })
     }
 }
 
@@ -80,17 +77,14 @@ impl Door {
     pub(crate) fn enter(
         self: &Arc<Door>,
         backend: &impl Backend,
-        Checked { request, charge }: Checked,
+        Checked { request, weight }: Checked,
         arrival: Arrival,
         destination: impl FnOnce() -> Destination,
     ) -> Result<(), Busy> {
         let (account, now) = (&request.account[..], Instant::now());
         let group = group_of(account, backend.groups());
-        let applicant = Applicant { connection: arrival.connection, group, account, charge };
-        let verdict = match charge > SMALL_CHARGE && request.writes() && backend.is_swamped() {
-            true => Err(Busy::Disk),
-            false => self.admission.lock().admit(applicant, now),
-        };
+        let applicant = Applicant { connection: arrival.connection, group, account, weight };
+        let verdict = self.admission.lock().admit(applicant, backend.is_swamped(), now);
         let grant = verdict.inspect_err(|&limit| self.tally.shed(limit))?;
 
         let backlogged = grant.backlogged;

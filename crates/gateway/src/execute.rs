@@ -59,7 +59,8 @@ struct Call<'a, B> {
 
 impl<B: Backend> Call<'_, B> {
     async fn chase(&self) -> Reply {
-        let Ok(_room) = self.ledger.chasing.try_acquire_many(self.checked.charge + CALL_BYTES)
+        let Ok(_room) =
+            self.ledger.chasing.try_acquire_many(self.checked.weight.charge + CALL_BYTES)
         else {
             // Calls stuck on other groups must not keep this one from a leader that is right here.
             let reply = self.try_here().await;

@@ -26,6 +26,8 @@ const WARM_HEAT: f32 = 8_192.0;
 const LEAST_CHARGE: usize = 512;
 const GET_CHARGE: usize = 1 << 10;
 const SCAN_CHARGE: usize = 16 << 10;
+/// Larger writes, spread so thinly that no group is backlogged, can outrun compaction.
+const SMALL_WRITE_BYTES: usize = 4 << 10;
 
 /// How much may be in a node at once.
 #[derive(Debug, Clone, Copy)]
@@ -35,6 +37,7 @@ pub struct Credits {
     /// Shared evenly by the backlogged groups. It bounds what a quiet request can queue behind.
     pub backlogged_bytes: u64,
     /// For the node. A large request counts as several, in proportion to `node_bytes`.
+    /// A failover brings up to a second of requests at once, and they must fit.
     pub node_requests: u64,
     /// For the node.
     pub node_bytes: u64,
@@ -47,21 +50,34 @@ impl Default for Credits {
         Credits {
             group_bytes: 256 << 10,
             backlogged_bytes: 256 << 10,
-            node_requests: 4_096,
+            node_requests: 8_192,
             node_bytes: 64 << 20,
             target_delay: Duration::from_millis(8),
         }
     }
 }
 
-/// The credits, in bytes, for a valid request of `size` bytes and for the reply it may get.
-pub(crate) fn charge(request: &Request, size: usize) -> u32 {
-    let replies = request.ops.iter().map(|op| match op.kind {
-        Some(Kind::Get(_)) => GET_CHARGE,
-        Some(Kind::Scan(_)) => SCAN_CHARGE,
-        _ => 0,
-    });
-    (size + replies.sum::<usize>()).max(LEAST_CHARGE) as u32
+/// What a request asks of the node.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Weight {
+    /// The credits, in bytes, for it and for the reply it may get.
+    pub(crate) charge: u32,
+    is_large_write: bool,
+}
+
+impl Weight {
+    /// Weighs a valid request of `size` bytes.
+    pub(crate) fn of(request: &Request, size: usize) -> Weight {
+        let replies = request.ops.iter().map(|op| match op.kind {
+            Some(Kind::Get(_)) => GET_CHARGE,
+            Some(Kind::Scan(_)) => SCAN_CHARGE,
+            _ => 0,
+        });
+        Weight {
+            charge: (size + replies.sum::<usize>()).max(LEAST_CHARGE) as u32,
+            is_large_write: size > SMALL_WRITE_BYTES && request.writes(),
+        }
+    }
 }
 
 /// A request at the door.
@@ -70,7 +86,7 @@ pub(crate) struct Applicant<'a> {
     pub(crate) connection: u64,
     pub(crate) group: u64,
     pub(crate) account: &'a [u8],
-    pub(crate) charge: u32,
+    pub(crate) weight: Weight,
 }
 
 /// Credits that are out, until given to [`Admission::release`].
@@ -163,13 +179,22 @@ impl Admission {
     }
 
     /// Refused requests add heat too, so that a group is judged by what it asks for.
-    pub(crate) fn admit(&mut self, applicant: Applicant<'_>, now: Instant) -> Result<Grant, Busy> {
-        let Applicant { connection, group, account, charge } = applicant;
+    pub(crate) fn admit(
+        &mut self,
+        applicant: Applicant<'_>,
+        disk_is_swamped: bool,
+        now: Instant,
+    ) -> Result<Grant, Busy> {
+        let Applicant { connection, group, account, weight } = applicant;
+        let Weight { charge, is_large_write } = weight;
         self.pressure.advance(now);
         self.occupancy.advance(now);
         self.demand.add(connection, now);
         let heat = self.heat.add(group, account, charge, now);
         let backlogged = heat > BACKLOGGED_HEAT;
+        if disk_is_swamped && is_large_write {
+            return Err(Busy::Disk);
+        }
         self.check_group(&applicant, backlogged)?;
         self.check_node(&applicant, heat > WARM_HEAT)?;
 
@@ -219,14 +244,14 @@ impl Admission {
             limit = limit.min(self.backlogged_bytes.even_share(pool, applicant.group));
         }
         let held = self.group_bytes.of(applicant.group);
-        if held > 0 && held + u64::from(applicant.charge) > limit {
+        if held > 0 && held + u64::from(applicant.weight.charge) > limit {
             return Err(Busy::Group);
         }
         Ok(())
     }
 
     fn check_node(&self, applicant: &Applicant<'_>, warm: bool) -> Result<(), Busy> {
-        let Applicant { connection, group, charge, .. } = *applicant;
+        let Applicant { connection, group, weight: Weight { charge, .. }, .. } = *applicant;
         let (occupied, window) = (self.occupancy.places(), self.window());
         // A warm group's only request may go further, so that no group is starved by its peers.
         let warm_limit = if self.group_bytes.of(group) == 0 { 7 } else { 6 };

@@ -11,7 +11,7 @@ const SLOW_INTERVALS_TOLERATED: u32 = 2;
 const FEWEST_SAMPLES: u64 = 8;
 const SHRINK: f64 = 0.75;
 const GROW: f64 = 1.1;
-const FLOOR: f64 = 0.125;
+const FLOOR: f64 = 0.0625;
 
 pub(super) struct Pressure {
     target: Duration,

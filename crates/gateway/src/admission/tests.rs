@@ -18,8 +18,9 @@ impl Door {
     }
 
     fn ask(&mut self, connection: u64, group: u64, charge: u32) -> Result<Grant, Busy> {
-        let applicant = Applicant { connection, group, account: &group.to_be_bytes(), charge };
-        self.admission.admit(applicant, self.now)
+        let weight = Weight { charge, is_large_write: false };
+        let applicant = Applicant { connection, group, account: &group.to_be_bytes(), weight };
+        self.admission.admit(applicant, false, self.now)
     }
 
     /// Asks for a group that has never been asked for.
@@ -51,9 +52,18 @@ impl Server {
 
 #[test]
 fn reads_and_scans_are_charged_for_their_replies() {
-    let request = |ops| Request { ops, ..Request::default() };
-    assert_eq!(charge(&request(vec![Op::put("k", "v")]), 20), SMALL);
-    assert_eq!(charge(&request(vec![Op::get("k"), Op::scan("", "", 0)]), 20), 20 + (17 << 10));
+    let charge = |ops| Weight::of(&Request { ops, ..Request::default() }, 20).charge;
+    assert_eq!(charge(vec![Op::put("k", "v")]), SMALL);
+    assert_eq!(charge(vec![Op::get("k"), Op::scan("", "", 0)]), 20 + (17 << 10));
+}
+
+#[test]
+fn a_write_is_large_by_its_own_size_and_not_by_its_reply() {
+    let is_large =
+        |ops, size| Weight::of(&Request { ops, ..Request::default() }, size).is_large_write;
+    assert!(is_large(vec![Op::put("k", "v")], SMALL_WRITE_BYTES + 1));
+    assert!(!is_large(vec![Op::put("k", "v"), Op::scan("", "", 0)], SMALL_WRITE_BYTES));
+    assert!(!is_large(vec![Op::get("k")], SMALL_WRITE_BYTES + 1));
 }
 
 #[test]
@@ -102,7 +112,7 @@ fn the_node_is_bounded_in_requests_and_bytes() {
     let mut door = Door::new();
     assert_eq!(
         (0..10_000).filter(|&connection| door.ask_quietly(connection).is_ok()).count(),
-        4_096
+        8_192
     );
 
     let mut door = Door::new();
