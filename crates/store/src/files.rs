@@ -1,8 +1,12 @@
 //! File operations that go easy on a disk which logs are syncing to.
 
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Read},
     os::unix::fs::MetadataExt,
     path::Path,
     thread,
@@ -12,6 +16,22 @@ use std::{
 /// Freeing a large file at once holds up every sync on its file system.
 const SHRINK_STEP: u64 = 512 << 10;
 const SHRINK_PAUSE: Duration = Duration::from_millis(4);
+/// Left to itself the kernel reads megabytes ahead, and syncs queue behind that.
+const READ_STEP: usize = 128 << 10;
+/// Twice the tables of a full node, which are each open twice. It takes 1 MiB in the kernel.
+const DESCRIPTORS: u64 = 1 << 17;
+
+/// Every table stays open, and the customary 1,024 files would hold only about 10 GB.
+///
+/// Linux doubles a process's table of descriptors as it fills, and whoever opens anything meanwhile
+/// waits for tens of milliseconds. That may be the log, so the table is grown here, once.
+pub(crate) fn make_room_for_open_files() -> io::Result<()> {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    let highest = most.unwrap_or(u64::MAX).min(DESCRIPTORS) - 1;
+    fcntl_dupfd_cloexec(File::open("/")?, highest as i32)?;
+    Ok(())
+}
 
 /// Makes the names in `directory` durable.
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
@@ -28,6 +48,15 @@ pub(crate) fn free_bytes(path: &Path) -> io::Result<u64> {
 pub(crate) fn names(directory: &Path) -> io::Result<Vec<String>> {
     let entries = fs::read_dir(directory)?;
     entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Reads a file into the page cache a little at a time, for as long as `go_on` holds.
+pub(crate) fn cache_gently(mut file: File, go_on: impl Fn() -> bool) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+    let mut buffer = vec![0; READ_STEP];
+    while file.read(&mut buffer)? > 0 && go_on() {}
+    Ok(())
 }
 
 /// Deletes a file or a tree a little at a time. Leaves the rest once `give_up` holds.

@@ -86,16 +86,3 @@ pub(crate) fn repeat(
 pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     thread::Builder::new().name(name.to_owned()).spawn(run).expect("a thread can be started")
 }
-
-/// Gives the threads that `start_threads` starts a lower priority than the caller's.
-pub(crate) fn with_niceness<T: Send>(niceness: i32, start_threads: impl FnOnce() -> T + Send) -> T {
-    // Threads inherit the niceness of the thread that starts them, which cannot take it back.
-    let start = || {
-        // Elsewhere it would apply to the whole process.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::nice(niceness);
-        }
-        start_threads()
-    };
-    thread::scope(|scope| scope.spawn(start).join().expect("threads can be started"))
-}

@@ -3,7 +3,10 @@
 //! The engine does not: it takes anything unreadable in the newest file for a torn write.
 
 use super::{Commit, commit::LaneId, disk::EXTENSION};
-use crate::{OpenError, files::names};
+use crate::{
+    OpenError,
+    files::{cache_gently, names},
+};
 use std::{
     fs::{self, File},
     io::{self, Read},
@@ -75,5 +78,5 @@ fn reload(file: &Path) -> io::Result<()> {
     file.sync_data()?;
     #[cfg(target_os = "linux")]
     nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
-    Ok(())
+    cache_gently(file, || true)
 }

@@ -5,12 +5,12 @@
 
 use crate::{
     error::OrFatal,
-    files::{names, remove_slowly, sync_directory},
+    files::{cache_gently, names, remove_slowly, sync_directory},
     signal::Signal,
 };
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -95,9 +95,7 @@ impl Spares {
 
     /// Overwriting part of a page that is not cached would make the log's thread read it first.
     fn warm(&self, spare: &Path) -> io::Result<()> {
-        let (mut file, mut buffer) = (File::open(spare)?, vec![0; FILL_STEP]);
-        while file.read(&mut buffer)? > 0 && self.pool.pause(FILL_PAUSE / 2).is_some() {}
-        Ok(())
+        cache_gently(File::open(spare)?, || self.pool.pause(FILL_PAUSE / 4).is_some())
     }
 
     /// Makes a spare, gently, since a log may be syncing to the same disk.

@@ -33,10 +33,12 @@ const STEP_BYTES: usize = 128 << 10;
 const LEAST_BYTES_PER_SECOND: f64 = 24e6;
 const FEW_RUNS: u32 = 12;
 const RUNS_PER_DOUBLING: f64 = 5.0;
-/// Every posting probes each run. With this many, heavy work must give way, and soon all large
-/// writes, before RocksDB would slow all writes alike. The pace is by then no limit.
-const BEHIND_RUNS: u32 = 48;
-const SWAMPED_RUNS: u32 = 60;
+/// The pace is by then no limit.
+const MANY_RUNS: u32 = 48;
+/// Every posting probes each run. At this weight of runs, heavy work must give way, and soon all
+/// large writes, before RocksDB would slow all writes alike.
+const BEHIND_WEIGHT: u32 = 48;
+const SWAMPED_WEIGHT: u32 = 60;
 
 /// What all compactions share.
 #[derive(Default)]
@@ -71,7 +73,7 @@ impl Merging {
 
     /// How long merging `bytes` should take at present.
     fn time_for(&self, bytes: u64) -> Duration {
-        let excess = self.runs().clamp(FEW_RUNS, BEHIND_RUNS) - FEW_RUNS;
+        let excess = self.runs().clamp(FEW_RUNS, MANY_RUNS) - FEW_RUNS;
         let haste = (f64::from(excess) / RUNS_PER_DOUBLING).exp2();
         let share = f64::from(100 - self.withheld.load(Relaxed)) / 100.0;
         Duration::from_secs_f64(bytes as f64 / (LEAST_BYTES_PER_SECOND * haste * share))
@@ -85,12 +87,12 @@ impl Merging {
 impl State {
     /// Whether compaction had fallen behind at the last look. It never waits.
     pub fn is_behind(&self) -> bool {
-        self.0.merging.weighed_runs() >= BEHIND_RUNS
+        self.0.merging.weighed_runs() >= BEHIND_WEIGHT
     }
 
     /// Whether it had fallen further still.
     pub fn is_swamped(&self) -> bool {
-        self.0.merging.weighed_runs() >= SWAMPED_RUNS
+        self.0.merging.weighed_runs() >= SWAMPED_WEIGHT
     }
 
     /// Lets compaction have only this fraction of the pace that it would choose.
@@ -172,7 +174,7 @@ mod tests {
     #[test]
     fn the_pace_rises_with_the_runs_but_only_so_far() {
         let time_with = |runs| Merging { runs: AtomicU32::new(runs), ..Merging::default() };
-        let [none, few, more, many, flood] = [0, FEW_RUNS, FEW_RUNS + 5, BEHIND_RUNS, 999]
+        let [none, few, more, many, flood] = [0, FEW_RUNS, FEW_RUNS + 5, MANY_RUNS, 999]
             .map(|runs| time_with(runs).time_for(24_000_000));
         assert_eq!([none, few, more * 2], [Duration::from_secs(1); 3]);
         assert!(many < more && many == flood);

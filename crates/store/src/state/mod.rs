@@ -16,7 +16,7 @@ pub(crate) use bulk::Bulk;
 pub(crate) use keys::{Key, Table};
 pub use snapshot::{SnapshotReader, Staging};
 
-use crate::{OpenError, Options, directory::Directory, error::OrFatal, signal};
+use crate::{OpenError, Options, directory::Directory, error::OrFatal, files, signal};
 use bytes::Bytes;
 use cleanup::{Cleanup, Garbage, Reason};
 use dashmap::DashMap;
@@ -70,7 +70,9 @@ pub(crate) struct Current<A = Applied> {
 
 impl State {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<State, OpenError> {
-        tuning::allow_many_open_files();
+        if let Err(error) = files::make_room_for_open_files() {
+            tracing::warn!(%error, "could not make room for many open files");
+        }
         let merging = Arc::<Merging>::default();
         let brake = Brake::new(Arc::clone(&merging));
         let tuning = tuning::options(options.cache_bytes, directory.is_new, brake)?;

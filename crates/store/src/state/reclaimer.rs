@@ -18,7 +18,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::PathBuf,
     thread::JoinHandle,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const POLL: Duration = Duration::from_millis(250);
@@ -29,7 +29,7 @@ const MOST_HASTE: u64 = 10;
 /// There are no pauses unless the disk has this much free, and as much again as waits.
 const SPARE_BYTES: u64 = 2 << 30;
 /// Tables are unlinked a little after the change that makes them obsolete.
-const POLLS_AFTER_CHANGE: u32 = 8;
+const LOOK_AFTER_CHANGE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Reclaimer(pub(super) Signal<()>);
@@ -43,7 +43,8 @@ struct Tables {
     /// Of both together. Tables beyond this are freed at once, rather than use up all descriptors.
     most_held: usize,
     version: u64,
-    polls_left: u32,
+    /// Looking goes on until one look has been made after this.
+    look_until: Option<Instant>,
 }
 
 impl State {
@@ -57,7 +58,7 @@ impl State {
             deleted_bytes: 0,
             most_held: (descriptors / 4) as usize,
             version: 0,
-            polls_left: 0,
+            look_until: None,
         };
         signal::repeat("reclaimer", move || tables.turn())
     }
@@ -67,7 +68,7 @@ impl Tables {
     fn turn(&mut self) -> Option<()> {
         let version = self.state.property("rocksdb.current-super-version-number");
         if version != self.version {
-            (self.version, self.polls_left) = (version, POLLS_AFTER_CHANGE);
+            (self.version, self.look_until) = (version, Some(Instant::now() + LOOK_AFTER_CHANGE));
         }
         let was_idle = self.look().and_then(|()| self.reclaim_one()).unwrap_or_else(|error| {
             tracing::warn!(%error, "could not pace the deletion of old tables");
@@ -78,8 +79,8 @@ impl Tables {
 
     /// Holds the new tables, and queues those that have gone.
     fn look(&mut self) -> io::Result<()> {
-        let Some(polls_left) = self.polls_left.checked_sub(1) else { return Ok(()) };
-        self.polls_left = polls_left;
+        let Some(until) = self.look_until else { return Ok(()) };
+        self.look_until = (Instant::now() < until).then_some(until);
         let mut present = BTreeSet::from_iter(names(&self.directory)?);
         for (_, file) in self.named.extract_if(.., |name, _| !present.remove(name)) {
             let metadata = file.metadata()?;

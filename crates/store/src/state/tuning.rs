@@ -1,12 +1,11 @@
 //! RocksDB's settings. What they serve is the log's sync time on a disk that both share.
 
 use super::merging::Brake;
-use crate::signal::with_niceness;
 use rocksdb::{
     BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env, Error, LogLevel, Options,
     WriteOptions,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::thread;
 
 const MEBIBYTE: usize = 1 << 20;
 /// RocksDB's own "low priority" is 19. On busy cores that starves flushes, and then writes stall.
@@ -115,10 +114,15 @@ fn background_work(options: &mut Options) -> Result<(), Error> {
     Ok(())
 }
 
-/// Every table stays open, and the customary 1,024 files would hold only about 10 GB.
-pub(super) fn allow_many_open_files() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::warn!(%error, "could not raise the limit on open files");
-    }
+/// Gives the threads that `start_threads` starts a lower priority than the caller's.
+fn with_niceness(niceness: i32, start_threads: impl FnOnce() + Send) {
+    // Threads inherit the niceness of the thread that starts them, which cannot take it back.
+    let start = || {
+        // Elsewhere it would apply to the whole process.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::nice(niceness);
+        }
+        start_threads();
+    };
+    thread::scope(|scope| scope.spawn(start).join().expect("threads can be started"));
 }
