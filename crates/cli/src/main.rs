@@ -1,6 +1,7 @@
 //! The `quillmark` command. Each subcommand has a file of its own.
 
 mod add;
+mod allocator;
 mod bench;
 mod certs;
 mod chaos;
@@ -18,11 +19,6 @@ mod up;
 use anyhow::Result;
 use clap::Parser;
 use std::process::ExitCode;
-
-/// It serves RocksDB too. Freed pages go back to the system on background threads, so no request
-/// waits for that, and those threads sleep for good once there is nothing left to give back.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A replicated ledger whose quiet accounts never wait for its busy ones.
 #[derive(Parser)]

@@ -65,6 +65,9 @@ pub(crate) struct Flags {
 
 pub(crate) fn run(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
     start_logging(flags.log_json);
+    if let Err(error) = crate::allocator::keep_large_blocks() {
+        tracing::warn!(%error, "could not tune the allocator");
+    }
     let exit = quillmark_node::run(Settings {
         cluster: ClusterFile::load(cluster)?,
         id,
