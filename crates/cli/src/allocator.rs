@@ -9,9 +9,9 @@ use tikv_jemalloc_ctl::{Access, Error, Name, opt};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Over `oversize_threshold`.
+/// The size of a memtable's blocks, and the value of `oversize_threshold`.
 const LARGE_BYTES: usize = 1 << 20;
-const LARGE_DECAY_MILLIS: isize = 600_000;
+const LARGE_DECAY_MILLIS: isize = 120_000;
 
 /// Keeps large blocks for minutes once they are freed, where other memory is kept for seconds.
 ///

@@ -20,6 +20,8 @@ const WAKE_BYTES: usize = 128 << 10;
 const MOST_BACKLOG_BYTES: usize = 192 << 20;
 /// A group's record is pruned each time it has grown by this much.
 const PRUNE_BYTES: usize = 8 << 10;
+/// Between two checkpoints, large records that have not grown again are pruned this many times.
+const SWEEPS: u64 = 8;
 /// How long a checkpoint waits for a flush that would happen anyway.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -115,15 +117,28 @@ impl Checkpointer {
 
     /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
     pub(crate) fn turn(&mut self, backlog: &Backlog) -> Option<()> {
+        let sweeps_before = self.sweeps_due();
         for (index, encoded) in backlog.take()?.encoded {
             let commit = self.stream.decode(&encoded, index);
             self.fold(index, commit.expect("a commit decodes as it was encoded"));
         }
         if self.bytes >= self.interval {
             self.save();
+        } else if self.sweeps_due() > sweeps_before {
+            self.sweep();
         }
         self.stream.purge();
         Some(())
+    }
+
+    fn sweeps_due(&self) -> u64 {
+        self.bytes * SWEEPS / self.interval
+    }
+
+    /// Large writes to many groups would otherwise keep a whole interval of the log in memory.
+    fn sweep(&mut self) {
+        let large = self.groups.iter_mut().filter(|(_, folded)| folded.growth >= PRUNE_BYTES);
+        large.for_each(|(&group, folded)| folded.prune(group, &self.state));
     }
 
     pub(crate) fn fold(&mut self, index: u64, commit: Commit) {
