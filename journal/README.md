@@ -10,10 +10,11 @@ Figures are as measured at the commits named, not kept up to date.
 - [checking-benchmark-answers.md](checking-benchmark-answers.md): checking every answer without keeping a history.
 - [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
 - [client.md](client.md): one task for a lane, and how a client notices a silent leader.
-- [independent-check.md](independent-check.md): the promises, checked three times under faults, by other recorders and checkers.
+- [independent-check.md](independent-check.md): the promises, checked four times under faults, by other recorders and checkers.
 - [founding-crowd.md](founding-crowd.md): how 2,000 nodes drowned their founder, and the cure.
 - [compaction-debt.md](compaction-debt.md): two collapses under bulk data, and what still stalls the disk.
 - [heavy-work.md](heavy-work.md): pacing hot groups and chores where they start, and a governor.
+- [hidden-stalls.md](hidden-stalls.md): the descriptor table, reading ahead and huge pages, each taken for a slow disk.
 - [idle-replicas.md](idle-replicas.md): parking, entries in memory, and a group that outran its snapshot.
 - [liveness.md](liveness.md): heartbeats between nodes and paced reviews, in place of ticks.
 - [log-stream.md](log-stream.md): one log stream with checkpoints, not a region for each replica.

@@ -52,5 +52,6 @@ moment, but does so in `cut-off` too, harmlessly. So I took the nodes apart, ont
 | Third | 9.1 | 8.4 | 9.2 | 10.1 | 9.0 |
 
 There the restart is lost in the noise, so on one machine it is probably the starting process that hurts its neighbours, not anything it sends.
+It was: [the kernel read ahead for it](hidden-stalls.md#reading-ahead).
 The 397 is another node that answered no client for 1,001 ms, so that 648 writes were refused or late. No request spent over 100 ms inside that
 node, and the client's TCP had resent data that was only delayed. That points at the network between the two, and is not proved.

@@ -36,4 +36,4 @@ memory was still in huge pages.
 
 Putting off the giving back for ten minutes (753ffd9) kept three quarters in them, and gave the best `storm` yet, in one run: p99 4.4 ms
 in the wave and 4.6 in cleanup, for 0.17 GiB more. But in `cold` a node passed its limit of 2 GiB while it was filled, and was killed. Half a
-millisecond is not worth that, so it went again (2d502ec). Fewer arenas, or one for memtables alone, may give both; neither was tried.
+millisecond is not worth that, so it went again (2d502ec). An arena for memtables alone [gave most of both](hidden-stalls.md#huge-pages-that-come-and-go).
