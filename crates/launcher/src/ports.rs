@@ -1,12 +1,14 @@
 //! Loopback ports that no other launcher on this machine will pick.
 
 use crate::Error;
+use std::fs;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
 
-/// Below the ports that the kernel hands to outgoing connections, any of which could otherwise
-/// take a node's port while that node restarts.
-const CANDIDATES: Range<u16> = 10_000..32_768;
+/// Holds the first and last port that the kernel hands to outgoing connections.
+const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+const USUAL_CANDIDATES: Range<u16> = 10_000..32_768;
+const FEWEST_CANDIDATES: u16 = 2_000;
 /// From a node's client port to its peer port, unless the cluster is too large for that.
 const PEER_OFFSET: u32 = 100;
 
@@ -34,8 +36,9 @@ impl Ports {
     }
 
     pub(crate) fn free(&mut self) -> Result<u16, Error> {
-        for _ in CANDIDATES {
-            let address = (Ipv4Addr::LOCALHOST, rand::random_range(CANDIDATES));
+        let candidates = candidates(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default());
+        for _ in candidates.clone() {
+            let address = (Ipv4Addr::LOCALHOST, rand::random_range(candidates.clone()));
             if let Ok(reservation) = UdpSocket::bind(address)
                 && TcpListener::bind(address).is_ok()
             {
@@ -45,6 +48,17 @@ impl Ports {
         }
         Err(Error::NoPorts)
     }
+}
+
+/// Ports below those of outgoing connections, any of which could otherwise take a node's port
+/// while that node restarts. If there are too few, that risk has to be run.
+fn candidates(outgoing: &str) -> Range<u16> {
+    let Range { start, end } = USUAL_CANDIDATES;
+    let first = outgoing.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
+    start
+        ..first
+            .filter(|&first| first >= start + FEWEST_CANDIDATES)
+            .map_or(end, |first| first.min(end))
 }
 
 #[cfg(test)]
@@ -57,6 +71,14 @@ mod tests {
         let mut launchers = [Ports::default(), Ports::default()];
         let ports: HashSet<u16> = (0..600).map(|n| launchers[n % 2].free().unwrap()).collect();
         assert_eq!(ports.len(), 600);
+    }
+
+    #[test]
+    fn ports_are_chosen_below_those_of_outgoing_connections() {
+        assert_eq!(candidates("16384\t32767\n"), 10_000..16_384);
+        for outgoing in ["32768\t60999\n", "49152\t65535\n", "1024\t65535\n", ""] {
+            assert_eq!(candidates(outgoing), USUAL_CANDIDATES);
+        }
     }
 
     #[test]

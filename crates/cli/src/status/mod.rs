@@ -6,6 +6,7 @@ mod text;
 
 use crate::target::Target;
 use anyhow::Result;
+use std::io::{self, Write};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -25,8 +26,11 @@ pub(crate) async fn run(Arguments { json, group, target }: Arguments) -> Result<
         Some(group) => render(&group::survey(&target, &client, group).await?, json)?,
         None => render(&overview::survey(&target, &client).await, json)?,
     };
-    println!("{}", report.trim_end());
-    Ok(())
+    match writeln!(io::stdout(), "{}", report.trim_end()) {
+        // The reader, such as `head`, has seen enough.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
+    }
 }
 
 fn render(report: &(impl serde::Serialize + ToString), json: bool) -> Result<String> {
