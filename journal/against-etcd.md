@@ -54,3 +54,4 @@ Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
   for a little metadata, not for this load.
 
 Alternating once more, at 04462ef, quiet p99 beside the hot load was 2.9, 2.9 and 3.0 ms, against etcd's 145, 129 and 180.
+At af761bf it was 2.9, 2.9 and 2.7, against 135, 197 and 130.

@@ -28,3 +28,14 @@ The same again, after the state store began to [merge in tiers](tiered-merging.m
 | 4 | 04462ef | 5.4 | 5.8 | 7.7 | 6.9 | 61,060 | 244 µs |
 | 5 | 4912a61 | inf | inf | inf | inf | 60 | 925 µs |
 | 6 | 04462ef | 5.4 | 5.4 | 7.0 | 6.1 | 61,002 | 243 µs |
+
+And at the end, with the whole `storm` for the newer commit. Other scenarios ran between the pairs.
+
+| Run | Commit | Stressed p99, ms: calm | Hot | Wave | Cleanup | Hot served/s, wave | CPU a write |
+|---|---|---|---|---|---|---|---|
+| 1 | 4912a61 | inf | inf | inf | inf | 441 | 848 µs |
+| 2 | af761bf | 4.9 | 6.7 | 7.0 | 7.5 | 61,176 | 230 µs |
+| 3 | 4912a61 | inf | inf | inf | inf | 598 | 841 µs |
+| 4 | af761bf | 4.6 | 5.1 | 6.4 | 6.5 | 61,265 | 225 µs |
+| 5 | 4912a61 | inf | inf | inf | inf | 339 | 837 µs |
+| 6 | af761bf | 4.5 | 5.7 | 6.7 | 6.1 | 61,248 | 223 µs |
