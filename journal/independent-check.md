@@ -131,3 +131,25 @@ No node panicked or reported damage. The checker named each of 21 lies that were
 **Not checked:** latency (promise 4), 240,000 replicas on a node, TLS, damaged or full disks, `release`, and votes. Cuts of the log
 were not observed, nor whether a `BUSY` came from compaction being behind. Deadlines were judged to within 90 ms. Of the writes in
 doubt that ran, 4,687 could be placed only within a range of versions.
+
+## A fourth time, with TLS and 240,000 replicas a node
+
+Two others checked the node of af761bf on virtual machines, adapting the recorder and checker above. The first had five 4-core nodes with
+TLS and 240,000 replicas each, and bursts of about 32,000 requests in flight, also during failovers. The second had five 2-core nodes and 4,000 groups.
+
+| | First, two runs | Second |
+|---|---|---|
+| Power cuts; those of every node | 15; 6 | At least 8; 5 |
+| Besides | 8 partitions, 4 pauses, an old disk | Two empty disks, with cuts during their rebuilds |
+| Writes acknowledged | 9,207,166 | 616,931, and 52,737 of 9 to 24 kB to otherwise silent groups |
+| Reads | 4,240,165 | 328,023 |
+| Removals; requests to removed replicas | 23,976; 706,652 | 1,133; 97,995 |
+| Writes resent; refused; late | 2,236,507; 4,993,080; 282,740 | |
+| Violations | 0 | 0 |
+| Planted lies caught | 35 of 35 in each | 25 of 25 |
+
+They also found that a rebuild took 14 minutes under that load, where the manual said three; and that 35,764 of 18.7 million requests in
+the floods were answered over 1 s past their deadline, paused nodes included. Two long runs of `quillmark chaos` failed, for reasons
+that [changed-tests.md](changed-tests.md#two-long-runs-of-chaos) goes into.
+
+**Not checked:** latency, damaged or full disks, votes, `release`, and the refusal of large writes, which never came about.
