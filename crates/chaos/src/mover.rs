@@ -51,20 +51,19 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
     let MoveRequest { groups, from, to, .. } = &request;
     run.note(format_args!("moving {groups:?} from node {from} to node {to}"));
     for &group in groups {
-        follow_group(run, group);
+        let undone = run.removals.lock().follow_group(&run.routing.map(), group);
+        run.count("removals undone by repair or rebalancing", undone);
         run.removals.lock().lift(group, *to, run.now());
     }
     let mut waiting: BTreeSet<u64> = request.groups.iter().copied().collect();
     let mut asked_before = false;
     while !waiting.is_empty() {
         let node = run.routing.any_node(random);
-        let unreported = waiting.clone();
+        let unreported = waiting.len();
         let error = ask(run, node, &request, &mut waiting).await.err();
-        // Its map shows what it has reported. An older one would pass for a repair.
-        if waiting != unreported && run.learn_map(node).await {
-            for &group in unreported.difference(&waiting) {
-                follow_group(run, group);
-            }
+        if waiting.len() < unreported {
+            // Its map shows what it has reported. An older one would pass for a repair.
+            run.learn_map(node).await;
         }
         if let Some(status) = error.filter(is_refusal) {
             run.note(format_args!("the move of {groups:?} was refused: {}", status.message()));
@@ -78,11 +77,6 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
         tokio::time::sleep(PAUSE / 3).await;
     }
     run.count("moves finished", 1);
-}
-
-fn follow_group(run: &Run, group: u64) {
-    let undone = run.removals.lock().follow_group(&run.routing.map(), group);
-    run.count("removals undone by repair or rebalancing", undone);
 }
 
 fn is_refusal(status: &Status) -> bool {

@@ -73,7 +73,7 @@ impl Removals {
         before - self.standing.len()
     }
 
-    /// Like [`Removals::follow`] with a current map, for a group that has moved or is about to.
+    /// Like [`Removals::follow`] with a current map, for one group that is about to move again.
     ///
     /// A repair can bring a group back before its removal is even reported, if the report is held
     /// up. No later map then shows the removal.

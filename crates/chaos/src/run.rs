@@ -109,13 +109,14 @@ impl Run {
         self.findings.lock().count(name, amount);
     }
 
-    /// Adopts the map of node `id`, if it answers with a newer one. Returns whether it answered.
-    pub(crate) async fn learn_map(&self, id: u32) -> bool {
-        let Some(node) = self.nodes.get(id) else { return false };
-        let Ok(map) = node.map().await else { return false };
-        self.nodes.learn(&map);
-        self.routing.offer(map);
-        true
+    /// Adopts the map of node `id`, if it answers with a newer one.
+    pub(crate) async fn learn_map(&self, id: u32) {
+        if let Some(node) = self.nodes.get(id)
+            && let Ok(map) = node.map().await
+        {
+            self.nodes.learn(&map);
+            self.routing.offer(map);
+        }
     }
 
     pub(crate) fn report(&self, kind: Violation, detail: impl Display) {
