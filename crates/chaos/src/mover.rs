@@ -4,7 +4,7 @@ use crate::clients::{nodes::briefly, routing::holders};
 use crate::run::Run;
 use quillmark_proto::MoveRequest;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
 use tonic::{Code, Status};
 
 /// Several, so that moves go on while one of them waits for a node that is down.
@@ -94,8 +94,12 @@ async fn ask(
     while let Ok(report) = tokio::time::timeout(SILENCE_LIMIT, reports.message()).await {
         let Some(removed) = report? else { break };
         run.note(format_args!("removed {:?} from node {}", removed.groups, request.from));
-        for group in removed.groups.into_iter().filter(|group| waiting.remove(group)) {
+        let replicas = removed.replicas.into_iter().chain(iter::repeat(0));
+        for (group, replica) in
+            iter::zip(removed.groups, replicas).filter(|(group, _)| waiting.remove(group))
+        {
             run.removals.lock().acknowledge(group, request.from, run.now());
+            run.removals.lock().name(group, request.from, replica);
             run.count("removals acknowledged", 1);
         }
     }

@@ -35,13 +35,58 @@ pub(crate) struct Removals {
 #[derive(Debug)]
 struct Standing {
     acknowledged: Micros,
+    /// When the group was last removed from this node, if that happened again meanwhile.
+    latest: Micros,
     /// Whether any map has shown the removal yet.
     mapped: bool,
+    /// The id of the removed replica, or 0 if that is not known.
+    replica: u64,
+}
+
+/// What the id of a replica that has a role says about a removal.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Identity {
+    /// It is the removed one, which nothing excuses.
+    Removed,
+    /// The cluster has brought the group back by right, and the removal is forgotten.
+    Successor,
+    Undecided,
 }
 
 impl Removals {
     pub(crate) fn acknowledge(&mut self, group: u64, node: u32, now: Micros) {
-        self.standing.entry((group, node)).or_insert(Standing { acknowledged: now, mapped: false });
+        let new = Standing { acknowledged: now, latest: now, mapped: false, replica: 0 };
+        let standing = self.standing.entry((group, node)).or_insert(new);
+        // An earlier removal's id says nothing about this one.
+        (standing.latest, standing.replica) = (now, 0);
+    }
+
+    /// Says which replica an acknowledged removal was of.
+    pub(crate) fn name(&mut self, group: u64, node: u32, replica: u64) {
+        if let Some(standing) = self.standing.get_mut(&(group, node)) {
+            standing.replica = replica;
+        }
+    }
+
+    /// Judges the `replica` that `node` had in `group`, when asked at `sent`.
+    pub(crate) fn identify(
+        &mut self,
+        group: u64,
+        node: u32,
+        replica: u64,
+        sent: Micros,
+    ) -> Identity {
+        match self.standing.get(&(group, node)) {
+            Some(standing) if standing.replica == 0 || sent <= standing.latest => {
+                Identity::Undecided
+            }
+            Some(standing) if replica <= standing.replica => Identity::Removed,
+            Some(_) if self.unasked_moves => {
+                self.standing.remove(&(group, node));
+                Identity::Successor
+            }
+            _ => Identity::Undecided,
+        }
     }
 
     /// Call before asking for `group` to move to `target`, or to any node if that is 0.
@@ -124,6 +169,23 @@ mod tests {
         assert_eq!(removals.follow(&map([1, 2, 3]), false), 0);
         assert_eq!(removals.follow(&map([4, 2, 3]), false), 0);
         assert_eq!(removals.follow(&map([4, 2, 1]), false), 1);
+    }
+
+    #[test]
+    fn a_role_is_excused_by_a_greater_id_and_a_cause_and_never_under_the_old_id() {
+        let mut removals = Removals::default();
+        removals.acknowledge(7, 1, 10);
+        removals.name(7, 1, 50);
+        assert_eq!(removals.identify(7, 1, 60, 20), Identity::Undecided, "nothing brought it back");
+        removals.expect_unasked_moves();
+        assert_eq!(removals.identify(7, 1, 50, 5), Identity::Undecided, "it was asked too early");
+        assert_eq!(removals.identify(7, 1, 50, 20), Identity::Removed);
+        assert_eq!(removals.standing().count(), 1);
+        assert_eq!(removals.identify(7, 1, 60, 20), Identity::Successor);
+        assert_eq!(removals.standing().count(), 0);
+
+        removals.acknowledge(7, 1, 30);
+        assert_eq!(removals.identify(7, 1, 70, 40), Identity::Undecided, "its id is not known");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use crate::account::{Account, Action};
 use crate::clients::{Plan, converse};
 use crate::history::Micros;
-use crate::removals::RemovalsByGroup;
+use crate::removals::{Identity, RemovalsByGroup};
 use crate::{Findings, Violation, run::Run};
 use futures::future::join_all;
 use quillmark_proto::{ReplicaStatus, replica_status::Role};
@@ -96,7 +96,21 @@ async fn question(run: &Run, id: u32, groups: Vec<u64>) -> Option<Vec<Sighting>>
     run.count("roles asked of removed replicas", status.described.len());
     let active = |replica: &ReplicaStatus| !matches!(replica.role(), Role::Removed | Role::Absent);
     let sighting = |replica| Sighting { node: id, sent, ended, replica };
-    Some(status.described.into_iter().filter(active).map(sighting).collect())
+    let sightings: Vec<_> = status.described.into_iter().filter(active).map(sighting).collect();
+    sightings.iter().for_each(|sighting| identify(run, sighting));
+    Some(sightings)
+}
+
+/// Maps alone cannot tell a group that came back before its removal was reported from one that never left.
+fn identify(run: &Run, sighting @ Sighting { node, sent, replica, .. }: &Sighting) {
+    let identity = run.removals.lock().identify(replica.group, *node, replica.replica, *sent);
+    match identity {
+        Identity::Removed => {
+            run.report(Violation::RemovedReplicaActive, format_args!("{sighting:?} has its old id"))
+        }
+        Identity::Successor => run.count("removals undone, as a new replica's id showed", 1),
+        Identity::Undecided => {}
+    }
 }
 
 /// Reports the sightings that no move back can explain.

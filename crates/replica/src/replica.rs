@@ -50,6 +50,7 @@ pub enum Role {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Status {
+    pub id: Option<ReplicaId>,
     pub role: Role,
     pub term: u64,
     /// The last entry handed to the applier.
@@ -94,7 +95,7 @@ impl<T> Replica<T> {
 
     /// Looks without waking.
     pub fn status(&self) -> Status {
-        let empty = |role| Status { role, term: 0, applied: 0 };
+        let empty = |role| Status { id: None, role, term: 0, applied: 0 };
         match &self.occupant {
             Occupant::Awake(member) => member.status(),
             Occupant::Parked(parked) => parked.status(),

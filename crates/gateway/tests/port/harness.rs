@@ -66,7 +66,7 @@ impl Backend for FakeNode {
     }
 
     async fn start_move(&self, request: MoveRequest) -> Result<Removals, Status> {
-        Ok(stream::iter([Ok(Removed { groups: request.groups })]).boxed())
+        Ok(stream::iter([Ok(Removed { groups: request.groups, ..Removed::default() })]).boxed())
     }
 
     async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {

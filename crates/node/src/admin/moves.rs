@@ -69,8 +69,8 @@ struct Watch {
     version: MapVersion,
     /// Replicas that the map still has.
     pending: Vec<Removal>,
-    /// Groups whose replica had left the map by this version, but may still be running.
-    done: Vec<(GroupId, MapVersion)>,
+    /// Replicas that had left the map by this version, but may still be running.
+    done: Vec<(Removal, MapVersion)>,
     connection: Option<NodeConnection>,
 }
 
@@ -85,9 +85,11 @@ impl Watch {
                 let enforced =
                     if self.done.is_empty() { 0 } else { self.enforced_version(view.map()).await };
                 let finished = self.done.extract_if(.., |(_, version)| *version <= enforced);
-                let groups: Vec<_> = finished.map(|(group, _)| group).collect();
+                let (groups, replicas): (Vec<_>, Vec<_>) = finished
+                    .map(|(removal, _)| (removal.group, removal.replica.map_or(0, |id| id.0)))
+                    .unzip();
                 if !groups.is_empty() {
-                    return Some(Ok(Removed { groups }));
+                    return Some(Ok(Removed { groups, replicas }));
                 }
                 if let Some(group) = self.called_off(view.map()).filter(|_| self.done.is_empty()) {
                     self.pending.clear();
@@ -118,9 +120,8 @@ impl Watch {
                 .flat_map(|assignment| assignment.replicas());
             !replicas.any(|replica| Some(replica) == removal.replica)
         };
-        self.done.extend(
-            self.pending.extract_if(.., is_gone).map(|removal| (removal.group, map.version())),
-        );
+        self.done
+            .extend(self.pending.extract_if(.., is_gone).map(|removal| (removal, map.version())));
     }
 
     /// The version up to which `from` can never again act on a removed replica. 0 if it does not say.

@@ -48,7 +48,8 @@ fn describe(node: &Node, group: u64) -> ReplicaStatus {
         Role::Leader => replica_status::Role::Leader,
         Role::Removed => replica_status::Role::Removed,
     };
-    ReplicaStatus { group, role: role.into(), term: status.term, applied: status.applied }
+    let replica = status.id.map_or(0, |id| id.0);
+    ReplicaStatus { group, role: role.into(), term: status.term, applied: status.applied, replica }
 }
 
 pub(super) fn cluster_map(node: &Node) -> Option<ClusterMap> {

@@ -58,7 +58,7 @@ impl Dormant {
             true => Role::Follower,
             false => Role::Learner,
         };
-        Status { role, term: self.log.hard_state.term, applied: self.handed }
+        Status { id: Some(self.id), role, term: self.log.hard_state.term, applied: self.handed }
     }
 
     pub(crate) fn wake(self) -> Consensus {

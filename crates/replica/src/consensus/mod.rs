@@ -102,7 +102,7 @@ impl Consensus {
             StateRole::Follower if self.membership().votes(self.id()) => Role::Follower,
             StateRole::Follower => Role::Learner,
         };
-        Status { role, term: self.term(), applied: self.handed() }
+        Status { id: Some(self.id()), role, term: self.term(), applied: self.handed() }
     }
 
     /// Whether a correct peer could have sent this.
