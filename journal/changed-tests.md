@@ -39,3 +39,24 @@ No bar was ever lowered. Two scenarios asked less than they were meant to, and n
 
 Two gaps remain. `storm` excuses every hand-over, since it cannot tell which were for moves. In
 `cut-off` the clients can still reach the isolated node, and so are told to go elsewhere.
+
+## Two long runs of chaos
+
+`quillmark chaos --seed 3685101254 --duration 30m`, on an 8-core virtual machine, with the node of af761bf.
+
+**The first failed at 646 s.** A restarting node found its port taken, and the 406 groups that it shared with a wiped node had no
+majority. The launcher chose ports below 32768, to stay clear of outgoing connections, and on that machine those began at 16384. It now asks the
+kernel (6f1a420). A second reader found the test as strict as before.
+
+**The second reported 90 answers and 1,314 roles from removed replicas,** and nothing else, in 533 faults and 10,184 removals. Thirteen groups
+moved off node 11 just as node 14 retired. Three that had also been on node 14 were then led by node 11 again, with its peers' consent, and
+their histories were linearizable. By every sign the retirement had given it *new* replicas before any client saw a map without the old
+ones. But the record held no ids, so **that is not proved.**
+
+| The change | A second reader's verdict |
+|---|---|
+| Excuse a node that the map wants just after the report (276014b, taken back in 1d1768e) | **Looser:** a false acknowledgement would pass. And it still had the race. |
+| `Removed` and `ReplicaStatus` carry the replica's id. A greater id excuses a role, and the old one is reported at once (cbdcebc) | As strict, and stricter in that last respect. |
+
+Two gaps remain, both on the strict side. A move that is asked for again may no longer know the id, and a new replica may come and go
+without being asked for its own. Once a removal has been excused its id is forgotten, so a still later return of the old replica would pass, as it always would have.

@@ -46,7 +46,7 @@ struct Standing {
 /// What the id of a replica that has a role says about a removal.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Identity {
-    /// It is the removed one, which nothing excuses.
+    /// It is the removed one, and no later map can excuse that.
     Removed,
     /// The cluster has brought the group back by right, and the removal is forgotten.
     Successor,
@@ -172,7 +172,7 @@ mod tests {
     }
 
     #[test]
-    fn a_role_is_excused_by_a_greater_id_and_a_cause_and_never_under_the_old_id() {
+    fn a_role_is_excused_by_a_greater_id_and_a_cause_but_not_under_the_old_id() {
         let mut removals = Removals::default();
         removals.acknowledge(7, 1, 10);
         removals.name(7, 1, 50);
