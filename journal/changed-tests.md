@@ -60,3 +60,7 @@ ones. But the record held no ids, so **that is not proved.**
 
 Two gaps remain, both on the strict side. A move that is asked for again may no longer know the id, and a new replica may come and go
 without being asked for its own. Once a removal has been excused its id is forgotten, so a still later return of the old replica would pass, as it always would have.
+
+With the ids, the same seed passed 20 minutes, with 385 faults and 7,146 removals, and three runs of 12 minutes with only `retire`, `add`,
+`isolate` and `drain` passed too. No role was seen under an old id. Thirty returns were seen under a new one before any map had
+excused them. **The full 30 minutes have not been run again.**
