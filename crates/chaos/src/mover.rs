@@ -1,7 +1,7 @@
 //! Moves replicas throughout a run.
 
 use crate::clients::{nodes::briefly, routing::holders};
-use crate::run::Run;
+use crate::{Violation, run::Run};
 use quillmark_proto::MoveRequest;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
@@ -93,13 +93,13 @@ async fn ask(
     let mut reports = briefly(node.cluster().r#move(request.clone())).await?;
     while let Ok(report) = tokio::time::timeout(SILENCE_LIMIT, reports.message()).await {
         let Some(removed) = report? else { break };
-        run.note(format_args!("removed {:?} from node {}", removed.groups, request.from));
-        let replicas = removed.replicas.into_iter().chain(iter::repeat(0));
-        for (group, replica) in
-            iter::zip(removed.groups, replicas).filter(|(group, _)| waiting.remove(group))
-        {
-            run.removals.lock().acknowledge(group, request.from, run.now());
-            run.removals.lock().name(group, request.from, replica);
+        run.note(format_args!("from node {}, {removed:?}", request.from));
+        if removed.replicas.len() != removed.groups.len() || removed.replicas.contains(&0) {
+            run.report(Violation::MalformedReply, format_args!("{removed:?} lacks an id"));
+        }
+        let removals = iter::zip(removed.groups, removed.replicas);
+        for (group, replica) in removals.filter(|(group, _)| waiting.remove(group)) {
+            run.removals.lock().acknowledge(group, request.from, replica, run.now());
             run.count("removals acknowledged", 1);
         }
     }

@@ -29,43 +29,40 @@ pub(crate) struct Removals {
     /// By group and node.
     standing: BTreeMap<(u64, u32), Standing>,
     ended: RemovalsByGroup,
+    /// By node and group. They outlast any return of the group, which is under a greater id.
+    tombstones: BTreeMap<(u32, u64), Vec<Tombstone>>,
     unasked_moves: bool,
 }
 
 #[derive(Debug)]
 struct Standing {
     acknowledged: Micros,
-    /// When the group was last removed from this node, if that happened again meanwhile.
-    latest: Micros,
     /// Whether any map has shown the removal yet.
     mapped: bool,
-    /// The id of the removed replica, or 0 if that is not known.
+}
+
+#[derive(Debug)]
+struct Tombstone {
     replica: u64,
+    since: Micros,
 }
 
 /// What the id of a replica that has a role says about a removal.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Identity {
-    /// It is the removed one, and no later map can excuse that.
+    /// It is a removed one, and nothing can excuse that.
     Removed,
-    /// The cluster has brought the group back by right, and the removal is forgotten.
+    /// The cluster has brought the group back by right, and the removal no longer stands.
     Successor,
     Undecided,
 }
 
 impl Removals {
-    pub(crate) fn acknowledge(&mut self, group: u64, node: u32, now: Micros) {
-        let new = Standing { acknowledged: now, latest: now, mapped: false, replica: 0 };
-        let standing = self.standing.entry((group, node)).or_insert(new);
-        // An earlier removal's id says nothing about this one.
-        (standing.latest, standing.replica) = (now, 0);
-    }
-
-    /// Says which replica an acknowledged removal was of.
-    pub(crate) fn name(&mut self, group: u64, node: u32, replica: u64) {
-        if let Some(standing) = self.standing.get_mut(&(group, node)) {
-            standing.replica = replica;
-        }
+    /// Notes that no replica of `group` on `node` with an id up to `replica` may act again.
+    pub(crate) fn acknowledge(&mut self, group: u64, node: u32, replica: u64, now: Micros) {
+        let new = Standing { acknowledged: now, mapped: false };
+        self.standing.entry((group, node)).or_insert(new);
+        self.tombstones.entry((node, group)).or_default().push(Tombstone { replica, since: now });
     }
 
     /// Judges the `replica` that `node` had in `group`, when asked at `sent`.
@@ -76,17 +73,16 @@ impl Removals {
         replica: u64,
         sent: Micros,
     ) -> Identity {
-        match self.standing.get(&(group, node)) {
-            Some(standing) if standing.replica == 0 || sent <= standing.latest => {
-                Identity::Undecided
-            }
-            Some(standing) if replica <= standing.replica => Identity::Removed,
-            Some(_) if self.unasked_moves => {
-                self.standing.remove(&(group, node));
-                Identity::Successor
-            }
-            _ => Identity::Undecided,
+        let tombstones = self.tombstones.get(&(node, group)).map_or(&[][..], Vec::as_slice);
+        if tombstones.iter().any(|it| it.since < sent && replica <= it.replica) {
+            return Identity::Removed;
         }
+        // An answer from before the latest removal may show the very replica that it took.
+        let is_news = tombstones.iter().all(|it| it.since < sent);
+        if is_news && self.unasked_moves && self.standing.remove(&(group, node)).is_some() {
+            return Identity::Successor;
+        }
+        Identity::Undecided
     }
 
     /// Call before asking for `group` to move to `target`, or to any node if that is 0.
@@ -132,6 +128,12 @@ impl Removals {
         self.standing.iter().map(|(&(group, node), standing)| (group, node, standing.acknowledged))
     }
 
+    /// The groups that were removed from `node` once, and may have come back to it since.
+    pub(crate) fn lapsed(&self, node: u32) -> impl Iterator<Item = u64> {
+        let groups = self.tombstones.range((node, 0)..=(node, u64::MAX)).map(|(key, _)| key.1);
+        groups.filter(move |&group| !self.standing.contains_key(&(group, node)))
+    }
+
     pub(crate) fn finish(&mut self) -> RemovalsByGroup {
         while let Some((&(group, _), _)) = self.standing.first_key_value() {
             self.lift(group, 0, Micros::MAX);
@@ -153,8 +155,8 @@ mod tests {
     #[test]
     fn only_a_move_back_ends_a_removal() {
         let mut removals = Removals::default();
-        removals.acknowledge(7, 1, 10);
-        removals.acknowledge(7, 2, 20);
+        removals.acknowledge(7, 1, 50, 10);
+        removals.acknowledge(7, 2, 51, 20);
         removals.lift(7, 2, 30);
         let ends: Vec<_> = removals.finish()[&7].iter().map(|it| (it.node, it.until)).collect();
         assert_eq!(ends, [(2, 30), (1, Micros::MAX)]);
@@ -163,7 +165,7 @@ mod tests {
     #[test]
     fn a_return_is_excused_only_by_a_newer_map_and_a_cause() {
         let mut removals = Removals::default();
-        removals.acknowledge(7, 1, 10);
+        removals.acknowledge(7, 1, 50, 10);
         assert_eq!(removals.follow(&map([1, 2, 3]), true), 0);
         removals.expect_unasked_moves();
         assert_eq!(removals.follow(&map([1, 2, 3]), false), 0);
@@ -174,8 +176,7 @@ mod tests {
     #[test]
     fn a_role_is_excused_by_a_greater_id_and_a_cause_but_not_under_the_old_id() {
         let mut removals = Removals::default();
-        removals.acknowledge(7, 1, 10);
-        removals.name(7, 1, 50);
+        removals.acknowledge(7, 1, 50, 10);
         assert_eq!(removals.identify(7, 1, 60, 20), Identity::Undecided, "nothing brought it back");
         removals.expect_unasked_moves();
         assert_eq!(removals.identify(7, 1, 50, 5), Identity::Undecided, "it was asked too early");
@@ -183,15 +184,44 @@ mod tests {
         assert_eq!(removals.standing().count(), 1);
         assert_eq!(removals.identify(7, 1, 60, 20), Identity::Successor);
         assert_eq!(removals.standing().count(), 0);
+    }
 
-        removals.acknowledge(7, 1, 30);
-        assert_eq!(removals.identify(7, 1, 70, 40), Identity::Undecided, "its id is not known");
+    #[test]
+    fn an_answer_from_before_a_second_removal_does_not_excuse_it() {
+        let mut removals = Removals::default();
+        removals.expect_unasked_moves();
+        removals.acknowledge(7, 1, 50, 10);
+        removals.acknowledge(7, 1, 60, 30);
+        assert_eq!(removals.identify(7, 1, 50, 20), Identity::Removed);
+        assert_eq!(removals.identify(7, 1, 60, 20), Identity::Undecided);
+        assert_eq!(removals.identify(7, 1, 60, 40), Identity::Removed);
+        assert_eq!(removals.standing().count(), 1);
+    }
+
+    #[test]
+    fn an_old_id_is_wrong_however_its_removal_lapsed() {
+        let lapses: [fn(&mut Removals); 4] = [
+            |removals| removals.lift(7, 1, 20),
+            |removals| _ = removals.follow(&map([1, 2, 3]), true),
+            |removals| _ = removals.follow_group(&map([1, 2, 3]), 7),
+            |removals| _ = removals.identify(7, 1, 60, 20),
+        ];
+        for lapse in lapses {
+            let mut removals = Removals::default();
+            removals.expect_unasked_moves();
+            removals.acknowledge(7, 1, 50, 10);
+            assert_eq!(removals.lapsed(1).count(), 0);
+            lapse(&mut removals);
+            assert_eq!(Vec::from_iter(removals.lapsed(1)), [7]);
+            assert_eq!(removals.identify(7, 1, 50, 30), Identity::Removed);
+            assert_eq!(removals.identify(7, 1, 60, 30), Identity::Undecided);
+        }
     }
 
     #[test]
     fn a_return_before_the_report_needs_the_same_cause() {
         let mut removals = Removals::default();
-        removals.acknowledge(7, 1, 10);
+        removals.acknowledge(7, 1, 50, 10);
         assert_eq!(removals.follow_group(&map([1, 2, 3]), 7), 0);
         removals.expect_unasked_moves();
         assert_eq!(removals.follow_group(&map([4, 2, 3]), 7), 0);

@@ -1,7 +1,7 @@
 //! Keeps an eye on the map, and on the nodes that replicas were removed from.
 
 use crate::account::{Account, Action};
-use crate::clients::{Plan, converse};
+use crate::clients::{Plan, converse, routing::holders};
 use crate::history::Micros;
 use crate::removals::{Identity, RemovalsByGroup};
 use crate::{Findings, Violation, run::Run};
@@ -12,7 +12,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// In each round a node is asked about this many of its latest removals, and as many others.
+/// In each round a node is asked about this many of its latest removals, and as many others. Likewise
+/// for those that the map contradicts, and for those that have lapsed.
 const DESCRIBED: usize = 100;
 /// Likewise for the removed replicas that are sent a read.
 const READ: usize = 4;
@@ -69,8 +70,18 @@ async fn watch_node(
             groups.take(size).chain(others).collect()
         };
         let reads = join_all(sample(READ).into_iter().map(|group| read(&run, id, group)));
+        let mut standing = sample(DESCRIBED);
+        // Such a group may be back by right, and only its id can show that before it leaves again.
+        let map = run.routing.map();
+        let groups = removed.iter().map(|&(group, ..)| group);
+        let contradicted =
+            groups.filter(|group| holders(&map, *group).contains(&id) && !standing.contains(group));
+        standing.extend(contradicted.choose_multiple(&mut random, DESCRIBED));
+        let lapsed = run.removals.lock().lapsed(id).choose_multiple(&mut random, DESCRIBED);
         let (seen, ..) = tokio::join!(
-            question(&run, id, sample(DESCRIBED)),
+            question(&run, id, standing, "roles asked of removed replicas"),
+            // Most of these have a role by right, so they are judged by their ids alone.
+            question(&run, id, lapsed, "ids asked after a removal had lapsed"),
             reads,
             tokio::time::sleep(INTERVAL)
         );
@@ -85,7 +96,12 @@ async fn read(run: &Run, node: u32, group: u64) {
 }
 
 /// Asks a node for its part in `groups`, and for its map if that is newer than the clients'.
-async fn question(run: &Run, id: u32, groups: Vec<u64>) -> Option<Vec<Sighting>> {
+async fn question(
+    run: &Run,
+    id: u32,
+    groups: Vec<u64>,
+    tally: &'static str,
+) -> Option<Vec<Sighting>> {
     let node = run.nodes.get(id)?;
     let sent = run.now();
     let status = node.status(groups).await.ok()?;
@@ -93,7 +109,7 @@ async fn question(run: &Run, id: u32, groups: Vec<u64>) -> Option<Vec<Sighting>>
     if status.map_version > run.routing.map().version {
         run.learn_map(id).await;
     }
-    run.count("roles asked of removed replicas", status.described.len());
+    run.count(tally, status.described.len());
     let active = |replica: &ReplicaStatus| !matches!(replica.role(), Role::Removed | Role::Absent);
     let sighting = |replica| Sighting { node: id, sent, ended, replica };
     let sightings: Vec<_> = status.described.into_iter().filter(active).map(sighting).collect();

@@ -91,8 +91,9 @@ pub enum Outcome {
 pub struct Removal {
     /// The group.
     pub group: GroupId,
-    /// The replica that must vanish from the map, or `None` if it already has.
-    pub replica: Option<ReplicaId>,
+    /// The replica that must vanish from the map. If it already has, the map has forgotten its id,
+    /// and this is the greatest that it can have had. Any successor's is greater still.
+    pub replica: ReplicaId,
 }
 
 /// Why a command changed nothing.

@@ -84,7 +84,8 @@ impl Draft<'_> {
         if wanted.iter().any(removed) {
             return Err(Refused::MoveIdReused);
         }
-        Ok(Removal { group, replica: leaving.iter().copied().filter(removed).max() })
+        let replica = leaving.iter().copied().filter(removed).max();
+        Ok(Removal { group, replica: replica.unwrap_or(ReplicaId::new(from, version - 1)) })
     }
 
     /// Each group's removal, and the runs of groups in which it has yet to be started.
@@ -100,7 +101,7 @@ impl Draft<'_> {
             match self.removable(group, from, to) {
                 // Held back, so that nobody is told to retry a move that is wrong anyway.
                 Err(refused) if refused.is_retryable() => busy = busy.or(Some(refused)),
-                replica => removals.push(Removal { group, replica: Some(replica?) }),
+                replica => removals.push(Removal { group, replica: replica? }),
             }
             match sources.last_mut() {
                 _ if span.assignment.moving.is_some() => {}

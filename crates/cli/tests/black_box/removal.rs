@@ -47,6 +47,27 @@ async fn a_removed_replica_stays_removed_after_a_restart() {
 }
 
 #[tokio::test]
+async fn a_removal_reports_an_id_that_tells_the_old_replica_from_its_successor() {
+    let cluster = Cluster::start(4).await;
+    let [group, other, ..] = cluster.groups_on_first_three()[..] else { panic!("too few groups") };
+    let id = async || cluster.status(1, &[group]).await.described[0].replica;
+    cluster.client.put(account_in(group, "a"), "key", "value").await.unwrap();
+    until("the replica shows its id", async || id().await != 0).await;
+    let old = id().await;
+
+    // The map moves on first, so that a repeat cannot give the same id by chance.
+    Move::new(&[other], 1, 4).finish(&cluster).await;
+    let away = Move::new(&[group], 1, 4);
+    assert_eq!(away.removed_id(cluster.connect(2).await).await, old);
+    assert_eq!(id().await, 0);
+
+    Move::new(&[group], 4, 1).finish(&cluster).await;
+    until("the successor shows its id", async || id().await != 0).await;
+    let repeated = away.removed_id(cluster.connect(2).await).await;
+    assert!((old..id().await).contains(&repeated), "{repeated} after {old}");
+}
+
+#[tokio::test]
 async fn a_node_that_was_away_acknowledges_its_removal_only_on_return() {
     let mut cluster = Cluster::start(4).await;
     let group = cluster.group_led_by(1);

@@ -6,7 +6,7 @@ use quillmark_model::NodeId;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
 /// Postcard does not describe itself, so this must rise with any change to `Envelope` or `Stamp`.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 /// What a connection is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -85,9 +85,8 @@ impl Watch {
                 let enforced =
                     if self.done.is_empty() { 0 } else { self.enforced_version(view.map()).await };
                 let finished = self.done.extract_if(.., |(_, version)| *version <= enforced);
-                let (groups, replicas): (Vec<_>, Vec<_>) = finished
-                    .map(|(removal, _)| (removal.group, removal.replica.map_or(0, |id| id.0)))
-                    .unzip();
+                let (groups, replicas): (Vec<_>, Vec<_>) =
+                    finished.map(|(removal, _)| (removal.group, removal.replica.0)).unzip();
                 if !groups.is_empty() {
                     return Some(Ok(Removed { groups, replicas }));
                 }
@@ -105,8 +104,7 @@ impl Watch {
     /// A group whose replica is wanted again.
     fn called_off(&self, map: &Map) -> Option<GroupId> {
         let is_wanted = |removal: &&Removal| {
-            let wanted = map.assignment(removal.group).map(|assignment| &assignment.wanted);
-            wanted.zip(removal.replica).is_some_and(|(wanted, replica)| wanted.contains(&replica))
+            map.assignment(removal.group).is_some_and(|it| it.wanted.contains(&removal.replica))
         };
         self.pending.iter().find(is_wanted).map(|removal| removal.group)
     }
@@ -118,7 +116,7 @@ impl Watch {
                 .assignment(removal.group)
                 .into_iter()
                 .flat_map(|assignment| assignment.replicas());
-            !replicas.any(|replica| Some(replica) == removal.replica)
+            !replicas.any(|replica| replica == removal.replica)
         };
         self.done
             .extend(self.pending.extract_if(.., is_gone).map(|removal| (removal, map.version())));

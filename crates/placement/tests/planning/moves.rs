@@ -16,7 +16,7 @@ fn named(groups: &[GroupId], from: NodeId, to: NodeId) -> Command {
     Command::Move { groups: groups.to_vec(), from, to, move_id: Some([9; 16]) }
 }
 
-fn removing(group: GroupId, replica: Option<ReplicaId>) -> Result<Outcome, Refused> {
+fn removing(group: GroupId, replica: ReplicaId) -> Result<Outcome, Refused> {
     Ok(Outcome::Moving(vec![Removal { group, replica }]))
 }
 
@@ -24,7 +24,7 @@ fn removing(group: GroupId, replica: Option<ReplicaId>) -> Result<Outcome, Refus
 fn a_replica_vanishes_only_when_its_own_move_is_done() {
     let mut cluster = five_nodes();
     let old = ReplicaId::new(2, 1);
-    assert_eq!(cluster.run(moving(&[5, 5], 2, 4)), removing(5, Some(old)));
+    assert_eq!(cluster.run(moving(&[5, 5], 2, 4)), removing(5, old));
     assert_eq!(nodes_of(cluster.map.assignment(5).unwrap()), [1, 4, 3]);
     cluster.run(Command::Done(vec![(5, 1), (5, 3), (6, 2), (9999, 2)])).unwrap();
     assert_eq!(cluster.map.replica_on(5, 2), Some(old));
@@ -67,15 +67,15 @@ fn a_moving_group_accepts_only_the_same_removal() {
 fn a_late_copy_cannot_undo_a_later_move() {
     let mut cluster = five_nodes();
     cluster.run(named(&[0, 1], 1, 4)).unwrap();
-    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, Some(ReplicaId::new(1, 1))));
+    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, ReplicaId::new(1, 1)));
     assert_eq!(cluster.run(named(&[2], 1, 4)), Err(Refused::MoveIdReused));
     cluster.complete_moves();
     cluster.run(moving(&[0], 4, 1)).unwrap();
     cluster.complete_moves();
     cluster.conditions.now += Duration::from_secs(3600);
-    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, None));
+    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, ReplicaId::new(1, 1)));
     cluster.conditions.now += Duration::from_secs(1);
-    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, Some(ReplicaId::new(1, 4))));
+    assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, ReplicaId::new(1, 4)));
 }
 
 #[test]

@@ -36,6 +36,14 @@ impl Move {
         Ok(())
     }
 
+    /// Asks `node` for a move of one group, and returns the id that it reports.
+    pub(crate) async fn removed_id(&self, node: NodeConnection) -> u64 {
+        let mut reports = node.cluster().r#move(self.0.clone()).await.unwrap().into_inner();
+        let report = reports.message().await.unwrap().unwrap();
+        assert_eq!((report.groups, report.replicas.len()), (self.0.groups.clone(), 1));
+        report.replicas[0]
+    }
+
     /// Asks `node` until it has acknowledged every removal. The directory may be electing a leader.
     pub(crate) async fn insist(self, node: NodeConnection) {
         while let Err(status) = self.clone().ask(node.clone()).await {
