@@ -72,6 +72,8 @@ struct Folded {
     record: LogRecord,
     /// Its growth since it was last pruned.
     growth: usize,
+    /// Whether that pruning had to leave something that was not yet applied.
+    has_leftovers: bool,
 }
 
 /// What the log adds to the last checkpoint.
@@ -111,7 +113,7 @@ impl Checkpointer {
     pub(crate) fn resume(&mut self, group: GroupId, record: &LogRecord) {
         self.ballots.extend(Ballot::of(record).map(|ballot| (group, ballot)));
         if !is_settled(record) {
-            self.groups.insert(group, Folded { record: record.clone(), growth: 0 });
+            self.groups.insert(group, Folded::new(record.clone(), 0));
         }
     }
 
@@ -137,7 +139,7 @@ impl Checkpointer {
 
     /// Large writes to many groups would otherwise keep a whole interval of the log in memory.
     fn sweep(&mut self) {
-        let large = self.groups.iter_mut().filter(|(_, folded)| folded.growth >= PRUNE_BYTES);
+        let large = self.groups.iter_mut().filter(|(_, folded)| folded.may_be_large());
         large.for_each(|(&group, folded)| folded.prune(group, &self.state));
     }
 
@@ -157,7 +159,7 @@ impl Checkpointer {
 
     fn fold_record(&mut self, group: GroupId, record: LogRecord, cost: usize) {
         let Some(folded) = self.groups.get_mut(&group) else {
-            self.groups.insert(group, Folded { record, growth: cost });
+            self.groups.insert(group, Folded::new(record, cost));
             return;
         };
         folded.record.absorb(record);
@@ -212,6 +214,14 @@ impl Checkpointer {
 }
 
 impl Folded {
+    fn new(record: LogRecord, growth: usize) -> Folded {
+        Folded { record, growth, has_leftovers: false }
+    }
+
+    fn may_be_large(&self) -> bool {
+        self.growth >= PRUNE_BYTES || self.has_leftovers
+    }
+
     fn prune(&mut self, group: GroupId, state: &State) {
         self.growth = 0;
         if !is_settled(&self.record)
@@ -219,6 +229,7 @@ impl Folded {
         {
             self.record.prune_through(replica, applied);
         }
+        self.has_leftovers = !is_settled(&self.record);
     }
 }
 
