@@ -9,6 +9,7 @@ mod cluster;
 mod get;
 mod move_groups;
 mod node;
+mod output;
 mod progress;
 mod put;
 mod scan;

@@ -1,8 +1,8 @@
 //! `quillmark scan`
 
+use crate::output::{self, shown};
 use crate::target::Target;
 use anyhow::Result;
-use std::io::{self, Write};
 
 const PAGE_ENTRIES: u64 = 1000;
 
@@ -30,23 +30,10 @@ pub(crate) async fn run(Arguments { account, start, end, limit, target }: Argume
         let limit = wanted.min(PAGE_ENTRIES) as u32;
         let page = client.scan(account.clone(), start, end.clone(), limit).await?;
         for entry in &page.entries {
-            let line = writeln!(io::stdout(), "{}\t{}", shown(&entry.key), shown(&entry.value));
-            match line {
-                // The reader, such as `head`, has seen enough.
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
-                line => line?,
-            }
+            output::line(format_args!("{}\t{}", shown(&entry.key), shown(&entry.value)))?;
         }
         wanted = wanted.saturating_sub(page.entries.len() as u64);
         next = page.next;
     }
     Ok(())
-}
-
-/// Text as it is, and anything that could upset a terminal or a line reader as escapes.
-pub(crate) fn shown(bytes: &[u8]) -> String {
-    match str::from_utf8(bytes) {
-        Ok(text) if !text.contains(char::is_control) => text.to_owned(),
-        _ => bytes.escape_ascii().to_string(),
-    }
 }

@@ -55,10 +55,10 @@ impl Ports {
 fn candidates(outgoing: &str) -> Range<u16> {
     let Range { start, end } = USUAL_CANDIDATES;
     let first = outgoing.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
-    start
-        ..first
-            .filter(|&first| first >= start + FEWEST_CANDIDATES)
-            .map_or(end, |first| first.min(end))
+    match first {
+        Some(first) if first >= start + FEWEST_CANDIDATES => start..first.min(end),
+        _ => USUAL_CANDIDATES,
+    }
 }
 
 #[cfg(test)]

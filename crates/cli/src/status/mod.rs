@@ -4,9 +4,8 @@ mod group;
 mod overview;
 mod text;
 
-use crate::target::Target;
+use crate::{output, target::Target};
 use anyhow::Result;
-use std::io::{self, Write};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -26,11 +25,7 @@ pub(crate) async fn run(Arguments { json, group, target }: Arguments) -> Result<
         Some(group) => render(&group::survey(&target, &client, group).await?, json)?,
         None => render(&overview::survey(&target, &client).await, json)?,
     };
-    match writeln!(io::stdout(), "{}", report.trim_end()) {
-        // The reader, such as `head`, has seen enough.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        written => Ok(written?),
-    }
+    Ok(output::line(report.trim_end())?)
 }
 
 fn render(report: &(impl serde::Serialize + ToString), json: bool) -> Result<String> {

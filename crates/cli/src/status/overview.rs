@@ -1,6 +1,6 @@
 //! What every node says of itself and of the others, put together.
 
-use crate::{scan::shown, target::Target};
+use crate::{output::shown, target::Target};
 use anyhow::Result;
 use futures::future::join_all;
 use quillmark_client::Client;

@@ -38,6 +38,22 @@ fn begin(node: &Node, directory: &Path, index: u64, random: &mut StdRng) -> (Ent
     (entry, lane.unwrap())
 }
 
+/// Adds one entry to `kept`, and copies the log to `old`. Then it begins a commit in every other
+/// lane before any has finished, and returns those with their lanes.
+fn stop_in_flight(
+    directory: &Path,
+    old: &Path,
+    kept: &mut Vec<Entry>,
+    random: &mut StdRng,
+) -> Vec<(Entry, PathBuf)> {
+    let node = open(directory);
+    let _held = node.finishing.lock();
+    let first = kept.len() as u64 + 2;
+    kept.push(begin(&node, directory, first, random).0);
+    copy_tree(directory.join("log"), old);
+    (first + 1..first + LANES).map(|index| begin(&node, directory, index, random)).collect()
+}
+
 /// Puts a lane back as it is in `old`, a copy of the whole log.
 fn restore(lane: &Path, old: &Path) {
     copy_tree(old.join(lane.file_name().unwrap()), lane);
@@ -49,18 +65,7 @@ fn a_commit_that_overtook_a_lost_one_never_counts() {
     let (directory, old) = (directory.path(), old.path());
     let (mut random, mut kept, mut overtakers) = (StdRng::seed_from_u64(1), Vec::new(), 0);
     for round in 0..40 {
-        let node = open(directory);
-        let finishing = node.finishing.clone();
-        let held = finishing.lock();
-        let first = kept.len() as u64 + 2;
-        kept.push(begin(&node, directory, first, &mut random).0);
-        copy_tree(directory.join("log"), old);
-        let in_flight: Vec<_> = (first + 1..first + LANES)
-            .map(|index| begin(&node, directory, index, &mut random))
-            .collect();
-        drop(held);
-        drop(node);
-
+        let in_flight = stop_in_flight(directory, old, &mut kept, &mut random);
         let mut gap = None;
         for (entry, lane) in in_flight {
             if random.random_bool(0.4) {
@@ -110,18 +115,7 @@ fn assert_power_cuts_lose_only_what_follows_a_gap(now_and_then: impl Fn(&Path)) 
         if round % 8 == 0 {
             now_and_then(directory);
         }
-        let node = open(directory);
-        let finishing = node.finishing.clone();
-        let held = finishing.lock();
-        let first = kept.len() as u64 + 2;
-        kept.push(begin(&node, directory, first, &mut random).0);
-        copy_tree(directory.join("log"), old);
-        let in_flight: Vec<_> = (first + 1..first + LANES)
-            .map(|index| begin(&node, directory, index, &mut random))
-            .collect();
-        drop(held);
-        drop(node);
-
+        let in_flight = stop_in_flight(directory, old, &mut kept, &mut random);
         let mut has_gap = false;
         for (entry, lane) in in_flight {
             let file = files(&lane, ".raftlog").pop().unwrap();
