@@ -9,6 +9,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
+use quillmark_client::NodeConnection;
 use quillmark_proto::{
     ChangeRequest, InjectFaultRequest, Inspection, MoveRequest, NodeView, change_request::Change,
 };
@@ -18,6 +19,8 @@ use std::{
 };
 
 const POLL: Duration = Duration::from_millis(100);
+/// Fewer than a node allows, so that every call is in flight at once.
+const CALLS_PER_CONNECTION: usize = 500;
 const READY_LIMIT: Duration = Duration::from_secs(120);
 
 /// Groups to move, by the node they leave and the node they go to. 0 leaves that to the cluster.
@@ -101,19 +104,16 @@ impl Director<'_> {
     }
 
     async fn move_all(&self, moves: Moves) -> Result<()> {
-        let each = moves.into_iter().map(async |((from, to), groups)| {
-            let mut waiting: HashSet<u64> = groups.iter().copied().collect();
-            let move_id = Bytes::copy_from_slice(&rand::random::<u128>().to_le_bytes());
-            let request = MoveRequest { groups, from, to, move_id };
-            let mut cluster = self.subject.node(from).await?.cluster();
-            let mut reports = cluster.r#move(request).await?.into_inner();
-            while let Some(removed) = reports.message().await? {
-                removed.groups.iter().for_each(|group| _ = waiting.remove(group));
+        let separately = self.scenario.wave.is_some_and(|wave| wave.separately);
+        let mut calls = Vec::new();
+        for (&(from, to), groups) in &moves {
+            let each = if separately { 1 } else { groups.len() };
+            for groups in groups.chunks(each * CALLS_PER_CONNECTION) {
+                let node = self.subject.node(from).await?;
+                calls.extend(groups.chunks(each).map(|it| move_groups(node.clone(), it, from, to)));
             }
-            ensure!(waiting.is_empty(), "{} removals were never acknowledged", waiting.len());
-            Ok(())
-        });
-        try_join_all(each).await.map(drop)
+        }
+        try_join_all(calls).await.map(drop)
     }
 
     async fn await_leaderships(&self) -> Result<()> {
@@ -159,6 +159,18 @@ impl Director<'_> {
         until(async || Ok(is_over(inspect(&node).await?))).await;
         Ok(())
     }
+}
+
+async fn move_groups(node: NodeConnection, groups: &[u64], from: u32, to: u32) -> Result<()> {
+    let mut waiting: HashSet<u64> = groups.iter().copied().collect();
+    let move_id = Bytes::copy_from_slice(&rand::random::<u128>().to_le_bytes());
+    let request = MoveRequest { groups: groups.into(), from, to, move_id };
+    let mut reports = node.cluster().r#move(request).await?.into_inner();
+    while let Some(removed) = reports.message().await? {
+        removed.groups.iter().for_each(|group| _ = waiting.remove(group));
+    }
+    ensure!(waiting.is_empty(), "{} removals were never acknowledged", waiting.len());
+    Ok(())
 }
 
 /// Polls for as long as it takes. A node that does not answer may yet do so.

@@ -13,7 +13,7 @@ macro_rules! embed {
 
 #[rustfmt::skip]
 const BUILT_IN: &[(&str, &str)] = embed![
-    "idle", "calm", "hot", "storm", "storm-shared", "flicker", "hot-large", "hot-reads",
+    "idle", "calm", "hot", "storm", "storm-shared", "storm-separate", "flicker", "hot-large", "hot-reads",
     "move-off", "move-on", "overload-2x", "overload-5x", "kill", "pause", "cut-off", "slow-disk",
     "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
 ];

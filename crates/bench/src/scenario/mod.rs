@@ -130,6 +130,9 @@ pub(crate) struct Wave {
     /// Moves them onto the stressed node instead of off it.
     #[serde(default)]
     pub inward: bool,
+    /// Asks for each in a call of its own, instead of all in one.
+    #[serde(default)]
+    pub separately: bool,
 }
 
 /// A stretch of the run. It begins with its event, and ends once that is over and `lasts` is up.
