@@ -1,7 +1,7 @@
 //! Carries petitions to whichever node leads the directory.
 
 use crate::{
-    note::{Body, Petition, Ticket},
+    note::{Body, ErrandId, Petition},
     outbox::Outbox,
 };
 use quillmark_model::{BootId, Moment, NodeId};
@@ -26,7 +26,7 @@ pub(crate) enum Purpose {
 #[derive(Debug)]
 pub(crate) struct Errands {
     boot: BootId,
-    open: BTreeMap<Ticket, Errand>,
+    open: BTreeMap<ErrandId, Errand>,
     /// The member thought to lead, or 0.
     leader: NodeId,
     /// Goes round the members whenever there is no better guess.
@@ -57,13 +57,13 @@ impl Errands {
         self.open.values().any(|errand| errand.purpose == purpose)
     }
 
-    pub(crate) fn ticket(&self, outbox: &mut Outbox) -> Ticket {
-        Ticket { boot: self.boot, number: outbox.token() }
+    pub(crate) fn errand_id(&self, outbox: &mut Outbox) -> ErrandId {
+        ErrandId { boot: self.boot, number: outbox.token() }
     }
 
     pub(crate) fn start(
         &mut self,
-        ticket: Ticket,
+        errand_id: ErrandId,
         purpose: Purpose,
         petition: Petition,
         deadline: Moment,
@@ -71,18 +71,24 @@ impl Errands {
         let send_at = Moment(0);
         let errand =
             Errand { purpose, petition, deadline, send_at, asked: None, redirected: false };
-        self.open.insert(ticket, errand);
+        self.open.insert(errand_id, errand);
     }
 
     /// Closes an errand that `leader` has answered.
-    pub(crate) fn finish(&mut self, ticket: Ticket, leader: NodeId) -> Option<Purpose> {
-        let errand = self.open.remove(&ticket)?;
+    pub(crate) fn finish(&mut self, errand_id: ErrandId, leader: NodeId) -> Option<Purpose> {
+        let errand = self.open.remove(&errand_id)?;
         self.leader = leader;
         Some(errand.purpose)
     }
 
-    pub(crate) fn redirect(&mut self, ticket: Ticket, from: NodeId, hint: NodeId, now: Moment) {
-        if let Some(errand) = self.open.get_mut(&ticket).filter(|it| it.asked == Some(from)) {
+    pub(crate) fn redirect(
+        &mut self,
+        errand_id: ErrandId,
+        from: NodeId,
+        hint: NodeId,
+        now: Moment,
+    ) {
+        if let Some(errand) = self.open.get_mut(&errand_id).filter(|it| it.asked == Some(from)) {
             let again = std::mem::replace(&mut errand.redirected, true);
             errand.send_at = if again { now + BACKOFF } else { now };
             errand.asked = None;
@@ -98,14 +104,14 @@ impl Errands {
 
     /// Sends whatever is due.
     pub(crate) fn pursue(&mut self, map: &Map, now: Moment, outbox: &mut Outbox) {
-        for (&ticket, errand) in self.open.iter_mut().filter(|(_, it)| it.send_at <= now) {
+        for (&errand_id, errand) in self.open.iter_mut().filter(|(_, it)| it.send_at <= now) {
             if errand.asked == Some(self.leader) || map.node(self.leader).is_none() {
                 let members: Vec<_> = map.directory().replicas().map(|id| id.node()).collect();
                 self.leader = members[self.turn % members.len()];
                 self.turn += 1;
             }
             (errand.asked, errand.send_at) = (Some(self.leader), now + PATIENCE);
-            outbox.send(self.leader, Body::Petition(ticket, errand.petition.clone()));
+            outbox.send(self.leader, Body::Petition(errand_id, errand.petition.clone()));
         }
     }
 

@@ -6,7 +6,7 @@
 
 use crate::{
     Settings,
-    note::{Blank, Body, Terms, Ticket},
+    note::{Blank, Body, ErrandId, Terms},
     outbox::Outbox,
 };
 use quillmark_model::{BootId, ClusterId, DiskId, Moment, NodeId};
@@ -29,8 +29,8 @@ pub(crate) struct Unfounded {
     cluster: ClusterId,
     terms: Terms,
     founder: NodeId,
-    /// Only a map that answers this ticket may be adopted.
-    ticket: Ticket,
+    /// Only a map that answers this errand may be adopted.
+    errand_id: ErrandId,
     /// The boot that last asked, and when.
     surveyed: Option<(BootId, Moment)>,
     heard_of_cluster: Option<Moment>,
@@ -54,7 +54,7 @@ impl Unfounded {
             cluster: settings.cluster,
             terms: Terms { groups: settings.file.groups, roster },
             founder,
-            ticket: Ticket { boot: settings.boot, number: 0 },
+            errand_id: ErrandId { boot: settings.boot, number: 0 },
             surveyed: None,
             heard_of_cluster: None,
             dissenters: BTreeSet::new(),
@@ -64,8 +64,8 @@ impl Unfounded {
         }
     }
 
-    pub(crate) fn ticket(&self) -> Ticket {
-        self.ticket
+    pub(crate) fn errand_id(&self) -> ErrandId {
+        self.errand_id
     }
 
     pub(crate) fn hear_of_cluster(&mut self, now: Moment) {
@@ -106,7 +106,7 @@ impl Unfounded {
         if self.compare(from, terms)
             && self.surveyed.replace((asked_by, now)).is_none_or(|(boot, _)| boot != asked_by)
         {
-            self.ticket.number += 1;
+            self.errand_id.number += 1;
         }
         let Founder { location, disk, boot, .. } = self.own.clone();
         let blank = Blank { asked_by, terms: self.terms, location, disk, boot };

@@ -6,7 +6,7 @@
 use crate::{
     addresses::Addresses,
     keeper::Keeper,
-    note::{Body, Ticket},
+    note::{Body, ErrandId},
     outbox::Outbox,
 };
 use quillmark_model::{BootId, MapVersion, Moment, NodeId};
@@ -67,7 +67,7 @@ impl Gossip {
     pub(crate) fn fetch(
         &mut self,
         known: MapVersion,
-        ticket: Ticket,
+        errand_id: ErrandId,
         now: Moment,
         outbox: &mut Outbox,
     ) {
@@ -76,7 +76,7 @@ impl Gossip {
         }
         if let Some((node, _)) = self.lead.take().filter(|&(_, version)| version > known) {
             self.asked = Some((now, known));
-            outbox.send(node, Body::Fetch(ticket));
+            outbox.send(node, Body::Fetch(errand_id));
         }
     }
 
@@ -91,21 +91,21 @@ impl Gossip {
     }
 
     /// Asks the next of all known nodes.
-    pub(crate) fn poll(&mut self, addresses: &Addresses, ticket: Ticket, outbox: &mut Outbox) {
+    pub(crate) fn poll(&mut self, addresses: &Addresses, errand_id: ErrandId, outbox: &mut Outbox) {
         let mut turns = std::iter::repeat_with(|| {
             self.poll_cursor = self.poll_cursor.wrapping_add(1);
             addresses.pick(self.poll_cursor)
         })
         .take(2);
         if let Some(node) = turns.find(|&node| node != self.node) {
-            outbox.send(node, Body::Fetch(ticket));
+            outbox.send(node, Body::Fetch(errand_id));
         }
     }
 
     /// Answers a node that has `version`.
     pub(crate) fn serve(
         &mut self,
-        (node, version, ticket): (NodeId, MapVersion, Ticket),
+        (node, version, errand_id): (NodeId, MapVersion, ErrandId),
         keeper: &Keeper,
         now: Moment,
         outbox: &mut Outbox,
@@ -115,7 +115,7 @@ impl Gossip {
             let durable = deltas.take_while(|delta| delta.version() <= map.version());
             outbox.send(node, Body::Deltas(durable.take(DELTAS_PER_NOTE).cloned().collect()));
         } else if self.sending_until - now < WHOLE_MAP_BURST {
-            let bytes = outbox.send(node, Body::Map(ticket, map.clone())) as u64;
+            let bytes = outbox.send(node, Body::Map(errand_id, map.clone())) as u64;
             let cost = Duration::from_micros(bytes / WHOLE_MAP_BYTES_PER_MICROSECOND);
             self.sending_until = self.sending_until.max(now) + cost;
         }

@@ -24,23 +24,23 @@ pub(crate) enum Body {
     /// Nothing but the header. It is never answered in kind.
     Announce,
     /// Asks for whatever is newer than the header's version.
-    Fetch(Ticket),
+    Fetch(ErrandId),
     Deltas(Vec<Arc<Delta>>),
-    Map(Ticket, Arc<Map>),
+    Map(ErrandId, Arc<Map>),
     /// The would-be founder, in this boot, asks whether the receiver has a cluster.
     Survey(BootId, Terms),
     /// It has none.
     Blank(Blank),
     /// For whichever node leads the directory.
-    Petition(Ticket, Petition),
-    Verdict(Ticket, Result<Committed, Refused>),
+    Petition(ErrandId, Petition),
+    Verdict(ErrandId, Result<Committed, Refused>),
     /// The petition should be sent again: to this node, or to any other member if it is 0.
-    Redirect(Ticket, NodeId),
+    Redirect(ErrandId, NodeId),
 }
 
 /// Ties an answer to its question, across restarts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Ticket {
+pub(crate) struct ErrandId {
     pub(crate) boot: BootId,
     pub(crate) number: u64,
 }

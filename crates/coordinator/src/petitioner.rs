@@ -3,7 +3,7 @@
 use crate::{
     Action, CommandError, Committed,
     errands::{Errands, Purpose},
-    note::{Absent, Petition, Ticket},
+    note::{Absent, ErrandId, Petition},
     outbox::Outbox,
 };
 use quillmark_liveness::Monitor;
@@ -69,14 +69,14 @@ impl Petitioner {
         if self.errands.count() >= MOST_ERRANDS {
             return outbox.push(Action::Answer { token, result: Err(CommandError::Busy) });
         }
-        let ticket = self.errands.ticket(outbox);
+        let errand_id = self.errands.errand_id(outbox);
         if let Command::Move { move_id: id, .. } | Command::Change { id, .. } = &mut command {
             // Forwarding may repeat the command, and only one with an id can be repeated safely.
-            let unique = u128::from(ticket.boot.0) << 64 | u128::from(ticket.number);
+            let unique = u128::from(errand_id.boot.0) << 64 | u128::from(errand_id.number);
             id.get_or_insert(unique.to_be_bytes());
         }
         let petition = Petition::Command(command);
-        self.errands.start(ticket, Purpose::Operator(token), petition, now + TIMEOUT);
+        self.errands.start(errand_id, Purpose::Operator(token), petition, now + TIMEOUT);
     }
 
     pub(crate) fn seal(&mut self, group: GroupId, epoch: MapVersion, now: Moment) {
@@ -87,11 +87,11 @@ impl Petitioner {
 
     pub(crate) fn settle(
         &mut self,
-        (from, ticket): (NodeId, Ticket),
+        (from, errand_id): (NodeId, ErrandId),
         verdict: Result<Committed, Refused>,
         outbox: &mut Outbox,
     ) {
-        match self.errands.finish(ticket, from) {
+        match self.errands.finish(errand_id, from) {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
@@ -129,8 +129,8 @@ impl Petitioner {
         ];
         for (purpose, petition, timeout) in petitions {
             if let Some(petition) = petition {
-                let ticket = self.errands.ticket(outbox);
-                self.errands.start(ticket, purpose, petition, now + timeout);
+                let errand_id = self.errands.errand_id(outbox);
+                self.errands.start(errand_id, purpose, petition, now + timeout);
             }
         }
         self.errands.pursue(map, now, outbox);

@@ -9,7 +9,7 @@ use crate::{
     absences::{Absences, Findings},
     directory::{self, Assembly},
     keeper::Keeper,
-    note::{Body, Petition, Ticket},
+    note::{Body, ErrandId, Petition},
     outbox::Outbox,
 };
 use quillmark_liveness::Monitor;
@@ -44,7 +44,7 @@ pub(crate) struct Steward {
 #[derive(Debug)]
 struct Waiting {
     from: NodeId,
-    ticket: Ticket,
+    errand_id: ErrandId,
     command: Option<Command>,
 }
 
@@ -77,13 +77,19 @@ impl Desk<'_> {
 }
 
 impl Steward {
-    pub(crate) fn receive(&mut self, from: NodeId, ticket: Ticket, petition: Petition, desk: Desk) {
+    pub(crate) fn receive(
+        &mut self,
+        from: NodeId,
+        errand_id: ErrandId,
+        petition: Petition,
+        desk: Desk,
+    ) {
         let command = match petition {
             Petition::Absent(report) if self.leads => {
                 self.absences.record(&desk.map(), from, report, desk.now);
                 let version = desk.keeper.version();
                 let noted = Committed { outcome: Outcome::Recorded, version };
-                desk.outbox.send(from, Body::Verdict(ticket, Ok(noted)));
+                desk.outbox.send(from, Body::Verdict(errand_id, Ok(noted)));
                 return;
             }
             // It is answered like a confirmation, so that the reporter finds the leader.
@@ -91,17 +97,17 @@ impl Steward {
             Petition::Command(command) => Some(command),
         };
         let repeated =
-            self.waiting.iter().any(|known| (known.from, known.ticket) == (from, ticket));
+            self.waiting.iter().any(|known| (known.from, known.errand_id) == (from, errand_id));
         if !repeated && self.waiting.len() < MOST_WAITING {
-            self.waiting.push(Waiting { from, ticket, command });
+            self.waiting.push(Waiting { from, errand_id, command });
         }
     }
 
     /// Sends every petitioner on to `leader`, and forgets the request in flight.
     pub(crate) fn step_down(&mut self, leader: NodeId, outbox: &mut Outbox) {
         (self.leads, self.in_flight) = (false, None);
-        for Waiting { from, ticket, .. } in self.waiting.drain(..) {
-            outbox.send(from, Body::Redirect(ticket, leader));
+        for Waiting { from, errand_id, .. } in self.waiting.drain(..) {
+            outbox.send(from, Body::Redirect(errand_id, leader));
         }
     }
 
@@ -194,7 +200,7 @@ impl Steward {
                 }
                 for (waiting, result) in self.waiting.drain(..results.len()).zip(results) {
                     let verdict = result.map(|outcome| Committed { outcome, version });
-                    desk.outbox.send(waiting.from, Body::Verdict(waiting.ticket, verdict));
+                    desk.outbox.send(waiting.from, Body::Verdict(waiting.errand_id, verdict));
                 }
             }
             Step::ReadDeltas => {

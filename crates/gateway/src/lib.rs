@@ -4,16 +4,16 @@
 //! listener -> ledger -+-> pipeline -+-> door (checks, admission) -> Backend::submit
 //!    |                +-> execute --+                                    |
 //!    |                      +-> peers          outbox <- Ticket::reply <-+
-//!    +-> control, health, web
+//!    +-> admin, health, web
 //! ```
 //!
 //! The node is reached only through [`Backend`], so all of this is tested without one.
 
+mod admin;
 mod admission;
 mod backend;
 mod caller;
 mod chase;
-mod control;
 mod deadline;
 mod door;
 mod execute;
@@ -34,7 +34,7 @@ pub use admission::Credits;
 pub use backend::{Backend, Removals};
 pub use ticket::Ticket;
 
-use control::Control;
+use admin::AdminService;
 use door::Door;
 use health::Readiness;
 use ledger::Ledger;
@@ -89,7 +89,7 @@ pub async fn serve<B: Backend>(
     let closing = CancellationToken::new();
     let door = Door::new(options.credits, telemetry.clone());
     let ledger = Ledger::new(backend.clone(), door.clone(), &options, closing.clone());
-    let control = Arc::new(Control::new(backend.clone(), door));
+    let admin = Arc::new(AdminService::new(backend.clone(), door));
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -97,15 +97,13 @@ pub async fn serve<B: Backend>(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let routes = Routes::new(HealthServer::new(Readiness(backend)))
-        .add_service(
-            ClusterServer::from_arc(control.clone()).max_decoding_message_size(BATCH_BYTES),
-        )
-        .add_service(AdminServer::from_arc(control.clone()).max_decoding_message_size(BATCH_BYTES))
+        .add_service(ClusterServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
+        .add_service(AdminServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(reflection().build_v1().expect("the descriptors are valid"))
         .add_service(reflection().build_v1alpha().expect("the descriptors are valid"))
         .into_axum_router()
         .merge(ledger.routes())
-        .merge(web::routes(control))
+        .merge(web::routes(admin))
         .fallback(web::not_found);
 
     let accepting = listener::accept(listener, routes, &options, &telemetry, closing.clone());

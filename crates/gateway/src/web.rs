@@ -1,6 +1,6 @@
 //! Plain HTTP: metrics, a health check, and the status page with its data.
 
-use crate::{Backend, control::Control};
+use crate::{Backend, admin::AdminService};
 use axum::{
     Router,
     extract::State,
@@ -14,15 +14,15 @@ use std::sync::Arc;
 
 const PAGE: &str = include_str!("status.html");
 
-type Node<B> = State<Arc<Control<B>>>;
+type Node<B> = State<Arc<AdminService<B>>>;
 
-pub(crate) fn routes<B: Backend>(control: Arc<Control<B>>) -> Router {
+pub(crate) fn routes<B: Backend>(admin: Arc<AdminService<B>>) -> Router {
     Router::new()
         .route("/", get(Html(PAGE)))
         .route("/status.json", get(status::<B>))
         .route("/metrics", get(metrics::<B>))
         .route("/healthz", get(health::<B>))
-        .with_state(control)
+        .with_state(admin)
 }
 
 pub(crate) async fn not_found(headers: HeaderMap) -> Response {
@@ -35,8 +35,8 @@ pub(crate) async fn not_found(headers: HeaderMap) -> Response {
     (StatusCode::NOT_FOUND, "Try /, /status.json, /metrics or /healthz.\n").into_response()
 }
 
-async fn health<B: Backend>(State(control): Node<B>) -> (StatusCode, String) {
-    let status = control.backend.status(&[]);
+async fn health<B: Backend>(State(admin): Node<B>) -> (StatusCode, String) {
+    let status = admin.backend.status(&[]);
     if status.ready {
         return (StatusCode::OK, "ok\n".into());
     }
@@ -44,16 +44,16 @@ async fn health<B: Backend>(State(control): Node<B>) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, format!("not ready\n{reasons}"))
 }
 
-async fn metrics<B: Backend>(State(control): Node<B>) -> Result<impl IntoResponse, StatusCode> {
-    let text = control.describe(|_, door| door.telemetry.prometheus()).await;
+async fn metrics<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
+    let text = admin.describe(|_, door| door.telemetry.prometheus()).await;
     let text = text.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
-async fn status<B: Backend>(State(control): Node<B>) -> Result<impl IntoResponse, StatusCode> {
-    let inspection = control.inspection().await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+async fn status<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
+    let inspection = admin.inspection().await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     let text =
-        control.describe(move |backend, _| report(&backend.status(&[]), &inspection).to_string());
+        admin.describe(move |backend, _| report(&backend.status(&[]), &inspection).to_string());
     let text = text.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     Ok(([(CONTENT_TYPE, "application/json")], text))
 }

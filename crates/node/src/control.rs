@@ -4,7 +4,8 @@
 
 use crate::{
     Node,
-    governor::{Governor, Shares},
+    governor::Governor,
+    loading,
     path::{AfterSync, Waiter},
 };
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use quillmark_coordinator::{
     Action, CommandError, Committed, Coordinator, Counts, DiskReport, Event, RebuildReason,
     StopReason,
 };
-use quillmark_model::{DIRECTORY, Moment, NodeId, Urgency};
+use quillmark_model::{DIRECTORY, NodeId, Urgency};
 use quillmark_placement::{Command, Refused};
 use quillmark_proto::unix_micros;
 use quillmark_replica::Input;
@@ -25,16 +26,22 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 use std::time::Duration;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 use tonic::Status;
 
-/// Notes from peers that may wait here. Every other event answers something that this node did.
+/// Notes from peers that may wait here. Any other event answers something that this node did.
 const NOTE_BYTES: usize = 64 << 20;
 const NOTE_OVERHEAD_BYTES: usize = 256;
+/// Operators' commands on their way to the directory. More wait their turn, though not for ever.
+const MOST_COMMANDS: usize = 256;
+const TURN_LIMIT: Duration = Duration::from_secs(10);
 
-const GOVERNING_INTERVAL: Duration = Duration::from_millis(90);
-
-type Answer = oneshot::Sender<Result<Committed, CommandError>>;
+struct Answer {
+    caller: oneshot::Sender<Result<Committed, CommandError>>,
+    /// Held even if the caller leaves, as the command goes on.
+    _turn: OwnedSemaphorePermit,
+}
 
 enum Mail {
     Event(Event),
@@ -52,6 +59,7 @@ pub(crate) enum Verdict {
 pub(crate) struct Control {
     mail: Sender<Mail>,
     note_bytes: Arc<AtomicUsize>,
+    turns: Arc<Semaphore>,
     report: Arc<Mutex<Report>>,
 }
 
@@ -67,7 +75,9 @@ pub(crate) struct Mailbox(Receiver<Mail>);
 impl Control {
     pub(crate) fn new() -> (Control, Mailbox) {
         let (mail, mailbox) = crossbeam_channel::unbounded();
-        (Control { mail, note_bytes: Arc::default(), report: Arc::default() }, Mailbox(mailbox))
+        let (note_bytes, report) = Default::default();
+        let turns = Arc::new(Semaphore::new(MOST_COMMANDS));
+        (Control { mail, note_bytes, turns, report }, Mailbox(mailbox))
     }
 
     pub(crate) fn tell(&self, event: Event) {
@@ -87,8 +97,11 @@ impl Control {
         &self,
         command: Command,
     ) -> Result<Result<Committed, Refused>, Status> {
-        let (answer, answered) = oneshot::channel();
-        let _ = self.mail.send(Mail::Command(command, answer));
+        let Ok(Ok(turn)) = timeout(TURN_LIMIT, self.turns.clone().acquire_owned()).await else {
+            return Err(Status::unavailable(CommandError::Busy.to_string()));
+        };
+        let (caller, answered) = oneshot::channel();
+        let _ = self.mail.send(Mail::Command(command, Answer { caller, _turn: turn }));
         match answered.await.map_err(|_| Status::unavailable("this node is stopping"))? {
             Ok(committed) => Ok(Ok(committed)),
             Err(CommandError::Refused(refused)) => Ok(Err(refused)),
@@ -108,7 +121,6 @@ pub(crate) struct Driver {
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
-    governed_at: Moment,
 }
 
 impl Driver {
@@ -120,7 +132,6 @@ impl Driver {
             answers: FxHashMap::default(),
             commands: 0,
             governor: Governor::new(),
-            governed_at: Moment::default(),
         }
     }
 
@@ -132,12 +143,10 @@ impl Driver {
                 }
             }
             let wake = self.coordinator.next_wake();
-            let due = self.node.clock.now() >= wake;
-            match if due {
-                None
-            } else {
-                mailbox.0.recv_deadline(self.node.clock.instant(wake)).ok()
-            } {
+            let has_time = self.node.clock.now() < wake;
+            let mail =
+                has_time.then(|| mailbox.0.recv_deadline(self.node.clock.instant(wake)).ok());
+            match mail.flatten() {
                 Some(mail) => self.open(mail),
                 None => self.tick(mailbox),
             }
@@ -177,22 +186,9 @@ impl Driver {
         };
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
-        self.govern();
+        self.governor.govern(&self.node);
         *self.node.control.report.lock() =
             Report { waiting: self.coordinator.waiting(), counts: self.coordinator.counts() };
-    }
-
-    fn govern(&mut self) {
-        let (node, now) = (&self.node, self.node.clock.now());
-        if now - self.governed_at >= GOVERNING_INTERVAL {
-            self.governed_at = now;
-            let Shares { writing, merging } =
-                self.governor.look(&node.metrics.telemetry, node.state.is_behind());
-            node.budget.set_backlog_share(writing);
-            node.snapshots.set_share(writing);
-            node.state.set_merging_share(merging);
-            node.metrics.heavy_share.set((writing * 100.0) as u64);
-        }
     }
 
     fn handle(&mut self, event: Event) {
@@ -214,7 +210,7 @@ impl Driver {
             }
             Action::Publish(view) => {
                 if node.view.swap(Some(view)).is_none() {
-                    crate::start::load_replicas(node.clone());
+                    loading::start(node.clone());
                 }
             }
             Action::Review(groups) => {
@@ -231,7 +227,7 @@ impl Driver {
             Action::Answer { token, result } => {
                 if let Some(answer) = self.answers.remove(&token) {
                     // The caller may have left, and the command stands all the same.
-                    let _ = answer.send(result);
+                    let _ = answer.caller.send(result);
                 }
             }
             Action::Rebuilt => self.store.drop_set_aside(),

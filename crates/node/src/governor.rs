@@ -4,9 +4,13 @@
 //! Fixed limits suit one machine. On a slower one, or beside a compaction, the same limits would
 //! fill the disk and the cores, and no queue discipline helps a quiet write then.
 
+use crate::Node;
+use quillmark_model::Moment;
 use quillmark_proto::StageWait;
 use quillmark_telemetry::{Stage, Telemetry};
+use std::time::Duration;
 
+const INTERVAL: Duration = Duration::from_millis(90);
 /// Leaves room under the promised 10 ms for the way to the client and back.
 const SLOW_MICROS: u64 = 7_000;
 const TOLERATED_SLOW: f64 = 0.01;
@@ -23,14 +27,15 @@ pub(crate) struct Governor {
     /// The counts at the last adjustment.
     seen: Counts,
     looks_since: u32,
+    looked_at: Moment,
 }
 
 /// The fractions of their limits that heavy work may have.
-pub(crate) struct Shares {
+struct Shares {
     /// For hot groups and snapshots.
-    pub(crate) writing: f64,
+    writing: f64,
     /// For compaction, which has to work off what those write.
-    pub(crate) merging: f64,
+    merging: f64,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -41,11 +46,30 @@ struct Counts {
 
 impl Governor {
     pub(crate) fn new() -> Governor {
-        Governor { share: 1.0, seen: Counts::default(), looks_since: 0 }
+        Governor {
+            share: 1.0,
+            seen: Counts::default(),
+            looks_since: 0,
+            looked_at: Moment::default(),
+        }
     }
 
-    /// Call it about ten times a second.
-    pub(crate) fn look(&mut self, telemetry: &Telemetry, store_is_behind: bool) -> Shares {
+    /// Call it at least ten times a second.
+    pub(crate) fn govern(&mut self, node: &Node) {
+        let now = node.clock.now();
+        if now - self.looked_at < INTERVAL {
+            return;
+        }
+        self.looked_at = now;
+        let Shares { writing, merging } =
+            self.look(&node.metrics.telemetry, node.state.is_behind());
+        node.budget.set_backlog_share(writing);
+        node.snapshots.set_share(writing);
+        node.state.set_merging_share(merging);
+        node.metrics.heavy_share.set((writing * 100.0) as u64);
+    }
+
+    fn look(&mut self, telemetry: &Telemetry, store_is_behind: bool) -> Shares {
         let share = self.adjust(Counts::of(&telemetry.stage(Stage::Total, false)));
         Shares { writing: if store_is_behind { LEAST_SHARE } else { share }, merging: share }
     }

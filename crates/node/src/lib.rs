@@ -1,13 +1,15 @@
 //! A running node: the threads, and the wiring between parts that know nothing of each other.
 //!
-//! `path` is the way of a write. Off to its side are `control`, which runs the coordinator,
-//! `snapshots`, and `admin`. `start` puts them together.
+//! A write comes in by `backend`, and `path` is the rest of its way. Off to the side are `control`,
+//! which runs the coordinator, `snapshots`, and `admin`. `start` puts them together.
 
 mod admin;
+mod backend;
 mod clock;
 mod control;
 mod error;
 mod governor;
+mod loading;
 mod metrics;
 mod path;
 mod settings;
@@ -45,7 +47,7 @@ struct Node {
     /// Whether every replica has had that turn.
     loaded: AtomicBool,
     budget: Budget,
-    replicas: path::Replicas,
+    replicas: path::Mailboxes,
     appliers: path::Appliers,
     log: Log<path::AfterSync>,
     state: State,
@@ -53,4 +55,5 @@ struct Node {
     gate: Arc<Gate>,
     snapshots: snapshots::Snapshots,
     control: control::Control,
+    watches: admin::removals::Arrivals,
 }

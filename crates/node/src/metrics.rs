@@ -1,6 +1,6 @@
 //! What the node itself counts. Its parts register the rest.
 
-use crate::{Node, admin::groups_moving};
+use crate::{Node, admin::status::groups_moving};
 use quillmark_coordinator::Health;
 use quillmark_replica::Role;
 use quillmark_scheduler::BusyTime;

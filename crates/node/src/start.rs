@@ -2,31 +2,24 @@
 
 use crate::{
     Error, Exit, Node, Settings,
-    admin::Front,
+    backend::Front,
     clock::Clock,
     control::{Control, Driver, Mailbox},
     metrics::{self, Metrics},
-    path::{Appliers, ApplyWorker, Peers, Replicas, Synced, Worker},
+    path::{Appliers, ApplyWorker, Mailboxes, Peers, Synced, Worker},
     snapshots::Snapshots,
     stop,
 };
 use quillmark_config::is_loopback;
 use quillmark_coordinator::{Coordinator, StartError};
 use quillmark_mesh::Mesh;
-use quillmark_model::{BootId, ClusterId, DIRECTORY, DiskId, World};
+use quillmark_model::{BootId, ClusterId, DiskId};
 use quillmark_replica::{Budget, Limits};
 use quillmark_scheduler::{Config, Pool};
 use quillmark_store::{OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
-use std::{
-    io,
-    mem::ManuallyDrop,
-    net::TcpListener,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    thread,
-    time::Duration,
-};
+use std::{io, mem::ManuallyDrop, net::TcpListener, sync::Arc, thread};
 use tokio::{
     runtime::{self, Handle},
     sync::oneshot,
@@ -126,7 +119,7 @@ fn assemble(
     };
     let mesh =
         Mesh::new(settings.id, mesh_options, telemetry.clone(), start_runtime("mesh", threads(2))?);
-    let replicas = Replicas::new(Config::default());
+    let replicas = Mailboxes::new(Config::default());
     let (control, mailbox) = Control::new();
     let synced = Synced {
         replicas: replicas.clone(),
@@ -143,6 +136,7 @@ fn assemble(
         view: Default::default(),
         unloaded: groups.into_iter().collect(),
         loaded: false.into(),
+        watches: Default::default(),
         appliers: Appliers::new(Config::blocking()),
         log: store.start_log(synced),
         state: store.state(),
@@ -210,35 +204,4 @@ fn start_runtime(name: &str, threads: usize) -> io::Result<Handle> {
         .enable_all()
         .build()?;
     Ok(ManuallyDrop::new(runtime).handle().clone())
-}
-
-/// Gives every group on the disk or in the map its first turn, once the first view is published.
-/// That finishes removals that a crash interrupted, and makes the node's counts true.
-pub(crate) fn load_replicas(node: Arc<Node>) {
-    const SLICE: usize = 512;
-    thread::spawn(move || {
-        let view = node.view.load_full().expect("a view has been published");
-        let assigned = view
-            .map()
-            .spans_of(node.settings.id)
-            .flat_map(|span| span.groups.clone())
-            .chain([DIRECTORY]);
-        let mut groups: Vec<_> = node.unloaded.iter().map(|stored| *stored.key()).collect();
-        groups.extend(assigned.filter(|group| {
-            view.own_replica(*group).is_some() && !node.unloaded.contains_key(group)
-        }));
-        let is_loaded = |group: &u64| node.replicas.inspect(*group, |_| ()).is_some();
-        for slice in groups.chunks(SLICE) {
-            slice
-                .iter()
-                .filter(|group| !is_loaded(group))
-                .for_each(|&group| node.replicas.wake(group));
-            while !slice.iter().all(is_loaded) {
-                thread::sleep(Duration::from_micros(200));
-            }
-        }
-        node.unloaded.shrink_to_fit();
-        node.loaded.store(true, Relaxed);
-        tracing::info!(replicas = node.metrics.replicas.get(), "loaded");
-    });
 }

@@ -1,6 +1,6 @@
 //! What can be asked of the map, and the possible answers.
 
-use crate::{Location, Standing};
+use crate::{Location, Map, Standing};
 use quillmark_model::{DiskId, GroupId, MapVersion, NodeId, ReplicaId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -96,6 +96,36 @@ pub struct Removal {
     pub replica: ReplicaId,
 }
 
+/// How far a removal has got in the map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    /// The replica is still leaving.
+    UnderWay,
+    /// It can never return. The removal is final once its node enforces this map.
+    Gone,
+    /// It is wanted again, because its replacement was lost.
+    CalledOff,
+}
+
+impl Removal {
+    /// `map` must be no older than the one that recorded the move.
+    pub fn progress(self, map: &Map) -> Progress {
+        match map.assignment(self.group) {
+            Some(it) if it.wanted.contains(&self.replica) => Progress::CalledOff,
+            Some(it) if it.replicas().any(|id| id == self.replica) => Progress::UnderWay,
+            _ => Progress::Gone,
+        }
+    }
+}
+
+impl Map {
+    /// Whether removals from `node` wait until it says that it enforces them. One that is retired or
+    /// given up on may never say so, and its replicas can gather no majority.
+    pub fn awaits_word_of(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|record| !record.standing.is_gone())
+    }
+}
+
 /// Why a command changed nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
@@ -114,8 +144,8 @@ pub enum Refused {
     AlreadyOnNode { group: GroupId, node: NodeId },
     #[error("group {0} is already moving; try again when that is done")]
     AlreadyMoving(GroupId),
-    #[error("this move id was already used for a different move")]
-    MoveIdReused,
+    #[error("this move id was used for a move that left out group {0}, or was called off for it")]
+    MoveIdReused(GroupId),
     #[error("too many moves and changes were made in the last hour; try again later")]
     TooManyCommands,
     #[error("node {node} is {standing:?}")]

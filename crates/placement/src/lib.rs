@@ -31,7 +31,8 @@ mod validate;
 mod zones;
 
 pub use command::{
-    Change, Command, CommandId, Conditions, MOST_GROUPS_PER_COMMAND, Outcome, Refused, Removal,
+    Change, Command, CommandId, Conditions, MOST_GROUPS_PER_COMMAND, Outcome, Progress, Refused,
+    Removal,
 };
 pub use delta::Delta;
 pub use founding::{DEFAULT_PEERS, Founder};

@@ -82,7 +82,7 @@ impl Draft<'_> {
         let Assignment { wanted, leaving, .. } = &self.span_of(group).assignment;
         let removed = |id: &ReplicaId| id.node() == from && id.version() < version;
         if wanted.iter().any(removed) {
-            return Err(Refused::MoveIdReused);
+            return Err(Refused::MoveIdReused(group));
         }
         let replica = leaving.iter().copied().filter(removed).max();
         Ok(Removal { group, replica: replica.unwrap_or(ReplicaId::new(from, version - 1)) })

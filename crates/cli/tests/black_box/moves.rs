@@ -1,7 +1,7 @@
 //! Replicas move, whatever their size or load, and whoever dies meanwhile.
 
 use crate::harness::{Cluster, Filling, GROUPS, Load, Move, PATIENCE, account_in, request, until};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use quillmark_client::Op;
 use quillmark_proto::replica_status::Role;
 use tonic::Code;
@@ -24,6 +24,22 @@ async fn empty_groups_move_and_then_take_writes_without_an_old_member() {
     assert_moved(&cluster, &groups, 1, 4).await;
     cluster.kill(2).await;
     Load::everywhere(&cluster).finish().await;
+}
+
+#[tokio::test]
+async fn thousands_of_calls_at_once_are_each_answered() {
+    let cluster = Cluster::start(4).await;
+    let groups = cluster.groups_on_first_three();
+    let moves: Vec<_> = groups.iter().map(|&group| Move::new(&[group], 1, 4)).collect();
+    // The directory has a leader after this, so no call below has an excuse.
+    moves[0].finish(&cluster).await;
+    let mut calls = Vec::new();
+    for _ in 0..4 {
+        let node = cluster.connect(2).await;
+        calls.extend(moves.iter().cycle().take(500).map(|each| each.clone().ask(node.clone())));
+    }
+    try_join_all(calls).await.unwrap();
+    assert_moved(&cluster, &groups, 1, 4).await;
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::{
     RebuildReason, StopReason, codec, identity,
-    note::{Body, Header, Ticket},
+    note::{Body, ErrandId, Header},
 };
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{ClusterId, MapVersion, NodeId};
@@ -40,7 +40,7 @@ impl Coordinator {
     pub(super) fn act_on(&mut self, from: NodeId, version: MapVersion, body: Body) {
         let (now, outbox) = (self.now, &mut self.outbox);
         match (body, &mut self.unfounded) {
-            (Body::Map(ticket, map), _) => self.adopt(ticket, map),
+            (Body::Map(errand_id, map), _) => self.adopt(errand_id, map),
             (Body::Fetch(_), Some(unfounded)) => unfounded.survey(from, outbox),
             (Body::Survey(boot, terms), Some(unfounded)) => {
                 unfounded.answer(from, (boot, terms), now, outbox);
@@ -50,27 +50,27 @@ impl Coordinator {
 
             (Body::Heartbeat(heartbeat), _) => self.hear(from, version, heartbeat),
             (Body::Survey(..), _) => self.announce(from),
-            (Body::Fetch(ticket), _) => {
-                self.gossip.serve((from, version, ticket), &self.keeper, now, outbox);
+            (Body::Fetch(errand_id), _) => {
+                self.gossip.serve((from, version, errand_id), &self.keeper, now, outbox);
             }
             (Body::Deltas(deltas), _) => {
                 for delta in deltas {
                     self.keeper.extend(delta);
                 }
             }
-            (Body::Petition(ticket, petition), _) => {
+            (Body::Petition(errand_id, petition), _) => {
                 if self.keeps_directory() {
                     let (steward, desk) = self.steward_at_desk();
-                    steward.receive(from, ticket, petition, desk);
+                    steward.receive(from, errand_id, petition, desk);
                 } else {
-                    self.outbox.send(from, Body::Redirect(ticket, 0));
+                    self.outbox.send(from, Body::Redirect(errand_id, 0));
                 }
             }
-            (Body::Verdict(ticket, verdict), _) => {
-                self.petitioner.settle((from, ticket), verdict, outbox);
+            (Body::Verdict(errand_id, verdict), _) => {
+                self.petitioner.settle((from, errand_id), verdict, outbox);
             }
-            (Body::Redirect(ticket, hint), _) => {
-                self.petitioner.errands.redirect(ticket, from, hint, now);
+            (Body::Redirect(errand_id, hint), _) => {
+                self.petitioner.errands.redirect(errand_id, from, hint, now);
             }
         }
     }
@@ -86,9 +86,9 @@ impl Coordinator {
         }
     }
 
-    fn adopt(&mut self, ticket: Ticket, map: Arc<Map>) {
+    fn adopt(&mut self, errand_id: ErrandId, map: Arc<Map>) {
         if let Some(unfounded) = &self.unfounded {
-            if ticket != unfounded.ticket() {
+            if errand_id != unfounded.errand_id() {
                 return;
             }
             // Stopping before the map is stored leaves the disk as empty as it was.

@@ -3,7 +3,7 @@
 use super::{Coordinator, Phase};
 use crate::{
     Action, StopReason, identity,
-    note::{Body, Ticket},
+    note::{Body, ErrandId},
     outbox::Storing,
     view::shares,
     vouching::Vouching,
@@ -108,19 +108,20 @@ impl Coordinator {
         if self.keeper.version() != outbox.header.version {
             return;
         }
-        let any_ticket = Ticket { boot: self.settings.boot, number: 0 };
-        let ticket = self.unfounded.as_ref().map_or(any_ticket, |unfounded| unfounded.ticket());
-        self.gossip.fetch(self.keeper.version(), ticket, now, outbox);
+        let any_ticket = ErrandId { boot: self.settings.boot, number: 0 };
+        let errand_id =
+            self.unfounded.as_ref().map_or(any_ticket, |unfounded| unfounded.errand_id());
+        self.gossip.fetch(self.keeper.version(), errand_id, now, outbox);
 
         let alone = outlook.iter().all(|it| it.node == self.identity.node || it.presence.is_none());
         if !self.gossip.should_poll(alone, now) {
             return;
         }
         if let Some(founder) = self.unfounded.as_ref().and_then(|unfounded| unfounded.founder()) {
-            outbox.send(founder, Body::Fetch(ticket));
+            outbox.send(founder, Body::Fetch(errand_id));
         }
         if !self.unfounded.as_ref().is_some_and(|unfounded| unfounded.is_under_way(now)) {
-            self.gossip.poll(&self.addresses, ticket, outbox);
+            self.gossip.poll(&self.addresses, errand_id, outbox);
         }
     }
 

@@ -5,7 +5,7 @@ use bytes::{Buf, BufMut};
 use quillmark_model::NodeId;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
-/// Postcard does not describe itself, so this must rise with any change to `Envelope` or `Stamp`.
+/// Rises with any change to what peers send one another, the coordinator's notes included.
 const VERSION: u16 = 2;
 
 /// What a connection is for.

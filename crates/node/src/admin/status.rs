@@ -10,7 +10,7 @@ use quillmark_proto::{
 use quillmark_replica::Role;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub(super) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
+pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
     let view = node.view.load_full();
     NodeStatus {
         id: node.settings.id,
@@ -52,7 +52,7 @@ fn describe(node: &Node, group: u64) -> ReplicaStatus {
     ReplicaStatus { group, role: role.into(), term: status.term, applied: status.applied, replica }
 }
 
-pub(super) fn cluster_map(node: &Node) -> Option<ClusterMap> {
+pub(crate) fn cluster_map(node: &Node) -> Option<ClusterMap> {
     let view = node.view.load_full()?;
     let map = view.map();
     let members = map.nodes().iter().filter(|(_, record)| record.standing != Standing::Retired);
@@ -71,7 +71,7 @@ pub(super) fn cluster_map(node: &Node) -> Option<ClusterMap> {
     Some(ClusterMap { version: map.version(), groups: map.groups(), nodes, spans })
 }
 
-pub(super) fn inspection(node: &Node) -> Inspection {
+pub(crate) fn inspection(node: &Node) -> Inspection {
     let own = Inspection { id: node.settings.id, ..Inspection::default() };
     let Some(view) = node.view.load_full() else { return own };
     let map = view.map();

@@ -15,4 +15,4 @@ pub(crate) use appliers::{Appliers, ApplyWorker};
 pub(crate) use clients::Waiter;
 pub(crate) use peers::Peers;
 pub(crate) use synced::{AfterSync, Synced};
-pub(crate) use workers::{Replicas, Worker};
+pub(crate) use workers::{Mailboxes, Worker};

@@ -1,6 +1,6 @@
 //! What a thread of the log does once its sync is over.
 
-use super::Replicas;
+use super::Mailboxes;
 use crate::control::Control;
 use quillmark_coordinator::{Event, Gate};
 use quillmark_mesh::Mesh;
@@ -16,7 +16,7 @@ pub(crate) enum AfterSync {
 }
 
 pub(crate) struct Synced {
-    pub(crate) replicas: Replicas,
+    pub(crate) replicas: Mailboxes,
     pub(crate) mesh: Mesh,
     pub(crate) gate: Arc<Gate>,
     pub(crate) control: Control,

@@ -12,7 +12,7 @@ use quillmark_telemetry::Stage;
 use std::{mem, sync::Arc, time::Instant};
 
 /// Every replica's mailbox.
-pub(crate) type Replicas = Router<Replica<Waiter>, Input<Waiter>>;
+pub(crate) type Mailboxes = Router<Replica<Waiter>, Input<Waiter>>;
 
 pub(crate) struct Worker {
     node: Arc<Node>,

@@ -12,7 +12,7 @@ use quillmark_model::{CopyId, GroupId, NodeId};
 use quillmark_store::State;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
-use tokio::{runtime::Handle, time::Instant};
+use tokio::{runtime::Handle, task::block_in_place, time::Instant};
 
 /// A node's groups have several leaders, so no one of them need send fast.
 const SENT_BYTES_PER_SECOND: f64 = 32_000_000.0;
@@ -48,7 +48,7 @@ impl Snapshots {
     /// Gives up a received copy, without making the caller wait for the store.
     pub(crate) fn discard(&self, state: &State, group: GroupId, copy: CopyId) {
         let state = state.clone();
-        self.runtime.spawn(async move { state.discard(group, copy) });
+        self.runtime.spawn(async move { block_in_place(|| state.discard(group, copy)) });
     }
 }
 

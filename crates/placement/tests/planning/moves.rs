@@ -1,6 +1,6 @@
 use crate::cluster::{Cluster, nodes_of};
 use quillmark_model::{GroupId, NodeId, ReplicaId};
-use quillmark_placement::{Command, MOST_GROUPS_PER_COMMAND, Outcome, Refused, Removal};
+use quillmark_placement::{Command, MOST_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal};
 use std::time::Duration;
 
 /// Groups 0 to 99 are on nodes 1, 2 and 3, in that order.
@@ -68,7 +68,7 @@ fn a_late_copy_cannot_undo_a_later_move() {
     let mut cluster = five_nodes();
     cluster.run(named(&[0, 1], 1, 4)).unwrap();
     assert_eq!(cluster.run(named(&[0], 1, 4)), removing(0, ReplicaId::new(1, 1)));
-    assert_eq!(cluster.run(named(&[2], 1, 4)), Err(Refused::MoveIdReused));
+    assert_eq!(cluster.run(named(&[2], 1, 4)), Err(Refused::MoveIdReused(2)));
     cluster.complete_moves();
     cluster.run(moving(&[0], 4, 1)).unwrap();
     cluster.complete_moves();
@@ -93,6 +93,37 @@ fn the_planner_spreads_a_move_over_nodes_that_are_up() {
     assert_eq!(cluster.map.loads()[&4].arriving, 0);
     assert_eq!(cluster.least_spread(), 3);
     assert!(cluster.most_peers() <= 12, "{} peers", cluster.most_peers());
+}
+
+#[test]
+fn many_small_moves_in_one_edit_are_spread_like_a_large_one() {
+    let mut cluster = five_nodes();
+    let held = cluster.map.spans_of(1).flat_map(|span| span.groups.clone()).step_by(3);
+    let mut commands: Vec<_> = held.map(|group| moving(&[group], 1, 0)).collect();
+    // Neither a refusal nor a move of another kind may leave the planner's counts wrong.
+    commands.insert(400, moving(&[1, 6000], 1, 0));
+    commands.insert(800, moving(&[1], 1, 4));
+    let answers = cluster.run_all(&commands);
+    assert_eq!(answers.iter().filter(|answer| answer.is_err()).count(), 1);
+    assert!(cluster.map.loads().values().skip(1).all(|load| (200..=400).contains(&load.arriving)));
+}
+
+#[test]
+fn a_removal_is_gone_once_its_move_is_done_and_called_off_if_its_target_is_lost() {
+    let mut cluster = Cluster::new(4, 100, 0);
+    let [done, lost] = [0, 1].map(|group| Removal { group, replica: ReplicaId::new(1, 1) });
+    cluster.run(moving(&[0], 1, 4)).unwrap();
+    assert_eq!(done.progress(&cluster.map), Progress::UnderWay);
+    cluster.complete_moves();
+    assert_eq!(done.progress(&cluster.map), Progress::Gone);
+
+    cluster.run(moving(&[1], 1, 4)).unwrap();
+    assert!(cluster.map.awaits_word_of(4));
+    cluster.run(Command::Lose(4)).unwrap();
+    assert!(!cluster.map.awaits_word_of(4));
+    cluster.settle();
+    assert_eq!(lost.progress(&cluster.map), Progress::CalledOff);
+    assert_eq!(done.progress(&cluster.map), Progress::Gone, "a successor is another replica");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{Backend, Removals, caller::Caller, door::Door, process};
+use futures::StreamExt;
 use quillmark_proto::{
     ChangeReply, ChangeRequest, ClusterMap, GetMapRequest, GetStatusRequest, InjectFaultReply,
     InjectFaultRequest, InspectRequest, Inspection, MoveRequest, NodeStatus, Refusal, ReleaseReply,
@@ -8,26 +9,32 @@ use quillmark_proto::{
     refusal::Reason,
 };
 use std::{sync::Arc, time::Instant};
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
 const HOT_SPOTS: usize = 10;
 /// How many threads may be describing the node at once.
 const DESCRIBERS: usize = 2;
+/// How many calls may be waiting for a move or a change.
+const OPEN_COMMANDS: usize = 16_384;
+const BUSY_RETRY_MICROS: u32 = 1_000_000;
 
 type Outcome<T> = Result<Response<T>, Status>;
 
-pub(crate) struct Control<B> {
+pub(crate) struct AdminService<B> {
     pub(crate) backend: Arc<B>,
     pub(crate) door: Arc<Door>,
     started: Instant,
     describers: Arc<Semaphore>,
+    open_commands: Arc<Semaphore>,
 }
 
-impl<B: Backend> Control<B> {
-    pub(crate) fn new(backend: Arc<B>, door: Arc<Door>) -> Control<B> {
+impl<B: Backend> AdminService<B> {
+    pub(crate) fn new(backend: Arc<B>, door: Arc<Door>) -> AdminService<B> {
         let describers = Arc::new(Semaphore::new(DESCRIBERS));
-        Control { backend, door, started: Instant::now(), describers }
+        let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
+        AdminService { backend, door, started: Instant::now(), describers, open_commands }
     }
 
     /// Runs `work` away from the threads that serve requests, since it may take milliseconds.
@@ -60,6 +67,11 @@ impl<B: Backend> Control<B> {
         .await
     }
 
+    fn room_for_command(&self) -> Result<OwnedSemaphorePermit, Status> {
+        let room = self.open_commands.clone().try_acquire_owned();
+        room.map_err(|_| self.door.refuse(Refusal::busy(BUSY_RETRY_MICROS)))
+    }
+
     fn require_admin<T>(&self, call: Request<T>) -> Result<T, Status> {
         if !Caller::of(&call).may_administer() {
             return Err(self
@@ -71,7 +83,7 @@ impl<B: Backend> Control<B> {
 }
 
 #[tonic::async_trait]
-impl<B: Backend> Cluster for Control<B> {
+impl<B: Backend> Cluster for AdminService<B> {
     type MoveStream = Removals;
 
     async fn get_map(&self, _: Request<GetMapRequest>) -> Outcome<ClusterMap> {
@@ -85,7 +97,12 @@ impl<B: Backend> Cluster for Control<B> {
             let message = format!("a move id must be empty or {ID_BYTES} bytes");
             return Err(self.door.refuse(Refusal::new(Reason::Invalid, message)));
         }
-        self.backend.start_move(request).await.map(Response::new)
+        let room = self.room_for_command()?;
+        let reports = self.backend.start_move(request).await?;
+        let reports = reports.inspect(move |_| {
+            let _held_until_the_call_ends = &room;
+        });
+        Ok(Response::new(reports.boxed()))
     }
 
     async fn get_status(&self, call: Request<GetStatusRequest>) -> Outcome<NodeStatus> {
@@ -95,13 +112,14 @@ impl<B: Backend> Cluster for Control<B> {
 }
 
 #[tonic::async_trait]
-impl<B: Backend> Admin for Control<B> {
+impl<B: Backend> Admin for AdminService<B> {
     async fn inspect(&self, _: Request<InspectRequest>) -> Outcome<Inspection> {
         self.inspection().await.map(Response::new)
     }
 
     async fn change(&self, call: Request<ChangeRequest>) -> Outcome<ChangeReply> {
-        self.backend.change(self.require_admin(call)?).await.map(Response::new)
+        let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
+        self.backend.change(request).await.map(Response::new)
     }
 
     async fn release(&self, call: Request<ReleaseRequest>) -> Outcome<ReleaseReply> {

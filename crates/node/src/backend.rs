@@ -1,0 +1,89 @@
+//! The node as its client port sees it.
+
+use crate::admin::{moves, status};
+use crate::{Node, path::Waiter};
+use quillmark_coordinator::Event;
+use quillmark_gateway::{Backend, Removals, Ticket};
+use quillmark_placement::Change;
+use quillmark_proto::{
+    ChangeReply, ChangeRequest, ClusterMap, InjectFaultRequest, Inspection, MoveRequest,
+    NodeStatus, Request, change_request::Change as Asked,
+};
+use std::{sync::Arc, time::Duration};
+use tonic::Status;
+
+pub(crate) struct Front(pub(crate) Arc<Node>);
+
+impl Backend for Front {
+    fn submit(&self, group: u64, request: Request, ticket: Ticket) {
+        self.0.submit(group, request, Waiter::Client(ticket));
+    }
+
+    fn is_swamped(&self) -> bool {
+        self.0.state.is_swamped()
+    }
+
+    fn groups(&self) -> u64 {
+        self.0.settings.cluster.groups
+    }
+
+    fn client_address(&self, node: u32) -> Option<String> {
+        self.0.client_address(node)
+    }
+
+    fn map(&self) -> Option<ClusterMap> {
+        status::cluster_map(&self.0)
+    }
+
+    fn status(&self, groups: &[u64]) -> NodeStatus {
+        status::node_status(&self.0, groups)
+    }
+
+    fn inspect(&self) -> Inspection {
+        status::inspection(&self.0)
+    }
+
+    async fn start_move(&self, request: MoveRequest) -> Result<Removals, Status> {
+        moves::start(&self.0, request).await
+    }
+
+    async fn change(&self, request: ChangeRequest) -> Result<ChangeReply, Status> {
+        let change =
+            match request.change.ok_or_else(|| Status::invalid_argument("no change was named"))? {
+                Asked::Drain(node) => Change::Drain(node),
+                Asked::Resume(node) => Change::Resume(node),
+                Asked::Retire(node) => Change::Retire(node),
+                Asked::PauseRebalancer(paused) => Change::PauseRebalancer(paused),
+            };
+        let recorded = self.0.control.command(change.into()).await?;
+        let committed =
+            recorded.map_err(|refused| Status::failed_precondition(refused.to_string()))?;
+        Ok(ChangeReply { map_version: committed.version })
+    }
+
+    fn release(&self) {
+        self.0.control.tell(Event::Release);
+    }
+
+    fn inject_fault(&self, request: InjectFaultRequest) -> Result<(), Status> {
+        if !self.0.settings.allow_fault_injection {
+            return Err(Status::failed_precondition(
+                "this node was not started with --allow-fault-injection",
+            ));
+        }
+        self.0.log.set_sync_delay(Duration::from_micros(request.sync_delay_micros));
+        if request.fail_next_sync {
+            self.0.log.fail_next_sync();
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    /// This node's own file overrides the map, so that an address can be changed by editing it.
+    pub(crate) fn client_address(&self, node: u32) -> Option<String> {
+        let listed = self.settings.cluster.node(node).map(|entry| entry.client.clone());
+        listed
+            .or_else(|| Some(self.view.load().as_ref()?.map().node(node)?.location.client.clone()))
+    }
+}
