@@ -1,7 +1,7 @@
 //! Moves replicas throughout a run.
 
 use crate::clients::{nodes::briefly, routing::holders};
-use crate::{Violation, run::Run};
+use crate::{Violation, removals::newest_id, run::Run};
 use quillmark_proto::MoveRequest;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
@@ -56,11 +56,13 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
         run.removals.lock().lift(group, *to, run.now());
     }
     let mut waiting: BTreeSet<u64> = request.groups.iter().copied().collect();
+    // Whatever id the cluster reports, nothing that was on `from` before this is a successor.
+    let least_id = newest_id(&run.routing.map(), *from);
     let mut asked_before = false;
     while !waiting.is_empty() {
         let node = run.routing.any_node(random);
         let unreported = waiting.len();
-        let error = ask(run, node, &request, &mut waiting).await.err();
+        let error = ask(run, node, &request, least_id, &mut waiting).await.err();
         if waiting.len() < unreported {
             // Its map shows what it has reported. An older one would pass for a repair.
             run.learn_map(node).await;
@@ -87,6 +89,7 @@ async fn ask(
     run: &Run,
     node: u32,
     request: &MoveRequest,
+    least_id: u64,
     waiting: &mut BTreeSet<u64>,
 ) -> Result<(), Status> {
     let node = run.nodes.get(node).ok_or_else(|| Status::unavailable("no address"))?;
@@ -99,7 +102,7 @@ async fn ask(
         }
         let removals = iter::zip(removed.groups, removed.replicas);
         for (group, replica) in removals.filter(|(group, _)| waiting.remove(group)) {
-            run.removals.lock().acknowledge(group, request.from, replica, run.now());
+            run.removals.lock().acknowledge(group, request.from, replica.max(least_id), run.now());
             run.count("removals acknowledged", 1);
         }
     }

@@ -57,6 +57,11 @@ pub(crate) enum Identity {
     Undecided,
 }
 
+/// The greatest id that `map` can have given to a replica on `node`.
+pub(crate) fn newest_id(map: &ClusterMap, node: u32) -> u64 {
+    map.version << 20 | u64::from(node)
+}
+
 impl Removals {
     /// Notes that no replica of `group` on `node` with an id up to `replica` may act again.
     pub(crate) fn acknowledge(&mut self, group: u64, node: u32, replica: u64, now: Micros) {
@@ -65,13 +70,15 @@ impl Removals {
         self.tombstones.entry((node, group)).or_default().push(Tombstone { replica, since: now });
     }
 
-    /// Judges the `replica` that `node` had in `group`, when asked at `sent`.
+    /// Judges the `replica` that `node` had in `group`, when asked at `sent`. The node's word for a
+    /// new id is not enough: `map` must have reached that id's version, and want the node.
     pub(crate) fn identify(
         &mut self,
         group: u64,
         node: u32,
         replica: u64,
         sent: Micros,
+        map: &ClusterMap,
     ) -> Identity {
         let tombstones = self.tombstones.get(&(node, group)).map_or(&[][..], Vec::as_slice);
         if tombstones.iter().any(|it| it.since < sent && replica <= it.replica) {
@@ -79,7 +86,9 @@ impl Removals {
         }
         // An answer from before the latest removal may show the very replica that it took.
         let is_news = tombstones.iter().all(|it| it.since < sent);
-        if is_news && self.unasked_moves && self.standing.remove(&(group, node)).is_some() {
+        let is_mapped = replica <= newest_id(map, node) && holders(map, group).contains(&node);
+        let is_excused = is_news && is_mapped && self.unasked_moves;
+        if is_excused && self.standing.remove(&(group, node)).is_some() {
             return Identity::Successor;
         }
         Identity::Undecided
@@ -149,7 +158,7 @@ mod tests {
 
     fn map(nodes: [u32; 3]) -> ClusterMap {
         let spans = vec![Span { start: 0, end: 10, nodes: nodes.into() }];
-        ClusterMap { spans, ..ClusterMap::default() }
+        ClusterMap { version: 5, spans, ..ClusterMap::default() }
     }
 
     #[test]
@@ -177,13 +186,33 @@ mod tests {
     fn a_role_is_excused_by_a_greater_id_and_a_cause_but_not_under_the_old_id() {
         let mut removals = Removals::default();
         removals.acknowledge(7, 1, 50, 10);
-        assert_eq!(removals.identify(7, 1, 60, 20), Identity::Undecided, "nothing brought it back");
+        assert_eq!(
+            removals.identify(7, 1, 60, 20, &map([1, 2, 3])),
+            Identity::Undecided,
+            "nothing brought it back"
+        );
         removals.expect_unasked_moves();
-        assert_eq!(removals.identify(7, 1, 50, 5), Identity::Undecided, "it was asked too early");
-        assert_eq!(removals.identify(7, 1, 50, 20), Identity::Removed);
+        assert_eq!(
+            removals.identify(7, 1, 50, 5, &map([1, 2, 3])),
+            Identity::Undecided,
+            "it was asked too early"
+        );
+        assert_eq!(removals.identify(7, 1, 50, 20, &map([1, 2, 3])), Identity::Removed);
         assert_eq!(removals.standing().count(), 1);
-        assert_eq!(removals.identify(7, 1, 60, 20), Identity::Successor);
+        assert_eq!(removals.identify(7, 1, 60, 20, &map([1, 2, 3])), Identity::Successor);
         assert_eq!(removals.standing().count(), 0);
+    }
+
+    #[test]
+    fn a_greater_id_excuses_nothing_unless_the_map_bears_it_out() {
+        let mut removals = Removals::default();
+        removals.expect_unasked_moves();
+        removals.acknowledge(7, 1, 50, 10);
+        let (wanted, unwanted) = (map([1, 2, 3]), map([4, 2, 3]));
+        let newest = newest_id(&wanted, 1);
+        assert_eq!(removals.identify(7, 1, newest, 20, &unwanted), Identity::Undecided);
+        assert_eq!(removals.identify(7, 1, newest + 1, 20, &wanted), Identity::Undecided);
+        assert_eq!(removals.identify(7, 1, newest, 20, &wanted), Identity::Successor);
     }
 
     #[test]
@@ -192,9 +221,9 @@ mod tests {
         removals.expect_unasked_moves();
         removals.acknowledge(7, 1, 50, 10);
         removals.acknowledge(7, 1, 60, 30);
-        assert_eq!(removals.identify(7, 1, 50, 20), Identity::Removed);
-        assert_eq!(removals.identify(7, 1, 60, 20), Identity::Undecided);
-        assert_eq!(removals.identify(7, 1, 60, 40), Identity::Removed);
+        assert_eq!(removals.identify(7, 1, 50, 20, &map([1, 2, 3])), Identity::Removed);
+        assert_eq!(removals.identify(7, 1, 60, 20, &map([1, 2, 3])), Identity::Undecided);
+        assert_eq!(removals.identify(7, 1, 60, 40, &map([1, 2, 3])), Identity::Removed);
         assert_eq!(removals.standing().count(), 1);
     }
 
@@ -204,7 +233,7 @@ mod tests {
             |removals| removals.lift(7, 1, 20),
             |removals| _ = removals.follow(&map([1, 2, 3]), true),
             |removals| _ = removals.follow_group(&map([1, 2, 3]), 7),
-            |removals| _ = removals.identify(7, 1, 60, 20),
+            |removals| _ = removals.identify(7, 1, 60, 20, &map([1, 2, 3])),
         ];
         for lapse in lapses {
             let mut removals = Removals::default();
@@ -213,8 +242,8 @@ mod tests {
             assert_eq!(removals.lapsed(1).count(), 0);
             lapse(&mut removals);
             assert_eq!(Vec::from_iter(removals.lapsed(1)), [7]);
-            assert_eq!(removals.identify(7, 1, 50, 30), Identity::Removed);
-            assert_eq!(removals.identify(7, 1, 60, 30), Identity::Undecided);
+            assert_eq!(removals.identify(7, 1, 50, 30, &map([1, 2, 3])), Identity::Removed);
+            assert_eq!(removals.identify(7, 1, 60, 30, &map([1, 2, 3])), Identity::Undecided);
         }
     }
 

@@ -78,7 +78,7 @@ async fn watch_node(
             groups.filter(|group| holders(&map, *group).contains(&id) && !standing.contains(group));
         standing.extend(contradicted.choose_multiple(&mut random, DESCRIBED));
         let lapsed = run.removals.lock().lapsed(id).choose_multiple(&mut random, DESCRIBED);
-        let (seen, ..) = tokio::join!(
+        let (seen, _judged, ..) = tokio::join!(
             question(&run, id, standing, "roles asked of removed replicas"),
             // Most of these have a role by right, so they are judged by their ids alone.
             question(&run, id, lapsed, "ids asked after a removal had lapsed"),
@@ -119,7 +119,8 @@ async fn question(
 
 /// Maps alone cannot tell a group that came back before its removal was reported from one that never left.
 fn identify(run: &Run, sighting @ Sighting { node, sent, replica, .. }: &Sighting) {
-    let identity = run.removals.lock().identify(replica.group, *node, replica.replica, *sent);
+    let map = run.routing.map();
+    let identity = run.removals.lock().identify(replica.group, *node, replica.replica, *sent, &map);
     match identity {
         Identity::Removed => {
             run.report(Violation::RemovedReplicaActive, format_args!("{sighting:?} has its old id"))
