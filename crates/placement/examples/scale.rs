@@ -121,10 +121,16 @@ fn scatter(map: &mut Map, from: NodeId) {
     complete_moves(map);
     println!("{count} scattered groups move: planned in {time:.1?}, {bytes} B\n  {}", shape(map));
 
+    let held = map.spans_of(from).flat_map(|span| span.groups.clone()).take(256);
+    let one = |group| Command::Move { groups: vec![group], from, to: 0, move_id: None };
+    let commands: Vec<_> = held.map(one).collect();
+    let (_, time) = run(map, &commands);
+    complete_moves(map);
+    println!("256 more, each in a command of its own: planned in {time:.1?}");
+
     let (copy, cloning) = timed(|| map.clone());
     let group = map.spans_of(from).next().expect("half are left").groups.start;
-    let command = Command::Move { groups: vec![group], from, to: 0, move_id: None };
-    let ((delta, _), planning) = timed(|| plan(map, &[command], &Conditions::default()));
+    let ((delta, _), planning) = timed(|| plan(map, &[one(group)], &Conditions::default()));
     let (_, applying) = timed(|| map.apply(&delta.expect("a change")));
     let (_, comparing) = timed(|| map.changed_since(&copy));
     let (_, idling) = timed(|| rebalance(map, &Conditions::default()));

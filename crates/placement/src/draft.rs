@@ -2,6 +2,7 @@
 
 use crate::{
     CommandId, Conditions, Delta, Map, NodeRecord, Refused, Span, Standing, map::RecentCommand,
+    survey::Tallies,
 };
 use quillmark_model::{Assignment, MapVersion, NodeId, ReplicaId, Replicas};
 use std::sync::Arc;
@@ -14,11 +15,14 @@ pub(crate) struct Draft<'a> {
     pub(crate) map: Map,
     pub(crate) conditions: &'a Conditions,
     base: &'a Map,
+    /// Passed from each move that lets the planner choose to the next, if nothing comes between.
+    pub(crate) tallies: Option<Tallies>,
 }
 
 impl<'a> Draft<'a> {
     pub(crate) fn new(base: &'a Map, conditions: &'a Conditions) -> Draft<'a> {
-        Draft { map: Map { version: base.version + 1, ..base.clone() }, conditions, base }
+        let map = Map { version: base.version + 1, ..base.clone() };
+        Draft { map, conditions, base, tallies: None }
     }
 
     pub(crate) fn into_delta(self) -> Option<Delta> {

@@ -136,14 +136,18 @@ impl Draft<'_> {
         }
     }
 
-    fn send_anywhere(&self, sources: Vec<Span>, from: NodeId) -> Result<Vec<Span>, Refused> {
-        let mut survey = Survey::of(self);
+    fn send_anywhere(&mut self, sources: Vec<Span>, from: NodeId) -> Result<Vec<Span>, Refused> {
+        let mut survey = match self.tallies.take() {
+            Some(tallies) => Survey::resume(self, tallies),
+            None => Survey::of(self),
+        };
         let piece =
             sources.iter().map(Span::count).sum::<u64>().div_ceil(PARTS).min(survey.piece());
         let mut edits = Vec::new();
         for span in sources {
             edits.extend(survey.scatter(span, from, piece)?);
         }
+        self.tallies = Some(survey.nodes);
         Ok(edits)
     }
 

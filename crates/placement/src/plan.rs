@@ -23,6 +23,9 @@ pub fn plan(
 
 impl Draft<'_> {
     fn obey(&mut self, command: &Command) -> Result<Outcome, Refused> {
+        if !matches!(command, Command::Move { to: 0, .. }) {
+            self.tallies = None;
+        }
         match command {
             Command::Move { groups, from, to, move_id } => {
                 return self.start_move(groups, *from, *to, *move_id).map(Outcome::Moving);

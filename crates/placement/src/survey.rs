@@ -17,14 +17,17 @@ const LINK_PERCENT: u64 = 5;
 pub(crate) struct Survey<'a> {
     pub(crate) draft: &'a Draft<'a>,
     pub(crate) zones: Zones,
-    pub(crate) nodes: BTreeMap<NodeId, Tally>,
+    pub(crate) nodes: Tallies,
     /// A node's even share of the replicas.
     share: u64,
     /// For the groups placed alike: the last node chosen, and how many more it should take.
     streaks: BTreeMap<(Vec<ReplicaId>, NodeId), (NodeId, u64)>,
 }
 
-#[derive(Default)]
+/// What a survey has counted, which takes a look at every span.
+pub(crate) type Tallies = BTreeMap<NodeId, Tally>;
+
+#[derive(Default, Clone)]
 pub(crate) struct Tally {
     pub(crate) open: bool,
     pub(crate) replicas: u64,
@@ -50,16 +53,21 @@ pub(crate) struct Fit {
 impl<'a> Survey<'a> {
     pub(crate) fn of(draft: &'a Draft<'a>) -> Survey<'a> {
         let staying = draft.map.nodes.iter().filter(|(_, record)| record.standing.stays());
-        let nodes: BTreeMap<_, _> = staying
+        let nodes = staying
             .map(|(&node, _)| (node, Tally { open: draft.is_open(node), ..Tally::default() }))
             .collect();
-        let share = draft.map.groups() * crate::REPLICAS as u64 / nodes.len().max(1) as u64;
-        let zones = Zones::of(&draft.map.nodes);
-        let mut survey = Survey { draft, zones, nodes, share, streaks: BTreeMap::new() };
+        let mut survey = Survey::resume(draft, nodes);
         for span in draft.map.spans() {
             survey.count(&span.assignment, span.count() as i64);
         }
         survey
+    }
+
+    /// Goes on from an earlier survey, whose edits must be the only ones made since.
+    pub(crate) fn resume(draft: &'a Draft<'a>, nodes: Tallies) -> Survey<'a> {
+        let share = draft.map.groups() * crate::REPLICAS as u64 / nodes.len().max(1) as u64;
+        let zones = Zones::of(&draft.map.nodes);
+        Survey { draft, zones, nodes, share, streaks: BTreeMap::new() }
     }
 
     /// How many groups to move at a time: few enough to steer by, and enough to keep spans long.
