@@ -154,6 +154,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quillmark_state_sorted_runs{job="quillmark",instance="ill"}
+        values: 40x20
+      - series: quillmark_state_sorted_runs{job="quillmark",instance="well"}
+        values: 12x5 40x3 12x10
+    alert_rule_test:
+      - alertname: QuillmarkCompactionBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: ticket }
+            exp_annotations:
+              summary: Compaction is behind, so large writes may be refused.
+              runbook: docs/operations.md#slow-quiet-requests
+
+  - interval: 1m
+    input_series:
       - series: quillmark_groups_moving{job="quillmark",instance="ill"}
         values: 299x20
       - series: quillmark_groups_moving{job="quillmark",instance="well"}

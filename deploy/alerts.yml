@@ -88,6 +88,14 @@ groups:
           summary: Removed replicas are not being deleted.
           runbook: docs/operations.md#a-bad-disk
 
+      - alert: QuillmarkCompactionBehind
+        expr: quillmark_state_sorted_runs > 30
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Compaction is behind, so large writes may be refused.
+          runbook: docs/operations.md#slow-quiet-requests
+
       - alert: QuillmarkMovesStuck
         expr: |
           min_over_time(quillmark_groups_moving[10m]) > 0

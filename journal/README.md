@@ -24,7 +24,7 @@ Figures are as measured at the commits named, not kept up to date.
 - [packets.md](packets.md): what saves packets between machines, and what does not.
 - [peer-links.md](peer-links.md): lanes on one connection, who writes to the socket, and lingering.
 - [placement.md](placement.md): a map of 80 million groups that every node can hold.
-- [power-loss.md](power-loss.md): 131 real power cuts under load.
+- [power-loss.md](power-loss.md): 131 power cuts on virtual machines, under load.
 - [ready-queue.md](ready-queue.md): one shared ready queue, against one for each worker.
 - [simulator.md](simulator.md): the deterministic simulator, what it found, and the planted bugs.
 - [state-writes.md](state-writes.md): keeping quiet applies from queueing behind hot ones in RocksDB.

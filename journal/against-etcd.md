@@ -22,7 +22,7 @@ etcd is 3.4.23, from Debian's `etcd-server`. No run had a wrong answer or an ele
 | | 3 | 4.0 | 34 | 79 | 122 | 4,100 | 1.7 / 1.6 |
 
 Latencies are those of all quiet writes, and CPU is summed over the three processes. The first two systems
-alternated on one VM. The tuned runs came afterwards, on another of the same kind. **Quote the tuned rows.**
+alternated on one VM. The tuned runs came afterwards, on another of the same kind. The tuned rows are the fair ones.
 
 Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
 
@@ -30,6 +30,9 @@ Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
 |---|---|---|---|
 | Quillmark | 2.2, 2.1, 2.4 | 3.7, 2.9, 3.0 | 61,300, 61,400, 61,300 |
 | etcd | 43, 40, 41 | 122, 164, 135 | 4,100, 3,300, 3,800 |
+
+Alternating once more, at 04462ef, quiet p99 beside the hot load was 2.9, 2.9 and 3.0 ms, against etcd's 145, 129 and 180.
+At af761bf it was 2.9, 2.9 and 2.7, against 135, 197 and 130.
 
 ## How etcd is set up
 
@@ -52,6 +55,3 @@ Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
 - Later releases of etcd may do much better, and were not tried. Nor were separate machines.
 - etcd gives more: one order over all keys, transactions across accounts, old versions, and watches. It is built
   for a little metadata, not for this load.
-
-Alternating once more, at 04462ef, quiet p99 beside the hot load was 2.9, 2.9 and 3.0 ms, against etcd's 145, 129 and 180.
-At af761bf it was 2.9, 2.9 and 2.7, against 135, 197 and 130.

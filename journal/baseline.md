@@ -16,7 +16,7 @@ runs made. No answer was wrong, and no election needless. 33,333 quiet writes a 
 | 6 | 10f646c | 9.7 | 6.2 | 8.8 | 7.5 | 33,215 | 59,875 | 238 µs |
 
 CPU is over all writes served, and hot ones are cheaper, so that column flatters the gain. A calm write now costs about 400 µs.
-Run 2 missed the 10 ms in the wave. Since 10f646c the node has changed only in when it campaigns.
+Run 2 missed the 10 ms in the wave.
 
 The same again, after the state store began to [merge in tiers](tiered-merging.md):
 

@@ -15,7 +15,7 @@ they had to be, and were tightened.
 | A node that was given up on returns empty, and is not refused. e533815 | Yes. Only a retired node is refused, and that is still tested. | **No.** Nothing asked its old self for data. It is now sent reads while it returns. |
 | A dead node with no replica need not be given up on. a1ebda0 | Yes. There is nothing to repair. | Yes, but it marks a real limit: a move of a dead node's last replicas is acknowledged only once the node returns or is retired. |
 | The simulator's operator also releases nodes that wait for a retired one. a1ebda0 | Yes. That wait is the documented one. | **No.** It released every waiting node, which would hide a wait that was stuck. Now each waiting group must have a member that is gone. Seeds 0 to 9,999 pass. |
-| The simulator allows a late refusal, and does not demand it. 7d9ca41 | Yes. The contract leaves that open. | Yes. The ledger says which requests it refuses, but the oracle bounds that by itself, and the planted second run is still caught. |
+| The simulator allows a late refusal, and does not demand it. 7d9ca41 | Yes. The API leaves that open. | Yes. The ledger says which requests it refuses, but the oracle bounds that by itself, and the planted second run is still caught. |
 | A benchmark lets retiring nodes exit. 21a168b | Yes. | **No.** It excused their crashes too. Death by a signal now fails the run. |
 
 ## With the log's lanes, and answers before the leader's own sync
@@ -28,7 +28,7 @@ A second reader judged these at 4f2e3a8. None hid a breach of safety. Four were 
 | `the_leader_answers_only_after_its_own_sync` became `a_write_is_answered_once_any_two_have_synced_it_and_no_sooner`. b585af9 | Yes. The promise is a majority, not the leader. | Yes. It refuses an answer on one sync, the leader's or a follower's. |
 | `a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again` also expects the write's answer. b585af9 | Yes. Both followers have synced that write, and the read must still see it. | **No.** The fixture's restart keeps what was applied, so the leader now comes back with the entry. It now also comes back without it. |
 | `damage.rs` uses one lane, and `lanes.rs` is new. 2ed5dee | Yes. It looks for every commit in one file. | For one lane. A crash while a gap is closed is now tested too. Torn commits in several lanes, and gaps in a log that has been cut, got tests later. |
-| The log may take 2 MiB a lane, not 4 MiB in all. 2ed5dee | No, though this reader first thought so. | **No.** That is 6 MiB in all. The old bound is back. |
+| The log may take 2 MiB a lane, not 4 MiB in all. 2ed5dee | No. | **No.** That is 6 MiB in all. The old bound is back. |
 | `Tail::absorb` no longer asserts that there is no gap. b585af9 | Yes. A leader that applied more than it logged leaves one. | In effect: a replica whose data ends before the gap refuses to load. A test now trips that assertion. |
 
 ## The benchmarks' bars

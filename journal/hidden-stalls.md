@@ -50,6 +50,7 @@ freed memory is too scattered to be used again. The last row also stops the chec
 `cut-off` refused three to six writes, all to its busiest groups. Half a second of requests comes back at once when a leader is found
 silent, which is 3,300, and busy groups were refused from 2,688. A node now has room for 8,192 requests, up from 4,096, and under lasting
 delay shrinks that to the same 448 as before (b8879b5). The price is a longer queue in the first moments of an overload.
+The hot groups' pool shrinks by the same factor, so its least size fell from 32 to 16 KiB, which was not measured by itself.
 
 ## What is the machine's
 
@@ -62,3 +63,5 @@ away. One such gap in a leader's gateway or applier can put that second's p99 ov
 - **A slower pace for hot groups.** At 21 MB/s in place of 23 it gave 5.8, 9.3 and 23, for 9% less of their throughput.
 - **That `peak` had become slower.** One binary gave over 1% missed just after `move-off`, at 263 µs of CPU a write, and 6.1 at 199 µs a few
   minutes later. The machine is slower for a while after so much writing, and `peak` leaves it few idle cores.
+- **That direct I/O would shorten the log's syncs.** In a bare loop on a busy disk the median was 0.20 to 0.24 ms with it or without. A sync here
+  is three requests in a row, for the data, the inode and a flush.

@@ -1,4 +1,4 @@
-# True power loss
+# Power loss
 
 `kill -9` keeps the page cache, so it proves nothing about syncs. Here the machines lost power: their
 programs died without closing a connection, and whatever had been written without a sync was dropped.

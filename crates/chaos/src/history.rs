@@ -49,7 +49,7 @@ pub(crate) enum Outcome {
     Refused(Refused),
     /// OUTCOME_UNKNOWN, a broken connection, or silence.
     Unknown,
-    /// A reply that the contract does not allow for this request.
+    /// A reply that the API does not allow for this request.
     Malformed(String),
 }
 

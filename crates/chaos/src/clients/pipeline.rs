@@ -8,7 +8,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::transport::{Channel, Endpoint};
 
 const QUEUED_REQUESTS: usize = 1 << 14;
-/// Few enough that a batch of the largest entries fits the contract's limit.
+/// Few enough that a batch of the largest entries fits the API's limit.
 const BATCH_REQUESTS: usize = 100;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 

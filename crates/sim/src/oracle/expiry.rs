@@ -1,4 +1,4 @@
-//! The one choice that the contract leaves to the ledger.
+//! The one choice that the API leaves to the ledger.
 //!
 //! Once an outcome may be forgotten, a request with that deadline or an earlier one may be refused.
 //! How soon is up to the ledger, so the oracle asks one which it refuses, and nothing else.
