@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity      format, node, store and lanes, as text; `identity.new` until the store is complete
-//! log/N/        the files of each lane of the log
+//! log/N/        the files of each lane of the log, and its receipt
 //! state/        the state store
 //! set-aside-N/  earlier contents; `setting-aside` while they are being moved
 //! ```

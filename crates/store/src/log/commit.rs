@@ -23,10 +23,10 @@ pub(crate) struct Commit {
 
 /// Heads an encoded commit, so that it can be found even among wreckage: the lane, the commit's
 /// index in it, and a checksum of both. Clients never learn the lane's id, so their data cannot forge one.
-type Label = [u8; LABEL_BYTES];
+pub(super) type Label = [u8; LABEL_BYTES];
 const LABEL_BYTES: usize = 20;
 
-fn label(lane: LaneId, index: u64) -> Label {
+pub(super) fn label(lane: LaneId, index: u64) -> Label {
     let mut label = [0; LABEL_BYTES];
     label[..8].copy_from_slice(&lane.to_le_bytes());
     label[8..16].copy_from_slice(&index.to_le_bytes());

@@ -8,6 +8,7 @@ use super::{
     commit::LaneId,
     disk::{Disk, Faults, UnreadEnd},
     inspection,
+    receipt::Receipt,
     spares::Spares,
 };
 use crate::{OpenError, error::OrFatal, files::sync_directory};
@@ -42,6 +43,7 @@ pub(super) struct Lane {
     /// In the label of each commit, so that no other lane's or store's can be taken for it.
     pub(super) id: LaneId,
     pub(super) spares: Arc<Spares>,
+    receipt: Receipt,
     /// Commits before this index are to be dropped with the next append. 0 if none are.
     cut_wanted: AtomicU64,
     /// Commits before this index have been dropped since the last purge. 0 if none have.
@@ -73,7 +75,12 @@ impl Lane {
         };
         let engine = Engine::open_with_file_system(config(path, file_bytes), Arc::new(disk))?;
         let (cut_wanted, cut_made) = Default::default();
-        let lane = Lane { engine, id, spares, cut_wanted, cut_made };
+        let (receipt, synced) = Receipt::open(path, id)?;
+        let lane = Lane { engine, id, spares, receipt, cut_wanted, cut_made };
+        if lane.last() < synced {
+            let path = path.display();
+            return Err(OpenError::damaged(format_args!("synced entries of {path} are missing")));
+        }
         if is_new {
             lane.append(1, Commit::default().encode(id, 1));
         }
@@ -109,6 +116,7 @@ impl Lane {
             batch.add_command(REGION, Command::Compact { index: cut });
         }
         self.engine.write(&mut batch, true).or_fatal("write the log");
+        self.receipt.note(index);
         self.cut_made.fetch_max(cut, Relaxed);
     }
 

@@ -5,6 +5,7 @@ mod disk;
 mod inspection;
 mod lane;
 mod queue;
+mod receipt;
 mod spares;
 mod stream;
 mod writer;

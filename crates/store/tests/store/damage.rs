@@ -12,12 +12,23 @@ use std::{
 };
 use tempfile::{TempDir, tempdir};
 
-/// A closed store whose group 1 has entries `2..=last`.
+/// A closed store whose group 1 has entries `2..=last`. A power cut has taken its receipt, so
+/// damage has to show in some other way.
 fn store_with(last: u64, bytes: usize) -> TempDir {
+    let directory = killed_store_with(last, bytes);
+    fs::remove_file(receipt(&directory)).unwrap();
+    directory
+}
+
+fn killed_store_with(last: u64, bytes: usize) -> TempDir {
     let directory = tempdir().unwrap();
     let node = Node::open_with(&directory, Options { log_lanes: 1, ..small() }).unwrap();
     (2..=last).for_each(|index| node.append(1, index, bytes));
     directory
+}
+
+fn receipt(directory: &TempDir) -> PathBuf {
+    directory.path().join("log/0/receipt")
 }
 
 fn log_files(directory: &TempDir) -> Vec<PathBuf> {
@@ -50,9 +61,11 @@ fn a_power_cut_loses_only_the_write_that_it_tears() {
             continue;
         }
         let file = files(&log, ".raftlog").pop().unwrap();
-        let before = fs::read(&file).unwrap();
+        let (before, noted) = (fs::read(&file).unwrap(), fs::read(receipt(&directory)).unwrap());
         node.append(1, last + 1, random.random_range(0..8000));
         drop(node);
+        // The sync never returned.
+        fs::write(receipt(&directory), noted).unwrap();
         if files(&log, ".raftlog").last() == Some(&file) && tear(&file, before, &mut random) {
             torn += 1;
         } else {
@@ -70,13 +83,16 @@ fn a_crash_while_changing_files_loses_nothing() {
     for spare in [vec![0; 256 << 10], oldest, vec![]] {
         let node = Node::open(&directory);
         let count = log_files(&directory).len();
+        let mut noted = Vec::new();
         while log_files(&directory).len() == count {
+            noted = fs::read(receipt(&directory)).unwrap();
             last += 1;
             node.append(1, last, 10_000);
         }
         drop(node);
         // The spare got its name, but none of what was written to it.
         fs::write(log_files(&directory).pop().unwrap(), spare).unwrap();
+        fs::write(receipt(&directory), noted).unwrap();
         last -= 1;
         assert_eq!(Node::open(&directory).recovered_tail(1).entries.len() as u64, last - 1);
     }
@@ -117,6 +133,33 @@ fn a_damaged_header_of_the_newest_file_is_reported() {
     let directory = store_with(6, 15);
     flip_byte(&log_files(&directory)[0], 0);
     assert_damaged(&directory);
+}
+
+#[test]
+fn any_damage_to_the_last_entry_is_reported_unless_the_power_failed_too() {
+    let directory = killed_store_with(6, 15);
+    let file = log_files(&directory).pop().unwrap();
+    let (contents, end) = (fs::read(&file).unwrap(), offset_of(&file, 6) + 15);
+    let start = end - (offset_of(&file, 6) - offset_of(&file, 5));
+    for offset in start..end {
+        flip_byte(&file, offset);
+        assert_damaged(&directory);
+        fs::write(&file, &contents[..offset]).unwrap();
+        assert_damaged(&directory);
+        fs::write(&file, &contents).unwrap();
+    }
+    assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 5);
+}
+
+#[test]
+fn a_damaged_receipt_condemns_nothing() {
+    let directory = killed_store_with(6, 15);
+    let noted = fs::read(receipt(&directory)).unwrap();
+    for offset in 0..noted.len() {
+        fs::write(receipt(&directory), &noted).unwrap();
+        flip_byte(&receipt(&directory), offset);
+        assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 5);
+    }
 }
 
 #[test]

@@ -125,6 +125,9 @@ fn assert_power_cuts_lose_only_what_follows_a_gap(now_and_then: impl Fn(&Path)) 
                     Ok(before) => {
                         let is_torn = tear(&file, before, &mut random);
                         torn += u64::from(is_torn);
+                        // The sync never returned.
+                        let noted = old.join(lane.file_name().unwrap()).join("receipt");
+                        fs::copy(noted, lane.join("receipt")).unwrap();
                         is_torn
                     }
                     // The commit began a new file, whose name did not last.
