@@ -59,9 +59,14 @@ impl Consensus {
         self.raft.state == StateRole::Candidate
     }
 
+    /// Whether it is asking for trial votes.
+    pub(crate) fn is_on_trial(&self) -> bool {
+        self.raft.state == StateRole::PreCandidate
+    }
+
     /// Whether it is asking for votes, real or trial.
     pub(crate) fn is_campaigning(&self) -> bool {
-        matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate)
+        self.is_on_trial() || self.is_candidate()
     }
 
     pub(crate) fn last_index(&self) -> u64 {

@@ -7,6 +7,7 @@ mod pace;
 mod receive;
 mod reconfigure;
 mod requests;
+mod support;
 
 use crate::{
     Status, Task, Turn,
@@ -24,11 +25,13 @@ use quillmark_model::{
 use quillmark_proto::{Refusal, Request};
 use requests::Requests;
 use std::mem;
+use support::Support;
 
 pub(crate) struct Member<T> {
     consensus: Consensus,
     lasting: Lasting,
     requests: Requests<T>,
+    support: Support,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
     /// The move that has been reported as done since waking.
@@ -80,6 +83,7 @@ impl Parked {
             consensus: consensus.wake(),
             lasting,
             requests: Requests::default(),
+            support: Support::default(),
             reviewing: false,
             reported: None,
         }
@@ -156,6 +160,9 @@ impl<T> Member<T> {
         } else {
             self.follow(writes, turn)
         };
+        if !self.consensus.is_on_trial() {
+            self.support = Support::default();
+        }
         self.flush(writes, turn);
         self.trim(turn);
         earliest([timer, self.requests.timer()])

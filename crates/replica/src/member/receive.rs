@@ -19,6 +19,11 @@ impl<T> Member<T> {
             Body::Canvass { trial: true, last, .. } if self.consensus.is_ahead_of(*last) => {
                 self.lasting.election.outrank(from, &self.consensus, turn);
             }
+            Body::Vote { trial: true, granted: true, .. } => {
+                let grants = self.support.add(envelope, &self.consensus, turn);
+                return grants.into_iter().for_each(|grant| self.step(grant, turn));
+            }
+            Body::Vote { trial: true, granted: false, .. } => self.support.note_refusal(turn.now),
             Body::Append { entries, .. } => {
                 let has_data = entries.iter().any(|entry| !entry.data.is_empty());
                 if has_data && turn.budget.is_behind_with_applying() {
