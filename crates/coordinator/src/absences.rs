@@ -28,6 +28,13 @@ impl Absences {
         }
     }
 
+    /// Makes the reports so far count no more towards giving up on `node`.
+    pub(crate) fn forgive(&mut self, node: NodeId) {
+        for (report, _) in self.reports.values_mut() {
+            report.overdue.retain(|&overdue| overdue != node);
+        }
+    }
+
     pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Findings {
         self.reports.retain(|_, (_, at)| now - *at <= ABSENCE_INTERVAL * MISSED_REPORTS);
         let mut findings = Findings::default();

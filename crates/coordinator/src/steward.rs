@@ -93,7 +93,13 @@ impl Steward {
                 return;
             }
             // It is answered like a confirmation, so that the reporter finds the leader.
-            Petition::Absent(_) | Petition::Confirm => None,
+            Petition::Absent(_) => None,
+            Petition::Confirm => {
+                // It has just started. Giving up on it now would throw away a disk that is back.
+                self.absences.forgive(from);
+                self.findings.overdue.retain(|&node| node != from);
+                None
+            }
             Petition::Command(command) => Some(command),
         };
         let repeated =

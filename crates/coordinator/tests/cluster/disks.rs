@@ -130,6 +130,28 @@ fn a_node_down_too_long_is_lost_and_returns_as_a_new_disk() {
 }
 
 #[test]
+fn a_node_that_returns_at_the_last_moment_is_not_lost_on_old_reports() {
+    let mut in_time = 0;
+    for tenths in 0..25 {
+        let mut cluster = Cluster::founded(5);
+        let is_lost = |it: &Cluster| {
+            it.view(2).unwrap().map().node(4).unwrap().standing == Standing::Lost
+                || !it.hosts[&4].rebuilds.is_empty()
+        };
+        cluster.kill(4);
+        cluster.run_for(REPAIR_AFTER + SECOND * tenths / 10);
+        cluster.start(4);
+        cluster.run_for(SECOND / 20);
+        if !is_lost(&cluster) {
+            in_time += 1;
+            cluster.run_for(10 * SECOND);
+            assert!(!is_lost(&cluster), "it was back {tenths} tenths of a second late");
+        }
+    }
+    assert!((1..25).contains(&in_time), "the returns must straddle the decision");
+}
+
+#[test]
 fn one_bad_link_loses_nobody() {
     let mut cluster = Cluster::founded(5);
     cluster.cuts.extend([(2, 3), (3, 2)]);
