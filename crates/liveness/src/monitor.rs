@@ -21,7 +21,7 @@ pub struct Monitor {
     gate: Arc<Gate>,
     condition: Condition,
     peers: BTreeMap<NodeId, Peer>,
-    /// For each node that has vouched in this boot, the version of its map when it did.
+    /// For each node that has vouched in this boot, the oldest map that it did so with.
     vouches: BTreeMap<NodeId, MapVersion>,
     map_version: MapVersion,
     now: Moment,
@@ -74,7 +74,7 @@ impl Monitor {
         &self.history
     }
 
-    /// Each node that has vouched for this disk in this boot, and its map's version at the time.
+    /// Each node that has vouched for this disk in this boot, and the oldest map that it did so with.
     pub fn vouches(&self) -> &BTreeMap<NodeId, MapVersion> {
         &self.vouches
     }
@@ -137,7 +137,10 @@ impl Monitor {
             return Ok(());
         };
         if heartbeat.echo.is_some() {
-            self.vouches.entry(from).or_insert(heartbeat.report.map_version);
+            // A later vouch has an older map if the peer has lost its disk, and with it perhaps the
+            // only copy of the newer one. To wait for that copy could be to wait for ever.
+            let version = heartbeat.report.map_version;
+            self.vouches.entry(from).and_modify(|at| *at = version.min(*at)).or_insert(version);
         }
         self.counter += 1;
         peer.meet(&heartbeat, self.counter, &self.gate);

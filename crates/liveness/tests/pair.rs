@@ -177,3 +177,16 @@ fn a_disk_that_the_map_does_not_name_vouches_but_is_not_admitted() {
     pair.exchange().unwrap();
     assert!(pair.admits(stamp(2, 0)));
 }
+
+#[test]
+fn a_vouch_does_not_wait_for_a_map_that_was_lost_with_its_disk() {
+    let mut pair = Pair::connected();
+    let disk = pair.monitors[1].history().disk();
+    pair.monitors[0].follow_map(9, &[(2, Some(disk))].into());
+    pair.restart(2, 0);
+    pair.run(3);
+    assert_eq!(pair.monitors[1].vouches()[&1], 9);
+    pair.monitors[0] = start(1, History::new(DiskId(9), BootId(7)), 0, pair.now);
+    pair.run(3);
+    assert_eq!(pair.monitors[1].vouches()[&1], 1);
+}
