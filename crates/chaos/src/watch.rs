@@ -113,13 +113,14 @@ async fn question(
     let active = |replica: &ReplicaStatus| !matches!(replica.role(), Role::Removed | Role::Absent);
     let sighting = |replica| Sighting { node: id, sent, ended, replica };
     let sightings: Vec<_> = status.described.into_iter().filter(active).map(sighting).collect();
-    sightings.iter().for_each(|sighting| identify(run, sighting));
+    sightings.iter().for_each(|sighting| identify(run, sighting, status.map_version));
     Some(sightings)
 }
 
 /// Maps alone cannot tell a group that came back before its removal was reported from one that never left.
-fn identify(run: &Run, sighting @ Sighting { node, sent, replica, .. }: &Sighting) {
-    let map = run.routing.map();
+fn identify(run: &Run, sighting @ Sighting { node, sent, replica, .. }: &Sighting, version: u64) {
+    // A map older than the node's own bears nothing out.
+    let map = Some(run.routing.map()).filter(|map| map.version >= version).unwrap_or_default();
     let identity = run.removals.lock().identify(replica.group, *node, replica.replica, *sent, &map);
     match identity {
         Identity::Removed => {

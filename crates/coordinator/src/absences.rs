@@ -4,14 +4,18 @@ use crate::{note::Absent, petitioner::ABSENCE_INTERVAL};
 use quillmark_model::{Moment, NodeId};
 use quillmark_placement::Map;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A report counts until this many of its successors have failed to arrive.
 const MISSED_REPORTS: u32 = 3;
+/// A node that crashes as fast as it starts must still be given up on.
+const FORGIVENESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The latest report of each node that misses a neighbour.
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
     reports: BTreeMap<NodeId, (Absent, Moment)>,
+    forgiven: BTreeMap<NodeId, Moment>,
 }
 
 /// What most of a node's live neighbours agree on. One node with a bad link condemns nobody.
@@ -28,11 +32,17 @@ impl Absences {
         }
     }
 
-    /// Makes the reports so far count no more towards giving up on `node`.
-    pub(crate) fn forgive(&mut self, node: NodeId) {
+    /// Makes the reports so far count no more towards giving up on `node`. Returns whether it did.
+    pub(crate) fn forgive(&mut self, node: NodeId, now: Moment) -> bool {
+        self.forgiven.retain(|_, at| now - *at < FORGIVENESS_INTERVAL);
+        if self.forgiven.contains_key(&node) {
+            return false;
+        }
+        self.forgiven.insert(node, now);
         for (report, _) in self.reports.values_mut() {
             report.overdue.retain(|&overdue| overdue != node);
         }
+        true
     }
 
     pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Findings {

@@ -96,8 +96,9 @@ impl Steward {
             Petition::Absent(_) => None,
             Petition::Confirm => {
                 // It has just started. Giving up on it now would throw away a disk that is back.
-                self.absences.forgive(from);
-                self.findings.overdue.retain(|&node| node != from);
+                if self.absences.forgive(from, desk.now) {
+                    self.findings.overdue.retain(|&node| node != from);
+                }
                 None
             }
             Petition::Command(command) => Some(command),

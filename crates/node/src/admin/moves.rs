@@ -18,8 +18,8 @@ const RETRY: Duration = Duration::from_millis(200);
 
 pub(crate) async fn start(node: &Arc<Node>, request: MoveRequest) -> Result<Removals, Status> {
     let MoveRequest { groups, from, to, move_id } = request;
-    // The gateway has refused any id that is neither empty nor whole.
-    let move_id = move_id[..].try_into().ok();
+    // It is empty or whole. Even a caller without one needs one, because `record` retries.
+    let move_id = Some(move_id[..].try_into().unwrap_or_else(|_| rand::random()));
     let Committed { outcome, version } =
         record(node, Command::Move { groups, from, to, move_id }).await?;
     let Outcome::Moving(pending) = outcome else {

@@ -8,7 +8,8 @@ use crate::{Turn, consensus::Consensus};
 use quillmark_model::{Envelope, Moment, ReplicaId};
 use std::{mem, time::Duration};
 
-/// A voter may be present and yet be unable to answer, or to win. After this a majority will do.
+/// A voter may be present and yet be unable to answer, or to win. After this, the next
+/// attempt needs only a majority.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]

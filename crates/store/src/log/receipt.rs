@@ -21,7 +21,7 @@ pub(super) struct Receipt {
 }
 
 impl Receipt {
-    /// Also returns the index that it shows. That is 0 if it is new or unreadable.
+    /// Also returns the index that it shows. That is 0 if it is new or garbled.
     pub(super) fn open(directory: &Path, lane: LaneId) -> io::Result<(Receipt, u64)> {
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).open(directory.join(NAME))?;

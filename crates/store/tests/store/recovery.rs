@@ -124,7 +124,7 @@ fn crash_often(seed: u64) {
     }
     model.check(&Node::open(&directory));
     assert!(
-        !directory.path().join("log/0000000000000001.raftlog").exists(),
+        !directory.path().join("log/0/0000000000000001.raftlog").exists(),
         "the log was never cut"
     );
 }
