@@ -11,6 +11,7 @@ Figures are as measured at the commits named, not kept up to date.
 - [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
 - [client.md](client.md): one task for a lane, and how a client notices a silent leader.
 - [independent-check.md](independent-check.md): the promises, checked four times under faults, by other recorders and checkers.
+- [forgotten-writes.md](forgotten-writes.md): how one flipped bit lost an acknowledged write, two cures, and what is left.
 - [founding-crowd.md](founding-crowd.md): how 2,000 nodes drowned their founder, and the cure.
 - [compaction-debt.md](compaction-debt.md): two collapses under bulk data, and what still stalls the disk.
 - [heavy-work.md](heavy-work.md): pacing hot groups and chores where they start, and a governor.
@@ -18,6 +19,7 @@ Figures are as measured at the commits named, not kept up to date.
 - [idle-replicas.md](idle-replicas.md): parking, entries in memory, and a group that outran its snapshot.
 - [liveness.md](liveness.md): heartbeats between nodes and paced reviews, in place of ticks.
 - [log-stream.md](log-stream.md): one log stream with checkpoints, not a region for each replica.
+- [many-calls.md](many-calls.md): 2,000 removals in 2,000 calls, and a planner that stalled for seconds.
 - [memory-and-disk.md](memory-and-disk.md): page tables, and the stall that comes from freeing space.
 - [old-disks.md](old-disks.md): how a wiped or rolled-back disk is caught, and when it is not.
 - [overlapping-syncs.md](overlapping-syncs.md): three lanes in the log, answering on any two syncs, and mail in batches.

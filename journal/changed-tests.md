@@ -56,11 +56,18 @@ ones. But the record held no ids, so **that is not proved.**
 | The change | A second reader's verdict |
 |---|---|
 | Excuse a node that the map wants just after the report (276014b, taken back in 1d1768e) | **Looser:** a false acknowledgement would pass. And it still had the race. |
-| `Removed` and `ReplicaStatus` carry the replica's id. A greater id excuses a role, and the old one is reported at once (cbdcebc) | As strict, and stricter in that last respect. |
+| `Removed` and `ReplicaStatus` carry the replica's id. A greater id excuses a role, and the old one is reported at once (cbdcebc) | Approved at first. A third reader showed it **looser**: it believed the node's ids, and two planted bugs that lied about them passed. |
+| Ids are kept and asked for throughout the run, and a repeated move reports a bound (a45c8d7) | Stricter: a planted late return of an old replica now fails. The two lies still passed. |
+| A new id counts only if the map bears it out, and none from before the move does (60136b3, 667fe12) | As strict as before there were ids, by a fourth reader, once a stale map no longer counted. |
 
-Two gaps remain, both on the strict side. A move that is asked for again may no longer know the id, and a new replica may come and go
-without being asked for its own. Once a removal has been excused its id is forgotten, so a still later return of the old replica would pass, as it always would have.
+One gap remains, on the strict side: a new replica may come and go without being asked for its id, which would raise the alarm again.
 
-With the ids, the same seed passed 20 minutes, with 385 faults and 7,146 removals, and three runs of 12 minutes with only `retire`, `add`,
-`isolate` and `drain` passed too. No role was seen under an old id. Thirty returns were seen under a new one before any map had
-excused them. **The full 30 minutes have not been run again.**
+The same seed then passed the full 30 minutes at 2ec88a2, pinned to 8 cores of a larger machine, with 528 faults and 9,563 removals. No role was seen
+under an old id. Three returns were seen under a new one before any map had excused them, which is the race that I had suspected.
+
+## With the log's receipts
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| Three tests of torn writes also put the lane's [receipt](forgotten-writes.md) back. 33d4468 | Yes, now. They tore a write whose sync had returned, which is damage. | Yes, by a second reader. The tests of damage delete the receipt, so the older checks are still tried alone. |
+| `crash_often` looks for the first log file in its lane. 667fe12 | Yes. Since there were lanes, it could not fail. | Stricter. |

@@ -65,3 +65,7 @@ away. One such gap in a leader's gateway or applier can put that second's p99 ov
   minutes later. The machine is slower for a while after so much writing, and `peak` leaves it few idle cores.
 - **That direct I/O would shorten the log's syncs.** In a bare loop on a busy disk the median was 0.20 to 0.24 ms with it or without. A sync here
   is three requests in a row, for the data, the inode and a flush.
+- **That compaction should have the idle class of I/O.** Switching every 2 s within one run, the median p99 was 5.7 with it and 6.0 without in `storm`, and
+  6.3 and 7.0 in `move-off`. But that `storm` had stalls of 200 ms and missed 5,333 writes, which none of the next four did.
+- **That the moves had become slower** since 04462ef. Alternating, `move-off` gave 7.5 and 19 there, and 9.2 and 27 at af761bf. Three of the four stalled
+  just after the disk had passed 700 MB/s.

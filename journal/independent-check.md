@@ -153,3 +153,19 @@ the floods were answered over 1 s past their deadline, paused nodes included. Tw
 that [changed-tests.md](changed-tests.md#two-long-runs-of-chaos) goes into.
 
 **Not checked:** latency, damaged or full disks, votes, `release`, and the refusal of large writes, which never came about.
+
+## Damaged and full disks, votes, and `release`
+
+A new checker took up what the others had left out, at 2ec88a2, on one machine with 4 nodes and 48 groups. Two runs recorded 2.9 million attempts and 1.2 million
+acknowledged writes. It named 23 of 23 planted lies.
+
+| Promise | Seen | Broken |
+|---|---|---|
+| Damage gives no wrong answer | 146 trials of 73 kinds, and 72 staged at the log's last commit | **37 writes lost.** [See here.](forgotten-writes.md) |
+| A full disk loses nothing | 48 episodes, 28 of them on every node | 0 |
+| A removed replica never votes | 17,144 requests to sides that needed its vote | 0 |
+| A removed replica never serves | 3,674 removals, 48,387 requests | 0 |
+| `release` frees only that node, and no minority | 65,925 requests that had to go unserved | 0 |
+| A large write that is refused never runs, and small ones go on | 33,835 refusals, with compaction stalled from outside | 0 |
+
+Also, a flipped digit in `identity` is taken for another node or format, and a start on a full disk exits with 1. The manual now says both.

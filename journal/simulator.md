@@ -63,6 +63,8 @@ faults and 740,642 acknowledged removals. They had passed on 58fab04 too. The la
 there all along, and came to light when a change of timing sent the same seeds down other paths. So
 there are probably more of their kind, at about one in 50,000 seeds.
 
+There were: [two more](forgotten-writes.md#two-more-from-the-simulator) showed after the next such change. On 667fe12, seeds 0 to 299,999 pass.
+
 ## Planted bugs
 
 Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74. With several threads, another seed may fail first.
