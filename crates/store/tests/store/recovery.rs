@@ -113,7 +113,9 @@ fn crash_often(seed: u64) {
     let (groups, values, witnesses) = Default::default();
     let mut model =
         Model { random: StdRng::seed_from_u64(seed), groups, values, witnesses, syncs: 0 };
-    for _ in 0..10 {
+    // A cut is made in the background, and a crash can come first. So it goes on until one was made.
+    let is_cut = || !directory.path().join("log/0/0000000000000001.raftlog").exists();
+    for _ in (0..200).take_while(|&round| round < 10 || !is_cut()) {
         let node = Node::open(&directory);
         model.check(&node);
         (0..model.random.random_range(0..400)).for_each(|_| model.step(&node));
@@ -123,10 +125,7 @@ fn crash_often(seed: u64) {
         (0..model.random.random_range(0..200)).for_each(|_| model.step(&node));
     }
     model.check(&Node::open(&directory));
-    assert!(
-        !directory.path().join("log/0/0000000000000001.raftlog").exists(),
-        "the log was never cut"
-    );
+    assert!(is_cut(), "the log was never cut");
 }
 
 #[test]
