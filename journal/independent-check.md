@@ -168,4 +168,5 @@ acknowledged writes. It named 23 of 23 planted lies.
 | `release` frees only that node, and no minority | 65,925 requests that had to go unserved | 0 |
 | A large write that is refused never runs, and small ones go on | 33,835 refusals, with compaction stalled from outside | 0 |
 
-Also, a flipped digit in `identity` is taken for another node or format, and a start on a full disk exits with 1. The manual now says both.
+Also, a flipped digit in `identity` was taken for another node or format, so that file now has a checksum. A start on a full disk exits with 1, as the
+manual now says.

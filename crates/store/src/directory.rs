@@ -1,7 +1,7 @@
 //! The data directory: its lock, its identity, and starting over.
 //!
 //! ```text
-//! identity      format, node, store and lanes, as text; `identity.new` until the store is complete
+//! identity      format, node, store, lanes and a checksum; `identity.new` until the store is complete
 //! log/N/        the files of each lane of the log, and its receipt
 //! state/        the state store
 //! set-aside-N/  earlier contents; `setting-aside` while they are being moved
@@ -22,6 +22,7 @@ use std::{
 const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
+const CHECKSUM: &str = "checksum ";
 const LOG: &str = "log";
 const STATE: &str = "state";
 const SETTING_ASIDE: &str = "setting-aside";
@@ -137,7 +138,8 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     let store: StoreId = rand::random();
     let mut file = File::create(path.join(NEW_IDENTITY))?;
     let Options { node, log_lanes, .. } = options;
-    write!(file, "quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {log_lanes}\n")?;
+    let fields = format!("quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {log_lanes}\n");
+    writeln!(file, "{fields}{CHECKSUM}{}", crc32fast::hash(fields.as_bytes()))?;
     file.sync_all()?;
     sync_directory(path)?;
     fs::create_dir(path.join(LOG))?;
@@ -147,6 +149,12 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
 /// The store, and how many lanes its log has.
 fn identify(path: &Path, node: NodeId) -> Result<(StoreId, u64), OpenError> {
     let text = String::from_utf8_lossy(&fs::read(path.join(IDENTITY))?).into_owned();
+    // First, or a damaged digit would pass for another format or node. Older files have none.
+    if let Some((fields, checksum)) = text.split_once(CHECKSUM)
+        && checksum.trim_end().parse() != Ok(crc32fast::hash(fields.as_bytes()))
+    {
+        return Err(OpenError::damaged("its identity file fails its checksum"));
+    }
     match field(&text, "quillmark ")? {
         FORMAT => {}
         found => return Err(OpenError::UnknownFormat { found }),

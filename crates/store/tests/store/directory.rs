@@ -21,6 +21,20 @@ fn refuses_a_directory_that_is_not_its_to_use() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_identity_is_damage_and_not_another_node_or_format() {
+    let directory = tempdir().unwrap();
+    drop(Node::open(&directory));
+    let path = directory.path().join("identity");
+    let sound = fs::read(&path).unwrap();
+    for offset in 0..memchr::memmem::find(&sound, b"checksum").unwrap() {
+        let mut damaged = sound.clone();
+        damaged[offset] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        assert_damaged(&directory);
+    }
+}
+
+#[test]
 fn a_first_start_that_was_cut_short_begins_again() {
     let directory = tempdir().unwrap();
     drop(Node::open(&directory));
