@@ -39,3 +39,26 @@ And at the end, with the whole `storm` for the newer commit. Other scenarios ran
 | 4 | af761bf | 4.6 | 5.1 | 6.4 | 6.5 | 61,265 | 225 µs |
 | 5 | 4912a61 | inf | inf | inf | inf | 339 | 837 µs |
 | 6 | af761bf | 4.5 | 5.7 | 6.7 | 6.1 | 61,248 | 223 µs |
+
+The final node, with `--short` for both. The baseline's own cost shows that this host was slower.
+
+| Run | Commit | Stressed p99, ms: calm | Hot | Wave | Cleanup | Hot served/s, wave | CPU a write |
+|---|---|---|---|---|---|---|---|
+| 1 | 4912a61 | inf | inf | inf | inf | 39 | 984 µs |
+| 2 | a6a254e | 5.7 | **10.1** | 9.9 | 8.7 | 57,245 | 252 µs |
+| 3 | 4912a61 | inf | inf | inf | inf | 688 | 945 µs |
+| 4 | a6a254e | 5.4 | 8.6 | 8.6 | 7.4 | 60,578 | 244 µs |
+| 5 | 4912a61 | inf | inf | inf | inf | 310 | 908 µs |
+| 6 | a6a254e | 5.3 | 5.8 | 8.7 | 7.0 | 58,669 | 245 µs |
+
+That is worse than af761bf had done, so I alternated those two as well. That machine's host was crowded for four of the runs, and both commits missed the
+10 ms in them. The last pair shows no difference, and nor did two pairs on the Xeon: 5.6 and 5.2 in the wave for af761bf, 5.8 and 5.0 for 667fe12.
+
+| Run | Commit | Stressed p99, ms: calm | Hot | Wave | Cleanup | Seconds that the cores waited for the host |
+|---|---|---|---|---|---|---|
+| 1 | af761bf | 35 | 122 | 324 | 16 | 626 |
+| 2 | a6a254e | 15 | 8.1 | **18** | **21** | 374 |
+| 3 | af761bf | 24 | 14 | 44 | 25 | 541 |
+| 4 | a6a254e | 6.5 | 9.0 | **13** | **19** | 238 |
+| 5 | af761bf | 6.9 | 6.6 | 7.6 | 6.4 | 22 |
+| 6 | a6a254e | 4.6 | 5.3 | 7.5 | 6.7 | 1 |

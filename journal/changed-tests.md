@@ -64,6 +64,7 @@ One gap remains, on the strict side: a new replica may come and go without being
 
 The same seed then passed the full 30 minutes at 2ec88a2, pinned to 8 cores of a larger machine, with 528 faults and 9,563 removals. No role was seen
 under an old id. Three returns were seen under a new one before any map had excused them, which is the race that I had suspected.
+It passed again after each later change to the node: at 667fe12 with 551 faults and 10,580 removals, and at a6a254e with 548 and 10,191.
 
 ## With the log's receipts
 
@@ -71,3 +72,4 @@ under an old id. Three returns were seen under a new one before any map had excu
 |---|---|---|
 | Three tests of torn writes also put the lane's [receipt](forgotten-writes.md) back. 33d4468 | Yes, now. They tore a write whose sync had returned, which is damage. | Yes, by a second reader. The tests of damage delete the receipt, so the older checks are still tried alone. |
 | `crash_often` looks for the first log file in its lane. 667fe12 | Yes. Since there were lanes, it could not fail. | Stricter. |
+| It then failed once, and now goes on until that file is gone. f1cdbc6 | Yes, by a second reader. A cut is made in the background, and a crash may come first. | Its first ten rounds are the same. The cut may now take 200 rounds, which is looser than 667fe12, and was accepted. |

@@ -1,6 +1,6 @@
 # One flipped bit lost an acknowledged write
 
-**The problem.** The sixth [independent check](independent-check.md) was the first to damage disks. It cut one follower off, had a write
+**The problem.** The first [independent check](independent-check.md) to damage disks cut one follower off, had a write
 acknowledged by the other two, killed the leader at once, and flipped a bit in that commit. The write was lost in 19 of 24 trials on an idle cluster,
 in 17 of 48 under load, and once in 146 trials of damage that had not been staged for it.
 

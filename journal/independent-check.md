@@ -170,3 +170,27 @@ acknowledged writes. It named 23 of 23 planted lies.
 
 Also, a flipped digit in `identity` was taken for another node or format, so that file now has a checksum. A start on a full disk exits with 1, as the
 manual now says.
+
+## On the final node
+
+Two more checkers each ran that suite again unchanged, and then cut the power of five 2-core virtual machines under load. The first run of the suite still
+failed on `identity`, which was then mended, so everything was done once more.
+
+| | 667fe12 | a6a254e |
+|---|---|---|
+| The suite: writes acknowledged; lost | 598,169; 0 | 590,804; 0 |
+| Power cuts; those of every node | 36; 19 | 30; 11 |
+| Partitions; pauses; wipes; old disks | 7; 2; 1; 1 | 4; 2; 4; 1 |
+| Waves of 1,200 calls to `Move`, each with a cut | 5 | 3 |
+| Writes acknowledged; reads | 799,017; 425,371 | 517,692; 270,099 |
+| Writes resent; only refused; late | 195,993; 360,869; 25,458 | 137,020; 229,090; 17,199 |
+| Removals; requests to those replicas | 10,685; 183,288 | 6,328; 107,636 |
+| Violations; sound disks set aside | 0; 0 | 0; 0 |
+| Planted lies caught | 22 of 22 | 22 of 22 |
+
+1. **Once, 166 groups with a connected majority took no write for 4 to 16 s** after a restart of every node. One of their members was being rebuilt and
+   another had lately been cut off. That one may have needed snapshots, which queue with the rebuild's. It is not explained, and did not recur.
+2. **A receipt was empty after each staged power cut,** so it was no help there. The six writes that were damaged in that way all survived. To test that a
+   receipt condemns no sound disk, later runs flushed it every 2 ms.
+
+**Not checked:** latency, full scale, torn blocks, clock jumps, growing and retiring. Damaged and full disks and votes were checked only on one machine.
