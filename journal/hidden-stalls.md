@@ -68,4 +68,4 @@ away. One such gap in a leader's gateway or applier can put that second's p99 ov
 - **That compaction should have the idle class of I/O.** Switching every 2 s within one run, the median p99 was 5.7 with it and 6.0 without in `storm`, and
   6.3 and 7.0 in `move-off`. But that `storm` had stalls of 200 ms and missed 5,333 writes, which none of the next four did.
 - **That the moves had become slower** since 04462ef. Alternating, `move-off` gave 7.5 and 19 there, and 9.2 and 27 at af761bf. Three of the four stalled
-  just after the disk had passed 700 MB/s.
+  just after the disk had passed 700 MB/s. The fourth, at 04462ef, had 84 needless elections, which seem to have begun while the groups were filled.

@@ -21,7 +21,8 @@ pub(super) struct Support {
 }
 
 impl Support {
-    /// A voter has a better log. However late it said so, it gets its time to win, but only once.
+    /// A voter has a better log. Unless a majority has been counted already, it gets its time to
+    /// win, but only once.
     pub(super) fn note_refusal(&mut self, now: Moment) {
         if !mem::replace(&mut self.was_refused, true) {
             self.since = Some(now);
