@@ -181,8 +181,7 @@ impl Petitioner {
         // A disk outside the map admits no neighbour, and so misses them all.
         map.node(self.node).filter(|own| own.disk == monitor.history().disk())?;
         let absent_for = |period| {
-            let counts = |node: &NodeId| map.node(*node).is_some_and(|it| !it.standing.is_gone());
-            monitor.absent_for(period).filter(counts).collect::<Vec<_>>()
+            monitor.absent_for(period).filter(|&node| map.is_in_cluster(node)).collect::<Vec<_>>()
         };
         let down = absent_for(ABSENCE_INTERVAL.min(self.repair_after));
         let overdue = absent_for(self.repair_after);

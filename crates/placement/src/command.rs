@@ -118,14 +118,6 @@ impl Removal {
     }
 }
 
-impl Map {
-    /// Whether removals from `node` wait until it says that it enforces them. One that is retired or
-    /// given up on may never say so, and its replicas can gather no majority.
-    pub fn awaits_word_of(&self, node: NodeId) -> bool {
-        self.node(node).is_some_and(|record| !record.standing.is_gone())
-    }
-}
-
 /// Why a command changed nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]

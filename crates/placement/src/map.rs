@@ -80,6 +80,11 @@ impl Map {
         self.nodes.get(&node)
     }
 
+    /// Whether `node` was admitted, and is neither retired nor given up on.
+    pub fn is_in_cluster(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|record| !record.standing.is_gone())
+    }
+
     /// Where a data group, or the [`DIRECTORY`], belongs.
     pub fn assignment(&self, group: GroupId) -> Option<&Assignment> {
         if group == DIRECTORY {

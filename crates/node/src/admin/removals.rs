@@ -141,7 +141,8 @@ struct Source {
 impl Source {
     /// The version up to which it can never again act on a removed replica. 0 if it does not say.
     async fn enforced_version(&mut self, node: &Node, map: &Map) -> MapVersion {
-        if !map.awaits_word_of(self.id) {
+        // A node that is retired or given up on may never say, and its replicas gather no majority.
+        if !map.is_in_cluster(self.id) {
             return map.version();
         }
         let answer = timeout(ANSWER_LIMIT, self.ask(node)).await.ok().flatten();

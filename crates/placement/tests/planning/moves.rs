@@ -118,9 +118,9 @@ fn a_removal_is_gone_once_its_move_is_done_and_called_off_if_its_target_is_lost(
     assert_eq!(done.progress(&cluster.map), Progress::Gone);
 
     cluster.run(moving(&[1], 1, 4)).unwrap();
-    assert!(cluster.map.awaits_word_of(4));
+    assert!(cluster.map.is_in_cluster(4));
     cluster.run(Command::Lose(4)).unwrap();
-    assert!(!cluster.map.awaits_word_of(4));
+    assert!(!cluster.map.is_in_cluster(4));
     cluster.settle();
     assert_eq!(lost.progress(&cluster.map), Progress::CalledOff);
     assert_eq!(done.progress(&cluster.map), Progress::Gone, "a successor is another replica");
