@@ -1,6 +1,8 @@
 use crate::cluster::{Cluster, nodes_of};
 use quillmark_model::{GroupId, NodeId, ReplicaId};
-use quillmark_placement::{Command, MOST_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal};
+use quillmark_placement::{
+    Change, Command, MOST_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal,
+};
 use std::time::Duration;
 
 /// Groups 0 to 99 are on nodes 1, 2 and 3, in that order.
@@ -106,6 +108,23 @@ fn many_small_moves_in_one_edit_are_spread_like_a_large_one() {
     let answers = cluster.run_all(&commands);
     assert_eq!(answers.iter().filter(|answer| answer.is_err()).count(), 1);
     assert!(cluster.map.loads().values().skip(1).all(|load| (200..=400).contains(&load.arriving)));
+}
+
+#[test]
+fn the_planner_chooses_knowing_every_earlier_command_of_the_edit() {
+    let targets = |between: &[Command]| {
+        let mut cluster = five_nodes();
+        let commands = [&[moving(&[0], 1, 0)], between, &[moving(&[1], 1, 0)]].concat();
+        let answers = cluster.run_all(&commands);
+        assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+        [0, 1].map(|group| nodes_of(cluster.map.assignment(group).unwrap())[0])
+    };
+    assert_eq!(targets(&[]), [4, 5]);
+    for against_five in
+        [moving(&[2, 3], 1, 5), Change::Drain(5).into(), Change::Retire(5).into(), Command::Lose(5)]
+    {
+        assert_eq!(targets(&[against_five]), [4, 4]);
+    }
 }
 
 #[test]
