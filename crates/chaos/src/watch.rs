@@ -62,32 +62,58 @@ async fn watch_node(
     let mut random = SmallRng::seed_from_u64(run.seed ^ u64::from(id));
     let mut sightings = Vec::new();
     while *going.borrow() {
-        let mut removed: Vec<_> = run.removals.lock().standing().filter(|it| it.1 == id).collect();
-        removed.sort_by_key(|&(_, _, acknowledged)| -acknowledged);
-        let mut sample = |size: usize| -> Vec<u64> {
-            let groups = removed.iter().map(|&(group, ..)| group);
-            let others = groups.clone().skip(size).choose_multiple(&mut random, size);
-            groups.take(size).chain(others).collect()
-        };
-        let reads = join_all(sample(READ).into_iter().map(|group| read(&run, id, group)));
-        let mut standing = sample(DESCRIBED);
-        // Such a group may be back by right, and only its id can show that before it leaves again.
-        let map = run.routing.map();
-        let groups = removed.iter().map(|&(group, ..)| group);
-        let contradicted =
-            groups.filter(|group| holders(&map, *group).contains(&id) && !standing.contains(group));
-        standing.extend(contradicted.choose_multiple(&mut random, DESCRIBED));
-        let lapsed = run.removals.lock().lapsed(id).choose_multiple(&mut random, DESCRIBED);
-        let (seen, _judged, ..) = tokio::join!(
-            question(&run, id, standing, "roles asked of removed replicas"),
-            // Most of these have a role by right, so they are judged by their ids alone.
-            question(&run, id, lapsed, "ids asked after a removal had lapsed"),
-            reads,
-            tokio::time::sleep(INTERVAL)
-        );
-        sightings.extend(seen.into_iter().flatten());
+        let round = Round::choose(&run, id, &mut random);
+        sightings.extend(round.ask(&run, id).await);
     }
     sightings
+}
+
+/// The groups that a node is asked about at one time. All were removed from it.
+struct Round {
+    to_read: Vec<u64>,
+    standing: Vec<u64>,
+    lapsed: Vec<u64>,
+}
+
+impl Round {
+    fn choose(run: &Run, id: u32, random: &mut SmallRng) -> Round {
+        let removed = removed_latest_first(run, id);
+        let to_read = latest_and_others(&removed, READ, random);
+        let mut standing = latest_and_others(&removed, DESCRIBED, random);
+        // Such a group may be back by right, and only its id can show that before it leaves again.
+        let map = run.routing.map();
+        let contradicted = removed
+            .into_iter()
+            .filter(|group| holders(&map, *group).contains(&id) && !standing.contains(group));
+        standing.extend(contradicted.choose_multiple(random, DESCRIBED));
+        let lapsed = run.removals.lock().lapsed(id).choose_multiple(random, DESCRIBED);
+        Round { to_read, standing, lapsed }
+    }
+
+    /// Asks everything at once, and takes at least [`INTERVAL`].
+    async fn ask(self, run: &Run, id: u32) -> Vec<Sighting> {
+        let (seen, _judged, ..) = tokio::join!(
+            question(run, id, self.standing, "roles asked of removed replicas"),
+            // Most of these have a role by right, so they are judged by their ids alone.
+            question(run, id, self.lapsed, "ids asked after a removal had lapsed"),
+            join_all(self.to_read.into_iter().map(|group| read(run, id, group))),
+            tokio::time::sleep(INTERVAL)
+        );
+        seen.unwrap_or_default()
+    }
+}
+
+/// The groups whose removal from `node` stands.
+fn removed_latest_first(run: &Run, node: u32) -> Vec<u64> {
+    let mut removed: Vec<_> = run.removals.lock().standing().filter(|it| it.1 == node).collect();
+    removed.sort_by_key(|&(_, _, acknowledged)| -acknowledged);
+    removed.into_iter().map(|(group, ..)| group).collect()
+}
+
+/// The first `size` of `groups`, and as many of the rest at random.
+fn latest_and_others(groups: &[u64], size: usize, random: &mut SmallRng) -> Vec<u64> {
+    let others = groups.iter().skip(size).choose_multiple(random, size);
+    groups.iter().take(size).chain(others).copied().collect()
 }
 
 async fn read(run: &Run, node: u32, group: u64) {
