@@ -65,8 +65,9 @@ impl Backend for FakeNode {
         Inspection { id: 1, nodes: vec![node], ..Inspection::default() }
     }
 
-    async fn start_move(&self, request: MoveRequest) -> Result<Removals, Status> {
-        Ok(stream::iter([Ok(Removed { groups: request.groups, ..Removed::default() })]).boxed())
+    /// The call stays open until its caller leaves.
+    async fn start_move(&self, _: MoveRequest) -> Result<Removals, Status> {
+        Ok(stream::pending().boxed())
     }
 
     async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {

@@ -1,9 +1,13 @@
-//! Health, metrics, reflection and roles.
+//! Health, metrics, reflection, roles and the limit on commands.
 
 use crate::{execute::execute, harness::*};
+use futures::future::try_join_all;
 use quillmark_gateway::Options;
 use quillmark_proto::{
-    admin_client::AdminClient, cluster_client::ClusterClient, refusal::Reason::Denied, *,
+    admin_client::AdminClient,
+    cluster_client::ClusterClient,
+    refusal::Reason::{Busy, Denied},
+    *,
 };
 use quillmark_tls::{Authority, Identity, Role};
 use std::{path::Path, sync::atomic::Ordering::Relaxed};
@@ -11,7 +15,10 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{
+    Status, Streaming,
+    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
+};
 use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
 };
@@ -77,6 +84,32 @@ async fn reflection_lists_the_services() {
     for service in ["v1.Ledger", "v1.Cluster", "v1.Admin", "v1.Health"] {
         assert!(listed.contains(service), "{listed}");
     }
+}
+
+/// Starts `count` moves on a connection of their own. Each is open until it is dropped.
+async fn open_moves(port: &Port, count: usize) -> Result<Vec<Streaming<Removed>>, Status> {
+    let mut cluster = ClusterClient::new(port.channel());
+    let mut moves = Vec::new();
+    for _ in 0..count {
+        moves.push(cluster.r#move(MoveRequest::default()).await?.into_inner());
+    }
+    Ok(moves)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn commands_beyond_the_limit_are_busy_until_one_ends() {
+    let port = Port::open().await;
+    let connections = (0..32).map(|_| open_moves(&port, 16_384 / 32));
+    let mut open = soon(try_join_all(connections)).await.unwrap();
+
+    let mut admin = AdminClient::new(port.channel());
+    assert_eq!(refusal(soon(open_moves(&port, 1)).await), Some(Busy));
+    assert_eq!(refusal(soon(admin.change(ChangeRequest::default())).await), Some(Busy));
+    soon(admin.inspect(InspectRequest {})).await.expect("a question is no command");
+
+    open[0].pop();
+    soon(async { while admin.change(ChangeRequest::default()).await.is_err() {} }).await;
+    soon(open_moves(&port, 1)).await.expect("the change gave its room back");
 }
 
 async fn secure_port(certificates: &Path, node: u32) -> Port {
