@@ -84,3 +84,26 @@ impl Absences {
         neighbours
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_node_is_forgiven_once_in_ten_seconds() {
+        let mut absences = Absences::default();
+        let mut forgive = |node, millis| {
+            let now = Moment(0) + Duration::from_millis(millis);
+            let report = Absent { version: 1, down: vec![node], overdue: vec![node] };
+            absences.reports.insert(1, (report, now));
+            let forgiven = absences.forgive(node, now);
+            assert_eq!(absences.reports[&1].0.overdue.is_empty(), forgiven);
+            forgiven
+        };
+        assert!(forgive(4, 0));
+        assert!(forgive(5, 1), "another node's start is no reason to refuse");
+        assert!(!forgive(4, 9_999));
+        assert!(forgive(4, 10_000), "a refusal does not make the wait longer");
+        assert!(!forgive(4, 19_999));
+    }
+}

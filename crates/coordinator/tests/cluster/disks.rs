@@ -152,6 +152,21 @@ fn a_node_that_returns_at_the_last_moment_is_not_lost_on_old_reports() {
 }
 
 #[test]
+fn a_node_that_crashes_as_fast_as_it_starts_is_still_lost() {
+    let mut cluster = Cluster::founded(5);
+    cluster.kill(4);
+    cluster.run_for(REPAIR_AFTER - SECOND);
+    // Only the directory's leader hears of its starts, so its other neighbours go on missing it.
+    cluster.cuts.extend([2, 3, 5].map(|neighbour| (4, neighbour)));
+    let deadline = cluster.now + 6 * SECOND;
+    while cluster.view(2).unwrap().map().is_in_cluster(4) {
+        assert!(cluster.now < deadline, "it was forgiven at every start");
+        cluster.start(4);
+        cluster.run_for(SECOND / 50);
+    }
+}
+
+#[test]
 fn one_bad_link_loses_nobody() {
     let mut cluster = Cluster::founded(5);
     cluster.cuts.extend([(2, 3), (3, 2)]);
