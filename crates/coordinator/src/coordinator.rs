@@ -7,6 +7,7 @@ use crate::{
     Action, CommandError, Counts, Event, RebuildReason, Settings, StartError, View,
     addresses::Addresses,
     errands::Errands,
+    floors::{Asker, Teller},
     founding::Unfounded,
     gossip::Gossip,
     identity::{self, Identity},
@@ -36,13 +37,15 @@ pub struct Coordinator {
     addresses: Addresses,
     /// Present until a map is known.
     unfounded: Option<Unfounded>,
+    /// Present if the disk has a past, until an operator answers for it.
+    asker: Option<Asker>,
+    teller: Teller,
     gossip: Gossip,
     petitioner: Petitioner,
     steward: Steward,
     publisher: Publisher,
     /// The nodes in the file that last spoke for another cluster.
     strangers: BTreeMap<NodeId, ClusterId>,
-    released: bool,
     leaving: bool,
     rebuilt: bool,
 }
@@ -89,6 +92,8 @@ impl Coordinator {
             now,
             unix_micros: 0,
             outbox,
+            asker: (!history.is_first_boot()).then(|| Asker::new(boot, keeper.version())),
+            teller: Teller::default(),
             monitor: Monitor::new(node, history, witnesses, syncs, now),
             unfounded: keeper.durable().is_none().then(unfounded),
             keeper,
@@ -98,7 +103,6 @@ impl Coordinator {
             steward: Steward::default(),
             publisher: Publisher::new(node),
             strangers: BTreeMap::new(),
-            released: false,
             leaving: false,
             rebuilt: false,
             settings,
@@ -150,7 +154,10 @@ impl Coordinator {
     /// Why this node or some of its groups cannot serve, whether or not there is a view yet.
     pub fn waiting(&self) -> Vec<String> {
         match (self.view(), &self.unfounded, &self.petitioner.refusal) {
-            (Some(view), ..) => view.waiting().to_vec(),
+            (Some(view), ..) => {
+                let obstruction = self.asker.as_ref().and_then(|it| it.waiting(view, self.now));
+                view.waiting().iter().cloned().chain(obstruction).collect()
+            }
             (_, Some(unfounded), _) => vec![unfounded.waiting()],
             (_, _, Some(refusal)) => {
                 vec![format!("the cluster will not admit this disk: {refusal}")]
@@ -169,7 +176,7 @@ impl Coordinator {
         match event {
             Event::Stored(token) => self.stored(token),
             Event::Disk(report) => self.monitor.observe_disk(report),
-            Event::Release => self.released = true,
+            Event::Release => self.asker = None,
             Event::Leave => {
                 self.leaving = true;
                 self.monitor.set_duty(Duty::Leaving);
@@ -186,6 +193,12 @@ impl Coordinator {
             Event::LinkReset(node) => self.monitor.link_reset(node),
             Event::Sealed { group, epoch } => self.petitioner.seal(group, epoch, self.now),
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
+            Event::Measured { asker, floors } => self.teller.tell(asker, floors, &mut self.outbox),
+            Event::Obstructed(group) => {
+                if let (Some(asker), Some(view)) = (&mut self.asker, self.publisher.view()) {
+                    asker.note_obstruction(group, view, self.now);
+                }
+            }
             Event::DirectoryReply { token, reply } => {
                 let (steward, desk) = self.steward_at_desk();
                 steward.reply(token, reply, desk);

@@ -4,7 +4,7 @@ use crate::View;
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
-use quillmark_model::{BootId, ClusterId, DiskId, GroupId, MapVersion, NodeId};
+use quillmark_model::{BootId, ClusterId, DiskId, Floor, GroupId, MapVersion, NodeId};
 use quillmark_placement::{Command, Location, Outcome, Refused};
 use quillmark_proto::{Reply, Request};
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,10 @@ pub enum Event {
     Sealed { group: GroupId, epoch: MapVersion },
     /// One group of an [`Action::Enforce`] has durably done what that version demands.
     Enforced { group: GroupId, version: MapVersion },
+    /// The answer to an [`Action::Measure`], in the same order, less the groups that have no replica.
+    Measured { asker: NodeId, floors: Vec<(GroupId, Floor)> },
+    /// The floor of this group's local replica has held up an election.
+    Obstructed(GroupId),
     /// The answer to an [`Action::Directory`].
     DirectoryReply { token: u64, reply: Reply },
     /// An operator wants the map edited. Exactly one [`Action::Answer`] follows.
@@ -80,6 +84,8 @@ pub enum Action {
     Review(Vec<GroupId>),
     /// `version` has removed the local replicas of these groups. Each must answer.
     Enforce { groups: Vec<GroupId>, version: MapVersion },
+    /// Once every replica is loaded, find the floor that each of these sets. Comes only after a view.
+    Measure { asker: NodeId, groups: Vec<GroupId> },
     /// Run this on the local replica of the directory, which must answer.
     Directory { token: u64, request: Request },
     /// The answer to an [`Event::Command`].

@@ -14,6 +14,7 @@ mod codec;
 mod coordinator;
 mod directory;
 mod errands;
+mod floors;
 mod founding;
 mod gossip;
 mod identity;

@@ -2,7 +2,7 @@
 
 use crate::Committed;
 use quillmark_liveness::Heartbeat;
-use quillmark_model::{BootId, ClusterId, DiskId, MapVersion, NodeId};
+use quillmark_model::{BootId, ClusterId, DiskId, Floor, GroupId, MapVersion, NodeId};
 use quillmark_placement::{Command, Delta, Location, Map, Refused};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -36,6 +36,18 @@ pub(crate) enum Body {
     Verdict(ErrandId, Result<Committed, Refused>),
     /// The petition should be sent again: to this node, or to any other member if it is 0.
     Redirect(ErrandId, NodeId),
+    /// A restarted node, which found this map on its disk, asks how far the groups they share have got.
+    AskFloors(Page, MapVersion),
+    /// The answer, ascending, and where the next page begins if there is one.
+    Floors(Page, Vec<(GroupId, Floor)>, Option<GroupId>),
+}
+
+/// Part of a question about floors.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// The boot that asks. An answer to an earlier one may have left out its last writes.
+    pub(crate) boot: BootId,
+    pub(crate) first: GroupId,
 }
 
 /// Ties an answer to its question, across restarts.

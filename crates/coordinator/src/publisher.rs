@@ -67,7 +67,8 @@ impl Publisher {
         outbox: &mut Outbox,
     ) {
         let warm_at = self.warm_at.get_or_insert(now + WARM_UP);
-        if outlook.iter().all(|sighting| sighting.presence.is_some()) {
+        let has_spoken = |node| node == self.node || vouching.has_word_of(node);
+        if outlook.iter().all(|it| it.presence.is_some() && has_spoken(it.node)) {
             *warm_at = now.min(*warm_at);
         }
         let ready = now >= *warm_at;

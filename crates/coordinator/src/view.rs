@@ -3,8 +3,8 @@
 use crate::vouching::Vouching;
 use quillmark_liveness::{Health, Outlook};
 use quillmark_model::{
-    Assignment, BootId, DIRECTORY, Founding, GroupId, MapVersion, NodeId, Presence, ReplicaId,
-    World,
+    Assignment, BootId, DIRECTORY, Floor, Founding, GroupId, MapVersion, NodeId, Presence,
+    ReplicaId, World,
 };
 use quillmark_placement::Map;
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
@@ -54,7 +54,7 @@ impl View {
         &self.facts.map
     }
 
-    /// Whether the node has met its neighbours, or has given them a moment to show up.
+    /// Whether the node has met its neighbours and has their word, or has given them a moment to show up.
     pub fn ready(&self) -> bool {
         self.facts.ready
     }
@@ -82,6 +82,13 @@ impl View {
     /// Whether this disk's replica in `assignment`, if it has one, is vouched for.
     pub(crate) fn is_vouched_in(&self, assignment: &Assignment) -> bool {
         self.all_vouched || self.awaited(assignment).next().is_none()
+    }
+
+    /// The floors that have been set for this disk's replica of `group`, and by whom.
+    pub(crate) fn floors(&self, group: GroupId) -> impl Iterator<Item = (NodeId, Floor)> {
+        let Facts { map, vouching, .. } = &self.facts;
+        let own = self.assignment(group).and_then(|found| Some((found, self.own_in(found)?)));
+        own.into_iter().flat_map(move |(found, own)| vouching.floors(map, (group, found), own))
     }
 
     fn awaited<'a>(&'a self, assignment: &'a Assignment) -> impl Iterator<Item = NodeId> + 'a {
@@ -134,6 +141,10 @@ impl World for View {
 
     fn vouched(&self, group: GroupId) -> bool {
         self.all_vouched || self.assignment(group).is_none_or(|found| self.is_vouched_in(found))
+    }
+
+    fn floor(&self, group: GroupId) -> Floor {
+        self.floors(group).map(|(_, floor)| floor).fold(Floor::default(), Floor::max)
     }
 
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {

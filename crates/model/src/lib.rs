@@ -2,6 +2,7 @@
 //! traits through which a replica sees everything outside itself.
 
 mod applied;
+mod floor;
 mod ids;
 mod log;
 mod membership;
@@ -11,6 +12,7 @@ mod witness;
 mod world;
 
 pub use applied::{Applied, Change, Data};
+pub use floor::Floor;
 pub use ids::{
     BootId, ClusterId, CopyId, DIRECTORY, DiskId, GroupId, MapVersion, NodeId, ReplicaId,
 };

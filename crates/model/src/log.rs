@@ -15,6 +15,11 @@ pub struct Position {
 impl Position {
     /// Where every group starts. It is past zero so that an empty replica always needs a snapshot.
     pub const FOUNDING: Position = Position { index: 1, term: 1 };
+
+    /// Whether a log that ends here loses an election to one that ends at `other`.
+    pub fn is_behind(self, other: Position) -> bool {
+        (self.term, self.index) < (other.term, other.index)
+    }
 }
 
 /// What an entry's data means.

@@ -1,6 +1,6 @@
 //! What a replica may know about the cluster.
 
-use crate::{Assignment, BootId, GroupId, NodeId, ReplicaId, Replicas};
+use crate::{Assignment, BootId, Floor, GroupId, NodeId, ReplicaId, Replicas};
 
 /// One node's view of the map and of its peers, fixed for the length of a turn.
 ///
@@ -19,8 +19,12 @@ pub trait World {
     /// How `group` was founded, if this very disk was one of its founders.
     fn founding(&self, group: GroupId) -> Option<Founding>;
 
-    /// Whether this node's replica of `group` is known not to have forgotten anything.
+    /// Whether this node's replica of `group` has forgotten nothing that its floor does not cover.
     fn vouched(&self, group: GroupId) -> bool;
+
+    /// The highest floor that the other members have set for that replica, once it is vouched for.
+    /// A change brings no review: a replica that its floor holds up keeps trying.
+    fn floor(&self, group: GroupId) -> Floor;
 
     /// The state of the node that hosts `replica`, which may be this one. `None` unless it is heard
     /// both ways, its log makes progress, and it still has the disk that `replica` was made on.

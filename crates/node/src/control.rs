@@ -121,6 +121,8 @@ pub(crate) struct Driver {
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
+    /// Present from the first view on.
+    loader: Option<loading::Orders>,
 }
 
 impl Driver {
@@ -132,6 +134,7 @@ impl Driver {
             answers: FxHashMap::default(),
             commands: 0,
             governor: Governor::new(),
+            loader: None,
         }
     }
 
@@ -209,9 +212,8 @@ impl Driver {
                 }]);
             }
             Action::Publish(view) => {
-                if node.view.swap(Some(view)).is_none() {
-                    loading::start(node.clone());
-                }
+                node.view.store(Some(view));
+                self.loader.get_or_insert_with(|| loading::start(node.clone()));
             }
             Action::Review(groups) => {
                 groups.into_iter().for_each(|group| node.replicas.send(group, Input::Review, 0))
@@ -220,6 +222,10 @@ impl Driver {
                 groups
                     .into_iter()
                     .for_each(|group| node.replicas.send(group, Input::Enforce(version), 0));
+            }
+            Action::Measure { asker, groups } => {
+                let loader = self.loader.as_ref().expect("a view has been published");
+                loader.send((asker, groups)).expect("its thread never ends");
             }
             Action::Directory { token, request } => {
                 node.submit(DIRECTORY, request, Waiter::Coordinator(token))

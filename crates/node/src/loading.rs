@@ -1,9 +1,13 @@
 //! Gives every group on the disk or in the map its first turn, once the first view is published.
 //!
-//! That finishes removals that a crash interrupted, and makes the node's counts true.
+//! That finishes removals that a crash interrupted, and makes the node's counts true. Afterwards the
+//! same thread measures floors for peers that have restarted, since a replica has none until loaded.
 
 use crate::Node;
-use quillmark_model::{DIRECTORY, GroupId, World};
+use crossbeam_channel::Sender;
+use quillmark_coordinator::Event;
+use quillmark_model::{DIRECTORY, GroupId, NodeId, World};
+use quillmark_replica::Replica;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{thread, time::Duration};
 
@@ -11,9 +15,23 @@ use std::{thread, time::Duration};
 const SLICE: usize = 512;
 const POLL: Duration = Duration::from_micros(200);
 
-pub(crate) fn start(node: Arc<Node>) {
-    let thread = thread::Builder::new().name("loading".into());
-    thread.spawn(move || load(&node)).expect("threads can be started");
+/// Takes the groups to be measured for a peer. The coordinator has one order for each peer at most.
+pub(crate) type Orders = Sender<(NodeId, Vec<GroupId>)>;
+
+pub(crate) fn start(node: Arc<Node>) -> Orders {
+    let (orders, taken) = crossbeam_channel::unbounded();
+    let run = move || {
+        load(&node);
+        taken.iter().for_each(|(asker, groups)| measure(&node, asker, groups));
+    };
+    thread::Builder::new().name("loading".into()).spawn(run).expect("threads can be started");
+    orders
+}
+
+fn measure(node: &Node, asker: NodeId, groups: Vec<GroupId>) {
+    let floor = |group| Some((group, node.replicas.inspect(group, Replica::floor)??));
+    let floors = groups.into_iter().filter_map(floor).collect();
+    node.control.tell(Event::Measured { asker, floors });
 }
 
 fn load(node: &Node) {

@@ -8,8 +8,8 @@ use crate::{
     writes::Writes,
 };
 use quillmark_model::{
-    Assignment, Body, Envelope, GroupId, HardState, LogRecord, Moment, Position, ReplicaId, Stored,
-    Urgency, World,
+    Assignment, Body, Envelope, Floor, GroupId, HardState, LogRecord, Moment, Position, ReplicaId,
+    Stored, Urgency, World,
 };
 use quillmark_proto::Refusal;
 use std::mem;
@@ -104,6 +104,17 @@ impl<T> Replica<T> {
         }
     }
 
+    /// The floor that the occupant sets for a member that has restarted. Looks without waking, and
+    /// only after the first turn.
+    pub fn floor(&self) -> Option<Floor> {
+        match &self.occupant {
+            Occupant::Awake(member) => Some(member.floor()),
+            Occupant::Parked(parked) => Some(parked.floor()),
+            Occupant::Vacant => None,
+            Occupant::Unread(_) => panic!("a replica was measured before it was loaded"),
+        }
+    }
+
     /// Whether an earlier turn found that the occupant has forgotten nothing.
     pub fn is_vouched(&self) -> bool {
         self.vouched
@@ -142,10 +153,11 @@ impl<T> Replica<T> {
     }
 
     fn wake(&mut self, turn: &Turn<'_, T>) {
-        if !matches!(self.occupant, Occupant::Parked(_)) {
-            return;
+        let Occupant::Parked(parked) = &mut self.occupant else { return };
+        if !self.vouched && turn.world.vouched(turn.group) {
+            parked.abstain_through(turn.world.floor(turn.group).term);
+            self.vouched = true;
         }
-        self.vouched = self.vouched || turn.world.vouched(turn.group);
         if self.vouched
             && let Occupant::Parked(parked) = mem::replace(&mut self.occupant, Occupant::Vacant)
         {

@@ -70,6 +70,8 @@ pub struct Effects<T> {
     pub replies: Vec<(T, Reply)>,
     /// Moves that are done, by the map version that wanted them.
     pub sealed: Vec<(GroupId, MapVersion)>,
+    /// Groups in which this node's floor has held up an election.
+    pub obstructed: Vec<GroupId>,
     /// Received copies that were not needed.
     pub discarded: Vec<(GroupId, CopyId)>,
     /// Elections begun, pre-votes aside.
@@ -86,6 +88,7 @@ impl<T> Default for Effects<T> {
             tasks: Vec::new(),
             replies: Vec::new(),
             sealed: Vec::new(),
+            obstructed: Vec::new(),
             discarded: Vec::new(),
             elections: 0,
             handovers: 0,

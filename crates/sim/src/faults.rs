@@ -24,7 +24,7 @@ pub(crate) enum Fault {
     SlowDisk,
     StallDisk,
     ClockJump,
-    /// A wipe, a rollback or a long death, as the scenario allows.
+    /// A wipe, a rollback, a forgotten sync or a long death, as the scenario allows.
     LoseDisk,
 }
 
@@ -124,6 +124,7 @@ impl Simulation {
             Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::ByAccident => {
                 self.cause_accident(node);
             }
+            Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::ByForgetting => self.doom(node),
             Fault::LoseDisk if self.dead.is_none() => {
                 self.counts.note("faults: long death");
                 self.dead = Some(node);
@@ -134,7 +135,7 @@ impl Simulation {
     }
 
     pub(crate) fn crash(&mut self, node: NodeId) {
-        if self.running(node).is_some() && !self.is_only_witness(node) {
+        if self.running(node).is_some() {
             self.halt(node);
             let restart = self.end_of_fault();
             self.agenda.at(restart, Event::Start(node));

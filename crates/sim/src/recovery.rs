@@ -105,9 +105,17 @@ impl Simulation {
     /// Whether `dead` is the only loss, and enough nodes are left to make up for it.
     fn can_do_without(&self, dead: NodeId, map: &Map) -> bool {
         let others = map.nodes().iter().filter(|(node, it)| **node != dead && it.standing.stays());
+        // A node that reads of its own loss in the directory gives up its disk at once, and so
+        // perhaps before anyone has published the map that says so.
+        let is_lost = |replica: ReplicaId| {
+            let disk = self.machines[replica.node() as usize - 1].disk.id;
+            map.is_void(replica) || map.node(replica.node()).map(|it| it.disk) != disk
+        };
+        let assignments = self.scenario.all_groups().filter_map(|group| map.assignment(group));
+        let mut replicas = assignments.flat_map(|assignment| assignment.replicas());
         self.oracle.maps.has_spread()
             && others.count() >= REPLICAS
-            && self.void_replicas(map).all(|replica| replica.node() == dead)
+            && replicas.all(|replica| replica.node() == dead || !is_lost(replica))
     }
 
     /// Whether every move is done, and every group is led by the node that it prefers.

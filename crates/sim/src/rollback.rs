@@ -1,9 +1,15 @@
 //! Disks that come back empty or old, one at a time.
 //!
-//! Only a peer's witness can give a rollback away. So a backup is restored only if some peer holds
-//! a witness that is later than the backup, on its disk or on the way there.
+//! Most rollbacks are given away by a peer's witness. A disk that forgets only its last sync may not
+//! be, and its node then carries on with it.
 
-use crate::{disk::Disk, node::age_of, simulation::Simulation};
+use crate::{
+    agenda::MILLISECOND,
+    disk::Disk,
+    faults::Fault,
+    node::age_of,
+    simulation::{Event, Simulation},
+};
 use quillmark_coordinator::RebuildReason;
 use quillmark_model::{DiskId, GroupId, MapVersion, NodeId, ReplicaId, World};
 use quillmark_placement::Map;
@@ -25,7 +31,9 @@ pub(crate) struct Accident {
 
 enum Kind {
     Wiped,
-    /// The node is down, and may come back with this.
+    /// The disk will forget the next sync that a replica waits for.
+    Doomed,
+    /// The node is down, or soon will be, and comes back with this.
     Restoring(Box<Backup>),
     /// All from `age` to the end of `last_boot` is forgotten.
     RolledBack {
@@ -37,21 +45,24 @@ enum Kind {
 
 impl Simulation {
     pub(crate) fn back_up(&mut self, node: NodeId) {
-        let age = age_of(self.stamp(node));
-        let machine = self.machine(node);
-        machine.backups.push(Backup { age, disk: machine.disk.clone() });
+        let backup = self.copy_disk(node);
+        self.machine(node).backups.push(backup);
+    }
+
+    fn copy_disk(&mut self, node: NodeId) -> Backup {
+        Backup { age: age_of(self.stamp(node)), disk: self.machine(node).disk.clone() }
+    }
+
+    /// The newest map's version, if the cluster can bear to lose a disk now.
+    fn may_lose_disk(&self) -> Option<MapVersion> {
+        // Until a second node has the map, wiping the first would undo the founding itself.
+        let map = self.oracle.maps.latest().filter(|_| self.oracle.maps.has_spread())?;
+        self.accident.as_ref().is_none_or(|it| self.is_over(it, map)).then(|| map.version())
     }
 
     pub(crate) fn cause_accident(&mut self, node: NodeId) {
-        // Until a second node has the map, wiping the first would undo the founding itself.
-        let Some(map) = self.oracle.maps.latest().filter(|_| self.oracle.maps.has_spread()) else {
-            return;
-        };
-        if !self.accident.as_ref().is_none_or(|accident| self.is_over(accident, map)) {
-            return;
-        }
-        let (version, disk) = (map.version(), self.machine(node).disk.id);
-        self.accident = None;
+        let Some(version) = self.may_lose_disk() else { return };
+        let disk = self.machine(node).disk.id;
         self.crash(node);
         let backups = &self.machines[node as usize - 1].backups;
         let backup = self.dice.pick_from(backups.iter().chain(backups.last()));
@@ -67,6 +78,42 @@ impl Simulation {
         self.accident = Some(Accident { node, disk, version, kind });
     }
 
+    /// Has `node` forget its next sync. A peer is cut off first, so that it misses what was synced.
+    pub(crate) fn doom(&mut self, node: NodeId) {
+        let Some(version) = self.may_lose_disk() else { return };
+        let disk = self.machine(node).disk.id;
+        self.accident = Some(Accident { node, disk, version, kind: Kind::Doomed });
+        let laggard = self.any_node();
+        if laggard != node {
+            self.network.cut(node, laggard, self.agenda.now() + 300 * MILLISECOND);
+        }
+    }
+
+    /// Called as `node` completes a sync of replicas' writes. A doomed node has just long enough
+    /// left to act on it, and may take a witness down with it.
+    pub(crate) fn meet_doom(&mut self, node: NodeId) {
+        let is_due = |it: &mut Accident| it.node == node && matches!(it.kind, Kind::Doomed);
+        let Some(accident) = self.accident.take_if(is_due).filter(|_| self.is_raging()) else {
+            return;
+        };
+        let kind = Kind::Restoring(Box::new(self.copy_disk(node)));
+        self.accident = Some(Accident { kind, ..accident });
+        let delay = self.dice.duration(100..10 * MILLISECOND);
+        for victim in [node, self.any_node()] {
+            self.agenda.after(delay, Event::Fault(Fault::Crash, victim));
+        }
+    }
+
+    /// Called as `node` is vouched for. If it has forgotten something, the peer that remembers may
+    /// go missing just then.
+    pub(crate) fn ambush_voucher(&mut self, node: NodeId) {
+        if matches!(self.accident, Some(Accident { node: it, kind: Kind::RolledBack { .. }, .. }) if it == node)
+        {
+            let (fault, peer) = (self.dice.pick(&[Fault::Crash, Fault::Isolate]), self.any_node());
+            self.agenda.after(0, Event::Fault(fault, peer));
+        }
+    }
+
     /// Called as `node` starts.
     pub(crate) fn restore_backup(&mut self, node: NodeId) {
         let is_due = |it: &mut Accident| it.node == node && matches!(it.kind, Kind::Restoring(_));
@@ -76,26 +123,13 @@ impl Simulation {
             return;
         };
         let Backup { age, disk: restored } = *backup;
-        if !self.nodes().any(|peer| {
-            self.has_stored_witness(peer, node, age) || self.has_admitted(peer, node, age)
-        }) {
-            return self.counts.note("faults: rollback left out for want of a witness");
-        }
         trace!(self, "node {node} is rolled back to boot {} sync {}", age.0, age.1);
-        self.counts.note("faults: rollback");
+        let is_witnessed = self.nodes().any(|peer| self.has_witnessed(peer, node, age));
+        self.counts.note(if is_witnessed { "faults: rollback" } else { "faults: unseen rollback" });
         let kind = Kind::RolledBack { age, last_boot: self.machine(node).boots, disk: restored.id };
         self.accident = Some(Accident { node, disk, version, kind });
         self.machine(node).disk = restored;
         self.oracle.rolled_back(node);
-    }
-
-    /// Whether a crash of `peer` could destroy the only evidence of a rollback.
-    pub(crate) fn is_only_witness(&self, peer: NodeId) -> bool {
-        let Some(Accident { node, kind: Kind::RolledBack { age, .. }, .. }) = self.accident else {
-            return false;
-        };
-        self.has_admitted(peer, node, age)
-            && !self.nodes().any(|any| self.has_stored_witness(any, node, age))
     }
 
     /// A replica must stay silent if any of its fellow members can tell that it has forgotten.
@@ -130,7 +164,8 @@ impl Simulation {
 
     /// A sound disk must never be thrown away for a rollback that did not happen.
     pub(crate) fn check_rebuild_is_called_for(&self, node: NodeId, reason: &RebuildReason) {
-        let had_accident = self.accident.as_ref().is_some_and(|accident| accident.node == node);
+        let had_accident = (self.accident.as_ref())
+            .is_some_and(|it| it.node == node && !matches!(it.kind, Kind::Doomed));
         let was_lost = self.oracle.maps.was_lost(node) || *reason == RebuildReason::Lost;
         assert!(had_accident || was_lost, "node {node} gave up a sound disk: {reason}");
     }
@@ -140,7 +175,7 @@ impl Simulation {
         let disk = self.machines[accident.node as usize - 1].disk.id;
         let is_new = match accident.kind {
             Kind::Wiped => true,
-            Kind::Restoring(_) => false,
+            Kind::Doomed | Kind::Restoring(_) => false,
             Kind::RolledBack { disk: restored, .. } => disk != restored,
         };
         is_new
@@ -154,14 +189,9 @@ impl Simulation {
         assignments.flat_map(|it| it.replicas()).filter(|&replica| map.is_void(replica))
     }
 
-    fn has_stored_witness(&self, peer: NodeId, node: NodeId, age: (u64, u64)) -> bool {
-        let machine = &self.machines[peer as usize - 1];
-        !machine.retired
-            && machine.disk.witnesses.get(&node).is_some_and(|it| age_of(it.stamp) > age)
-    }
-
-    fn has_admitted(&self, peer: NodeId, node: NodeId, age: (u64, u64)) -> bool {
-        let stamp = self.running(peer).and_then(|process| process.admitted.get(&node));
-        stamp.is_some_and(|&stamp| age_of(stamp) > age)
+    fn has_witnessed(&self, peer: NodeId, node: NodeId, age: (u64, u64)) -> bool {
+        let stored = self.machines[peer as usize - 1].disk.witnesses.get(&node).map(|it| &it.stamp);
+        let admitted = self.running(peer).and_then(|process| process.admitted.get(&node));
+        stored.into_iter().chain(admitted).any(|&stamp| age_of(stamp) > age)
     }
 }

@@ -41,6 +41,8 @@ pub(crate) struct Scenario {
 pub(crate) enum DiskLoss {
     /// Wipes and rollbacks.
     ByAccident,
+    /// Rollbacks of a single sync, which no peer may have heard of.
+    ByForgetting,
     /// The cluster gives up on nodes that have been away for this long.
     ByRepair(Duration),
 }
@@ -51,15 +53,20 @@ impl Scenario {
         let repair_after = Duration::from_micros(dice.within(2 * SECOND..6 * SECOND));
         let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| dice.percent(50)).collect();
         faults.push(dice.pick(&Fault::ALL));
+        let disk_loss = match dice.within(0..10) {
+            0..3 => DiskLoss::ByRepair(repair_after),
+            3..5 => DiskLoss::ByForgetting,
+            _ => DiskLoss::ByAccident,
+        };
+        if disk_loss == DiskLoss::ByForgetting {
+            faults.extend([Fault::LoseDisk; 8]);
+        }
         Scenario {
             founders: dice.pick(&[3, 3, 4, 4, 4, 5, 5, 6, 7]),
             groups: dice.within(1..7),
             zones: dice.pick(&[None, None, None, Some(2), Some(3)]),
             limits: draw_limits(dice),
-            disk_loss: match dice.percent(30) {
-                true => DiskLoss::ByRepair(repair_after),
-                false => DiskLoss::ByAccident,
-            },
+            disk_loss,
             faults,
             faults_begin,
             faults_end: faults_begin + dice.within(3 * SECOND..25 * SECOND),
@@ -79,7 +86,7 @@ impl Scenario {
 
     pub(crate) fn repair_after(&self) -> Duration {
         match self.disk_loss {
-            DiskLoss::ByAccident => Duration::from_secs(300),
+            DiskLoss::ByAccident | DiskLoss::ByForgetting => Duration::from_secs(300),
             DiskLoss::ByRepair(period) => period,
         }
     }

@@ -12,11 +12,13 @@ fn two_thousand_seeds_keep_every_promise() {
     let exercised = [
         "faults: crash of all",
         "faults: rollback",
+        "faults: unseen rollback",
         "faults: wipe",
         "nodes: rebuilt after being given up on",
         "nodes: retired",
         "removals: acknowledged",
         "removals: probed",
+        "replicas: held up by a floor",
         "replicas: paced writes",
         "replicas: snapshots received",
         "replies: busy",

@@ -72,6 +72,15 @@ impl Coordinator {
             (Body::Redirect(errand_id, hint), _) => {
                 self.petitioner.errands.redirect(errand_id, from, hint, now);
             }
+            (Body::AskFloors(page, needed), _) => {
+                let view = self.publisher.view().map(Arc::as_ref);
+                self.teller.hear((from, page, needed), view, outbox);
+            }
+            (Body::Floors(page, floors, next), _) => {
+                if let Some(asker) = &mut self.asker {
+                    asker.receive((from, page), (floors, next), now, outbox);
+                }
+            }
         }
     }
 
@@ -79,6 +88,9 @@ impl Coordinator {
         if let Err(evidence) = self.monitor.receive(from, heartbeat) {
             let evidence = evidence.to_string();
             return self.condemn(RebuildReason::RolledBack { witness: from, evidence });
+        }
+        if let Some(asker) = self.asker.as_mut().filter(|_| self.monitor.watches(from)) {
+            asker.pursue(from, self.now, &mut self.outbox);
         }
         // A former neighbour gets no heartbeats, and must learn in another way that it is behind.
         if version < self.outbox.header.version && !self.monitor.watches(from) {

@@ -2,7 +2,9 @@
 
 use super::{Coordinator, Phase};
 use crate::{
-    Action, StopReason, identity,
+    Action, StopReason,
+    floors::Asker,
+    identity,
     note::{Body, ErrandId},
     outbox::Storing,
     view::shares,
@@ -129,12 +131,19 @@ impl Coordinator {
         let Some(map) = self.keeper.durable().filter(|map| self.identity.is_admitted(map)) else {
             return;
         };
-        let vouching = if self.released || self.monitor.history().is_first_boot() {
-            Vouching { trusted: true, ..Vouching::default() }
-        } else {
-            let counted = self.monitor.vouches().iter().filter(|(_, at)| **at <= map.version());
-            let vouchers = counted.map(|(&node, _)| node).collect();
-            Vouching { trusted: false, vouchers, confirmed: self.petitioner.confirmed }
+        let vouching = match self.asker.as_ref().map(Asker::floors) {
+            None => Vouching { trusted: true, ..Vouching::default() },
+            Some(floors) => {
+                let vouches = self.monitor.vouches().iter();
+                let counted =
+                    vouches.filter(|(node, at)| **at <= map.version() && floors.contains_key(node));
+                Vouching {
+                    trusted: false,
+                    vouchers: counted.map(|(&node, _)| node).collect(),
+                    floors: floors.clone(),
+                    confirmed: self.petitioner.confirmed,
+                }
+            }
         };
         self.publisher.update((map.clone(), outlook, vouching), self.now, &mut self.outbox);
     }

@@ -300,6 +300,10 @@ impl Cluster {
                 );
                 events.extend(groups.into_iter().map(|group| Event::Enforced { group, version }));
             }
+            Action::Measure { asker, groups } => {
+                let floors = groups.into_iter().map(|group| (group, host.floor)).collect();
+                events.push(Event::Measured { asker, floors });
+            }
             Action::Directory { token, request } => {
                 events.push(Event::DirectoryReply { token, reply: self.execute(node, request) });
             }

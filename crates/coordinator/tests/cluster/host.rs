@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_coordinator::{Coordinator, Event, RebuildReason, StopReason, View};
-use quillmark_model::{DIRECTORY, GroupId, Moment, NodeId, Witness, World};
+use quillmark_model::{DIRECTORY, Floor, GroupId, Moment, NodeId, Witness, World};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -21,6 +21,8 @@ pub(crate) struct Host {
     pub(crate) file: Arc<ClusterFile>,
     pub(crate) disk: Disk,
     pub(crate) sync_time: Duration,
+    /// What each of its replicas would set.
+    pub(crate) floor: Floor,
     pub(crate) process: Option<Process>,
     pub(crate) rebuilds: Vec<RebuildReason>,
     pub(crate) stopped: Option<StopReason>,
@@ -45,7 +47,15 @@ pub(crate) struct Process {
 impl Host {
     pub(crate) fn new(file: Arc<ClusterFile>) -> Host {
         let (disk, sync_time) = (Disk::default(), Duration::from_millis(1));
-        Host { file, disk, sync_time, process: None, rebuilds: Vec::new(), stopped: None }
+        Host {
+            file,
+            disk,
+            sync_time,
+            floor: Floor::default(),
+            process: None,
+            rebuilds: Vec::new(),
+            stopped: None,
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod disks;
 mod faults;
+mod floors;
 mod founding;
 mod harness;
 mod host;

@@ -6,7 +6,7 @@ use quillmark_model::NodeId;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
 /// Rises with any change to what peers send one another, the coordinator's notes included.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 /// What a connection is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

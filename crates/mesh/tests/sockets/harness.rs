@@ -132,7 +132,7 @@ pub(crate) fn message(group: u64, number: u64, size: usize) -> Envelope {
 
 /// The hello that opens or accepts a link, spelled out so that a change to the format is noticed.
 pub(crate) fn hello(from: NodeId, to: NodeId) -> Vec<u8> {
-    [&b"QMRK\x02\x00\x00"[..], &from.to_le_bytes(), &to.to_le_bytes()].concat()
+    [&b"QMRK\x03\x00\x00"[..], &from.to_le_bytes(), &to.to_le_bytes()].concat()
 }
 
 pub(crate) fn connect(node: &Node) -> TcpStream {

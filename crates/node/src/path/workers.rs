@@ -79,6 +79,9 @@ impl Handler for Worker {
         for (group, epoch) in effects.sealed.drain(..) {
             node.control.tell(Event::Sealed { group, epoch });
         }
+        for group in effects.obstructed.drain(..) {
+            node.control.tell(Event::Obstructed(group));
+        }
         for (group, copy) in effects.discarded.drain(..) {
             node.snapshots.discard(&node.state, group, copy);
         }

@@ -2,7 +2,7 @@
 
 use super::{Consensus, log::Log};
 use crate::{Role, Status};
-use quillmark_model::{Applied, Entry, HardState, Position, ReplicaId};
+use quillmark_model::{Applied, Entry, Floor, HardState, Position, ReplicaId};
 use raft::{Config, Raft, StateRole};
 use smallvec::SmallVec;
 use std::mem;
@@ -59,6 +59,24 @@ impl Dormant {
             false => Role::Learner,
         };
         Status { id: Some(self.id), role, term: self.log.hard_state.term, applied: self.handed }
+    }
+
+    pub(crate) fn floor(&self) -> Floor {
+        self.log.floor(self.id, self.handed)
+    }
+
+    /// Moves on to `term` if it is behind, and spends any vote that it has in that term on itself.
+    /// That needs no write, since the next boot will be given a floor of its own.
+    pub(crate) fn abstain_through(&mut self, term: u64) {
+        let state = &mut self.log.hard_state;
+        if state.term < term {
+            (state.term, state.vote) = (term, None);
+            // A founder leads from the start, but only the founding term.
+            self.followers.clear();
+        }
+        if state.term == term {
+            state.vote.get_or_insert(self.id);
+        }
     }
 
     pub(crate) fn wake(self) -> Consensus {

@@ -1,7 +1,10 @@
 //! The entries that a replica still needs, in memory. The log on disk is read only at start-up.
 
-use super::{membership::conf_state, wire::to_raft_entry};
-use quillmark_model::{Entry, HardState, Membership, Position};
+use super::{
+    membership::{conf_state, decode_membership},
+    wire::to_raft_entry,
+};
+use quillmark_model::{Entry, EntryKind, Floor, HardState, Membership, Position, ReplicaId};
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use std::collections::VecDeque;
 
@@ -32,6 +35,21 @@ impl Log {
 
     pub(super) fn get(&self, index: u64) -> Option<&Entry> {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    /// The floor that this log's `owner`, having handed over entries up to `handed`, sets for others.
+    ///
+    /// Only a voter's entries count. Whatever is committed is also with a voter that knows itself to
+    /// be one, and a learner could never be elected to pass on what it alone holds.
+    pub(super) fn floor(&self, owner: ReplicaId, handed: u64) -> Floor {
+        let unapplied = (handed + 1..=self.hard_state.commit).filter_map(|index| self.get(index));
+        let votes = match unapplied.rev().find(|entry| entry.kind == EntryKind::Membership) {
+            Some(entry) => decode_membership(&entry.data).votes(owner),
+            None => self.membership.votes(owner),
+        };
+        let term = self.entries.back().map_or(self.base.term, |entry| entry.term);
+        let last = if votes { Position { index: self.last(), term } } else { Position::default() };
+        Floor { term: self.hard_state.term, last }
     }
 
     /// Replaces everything from `first_index` on.

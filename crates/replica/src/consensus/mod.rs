@@ -15,7 +15,8 @@ pub(crate) use membership::decode_membership;
 use crate::{Role, Status};
 use log::Log;
 use quillmark_model::{
-    Body, Entry, EntryKind, Envelope, GroupId, HardState, Membership, Position, ReplicaId, Tail,
+    Body, Entry, EntryKind, Envelope, Floor, GroupId, HardState, Membership, Position, ReplicaId,
+    Tail,
 };
 use raft::{
     Raft, StateRole,
@@ -59,14 +60,13 @@ impl Consensus {
         self.raft.state == StateRole::Candidate
     }
 
-    /// Whether it is asking for trial votes.
-    pub(crate) fn is_on_trial(&self) -> bool {
-        self.raft.state == StateRole::PreCandidate
-    }
-
     /// Whether it is asking for votes, real or trial.
     pub(crate) fn is_campaigning(&self) -> bool {
-        self.is_on_trial() || self.is_candidate()
+        matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate)
+    }
+
+    pub(crate) fn last(&self) -> Position {
+        Position { index: self.last_index(), term: self.raft.raft_log.last_term() }
     }
 
     pub(crate) fn last_index(&self) -> u64 {
@@ -93,7 +93,7 @@ impl Consensus {
 
     /// Whether this log is better than one that ends at `last`.
     pub(crate) fn is_ahead_of(&self, last: Position) -> bool {
-        !self.raft.raft_log.is_up_to_date(last.index, last.term)
+        last.is_behind(self.last())
     }
 
     pub(crate) fn log_bytes(&self) -> usize {
@@ -108,6 +108,11 @@ impl Consensus {
             StateRole::Follower => Role::Learner,
         };
         Status { id: Some(self.id()), role, term: self.term(), applied: self.handed() }
+    }
+
+    /// Only between turns, when all that is new has been taken for the disk.
+    pub(crate) fn floor(&self) -> Floor {
+        self.raft.store().floor(self.id(), self.handed)
     }
 
     /// Whether a correct peer could have sent this.

@@ -7,7 +7,6 @@ mod pace;
 mod receive;
 mod reconfigure;
 mod requests;
-mod support;
 
 use crate::{
     Status, Task, Turn,
@@ -20,18 +19,17 @@ use followers::Followers;
 use handover::Handover;
 use pace::Pace;
 use quillmark_model::{
-    Body, BootId, DIRECTORY, Envelope, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
+    Body, BootId, DIRECTORY, Envelope, Floor, LogRecord, MapVersion, Moment, Position, ReplicaId,
+    Urgency,
 };
 use quillmark_proto::{Refusal, Request};
 use requests::Requests;
 use std::mem;
-use support::Support;
 
 pub(crate) struct Member<T> {
     consensus: Consensus,
     lasting: Lasting,
     requests: Requests<T>,
-    support: Support,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
     /// The move that has been reported as done since waking.
@@ -77,13 +75,24 @@ impl Parked {
         self.consensus.status()
     }
 
+    pub(crate) fn floor(&self) -> Floor {
+        self.consensus.floor()
+    }
+
+    /// Moves on to `term` if it is behind, and casts no vote in that term.
+    pub(crate) fn abstain_through(&mut self, term: u64) {
+        if self.consensus.status().term < term {
+            self.lasting.election = Election::default();
+        }
+        self.consensus.abstain_through(term);
+    }
+
     pub(crate) fn wake<T>(self) -> Member<T> {
         let Parked { consensus, lasting } = self;
         Member {
             consensus: consensus.wake(),
             lasting,
             requests: Requests::default(),
-            support: Support::default(),
             reviewing: false,
             reported: None,
         }
@@ -97,6 +106,10 @@ impl<T> Member<T> {
 
     pub(crate) fn status(&self) -> Status {
         self.consensus.status()
+    }
+
+    pub(crate) fn floor(&self) -> Floor {
+        self.consensus.floor()
     }
 
     /// Whether no input is expected soon.
@@ -160,9 +173,6 @@ impl<T> Member<T> {
         } else {
             self.follow(writes, turn)
         };
-        if !self.consensus.is_on_trial() {
-            self.support = Support::default();
-        }
         self.flush(writes, turn);
         self.trim(turn);
         earliest([timer, self.requests.timer()])

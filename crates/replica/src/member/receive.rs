@@ -2,7 +2,7 @@
 
 use super::Member;
 use crate::{Snapshot, Turn, consensus::Dormant, writes::Writes};
-use quillmark_model::{Body, Envelope, LogRecord, ReplicaId, Tail, Urgency};
+use quillmark_model::{Body, Envelope, LogRecord, Position, ReplicaId, Tail, Urgency};
 
 impl<T> Member<T> {
     pub(crate) fn receive(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
@@ -19,11 +19,13 @@ impl<T> Member<T> {
             Body::Canvass { trial: true, last, .. } if self.consensus.is_ahead_of(*last) => {
                 self.lasting.election.outrank(from, &self.consensus, turn);
             }
-            Body::Vote { trial: true, granted: true, .. } => {
-                let grants = self.support.add(envelope, &self.consensus, turn);
-                return grants.into_iter().for_each(|grant| self.step(grant, turn));
+            // A member below its floor still canvasses, since that is what prompts a better log to.
+            Body::Canvass { last, .. } if is_below_floor(*last, turn) => return,
+            Body::Vote { granted: true, .. } | Body::TakeOver
+                if is_below_floor(self.consensus.last(), turn) =>
+            {
+                return;
             }
-            Body::Vote { trial: true, granted: false, .. } => self.support.note_refusal(turn.now),
             Body::Append { entries, .. } => {
                 let has_data = entries.iter().any(|entry| !entry.data.is_empty());
                 if has_data && turn.budget.is_behind_with_applying() {
@@ -154,4 +156,12 @@ impl<T> Member<T> {
         let tail = Tail { restore: Some(Box::new(applied)), ..self.consensus.take_unwritten() };
         writes.start(LogRecord::Tail(tail), vec![acknowledgement], Urgency::Backlogged, turn);
     }
+}
+
+/// Whether a log that ends at `last` may lack a write that this replica once held and has
+/// forgotten. If so it gets no help in an election, and the obstruction is reported.
+fn is_below_floor<T>(last: Position, turn: &mut Turn<'_, T>) -> bool {
+    let is_below = last.is_behind(turn.world.floor(turn.group).last);
+    turn.effects.obstructed.extend(is_below.then_some(turn.group));
+    is_below
 }

@@ -2,16 +2,17 @@
 
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
-    Applied, Assignment, Body, BootId, CopyId, Data, Envelope, Founding, GroupId, LogRecord,
+    Applied, Assignment, Body, BootId, CopyId, Data, Envelope, Floor, Founding, GroupId, LogRecord,
     MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas, Stored, Willingness, World,
 };
 use quillmark_proto::{Op, Reply, Request};
 use quillmark_replica::{
-    Applier, Budget, Effects, Input, Limits, LogWrite, Outcome, Replica, Snapshot, SnapshotOrder,
-    Status, Turn,
+    Applier, Budget, Effects, Input, Limits, LogWrite, Outcome, Replica, Role, Snapshot,
+    SnapshotOrder, Status, Turn,
 };
 use std::{collections::VecDeque, mem, time::Duration};
 
+pub(crate) const A_WHILE: Duration = Duration::from_secs(5);
 const GROUP: GroupId = 0;
 const NODES: NodeId = 4;
 
@@ -28,6 +29,16 @@ pub(crate) fn envelope(from: NodeId, to: NodeId, term: u64, body: Body) -> Envel
     Envelope { group: GROUP, from: id(from), to: id(to), term, body }
 }
 
+/// A group in which one write has been answered.
+pub(crate) fn written_once() -> Group {
+    let mut group = Group::new();
+    group.write(1);
+    group.deliver_all();
+    assert_eq!(group.versions(), [Some(1)]);
+    group.replies.clear();
+    group
+}
+
 pub(crate) struct Node {
     replica: Replica<()>,
     applier: Applier,
@@ -36,6 +47,8 @@ pub(crate) struct Node {
     pub(crate) record: Option<LogRecord>,
     unsynced: Vec<LogWrite>,
     pub(crate) stalled: bool,
+    /// What the others set when it last restarted.
+    pub(crate) floor: Floor,
     timer: Option<Moment>,
 }
 
@@ -55,6 +68,7 @@ struct Surroundings<'a> {
     node: NodeId,
     assignment: &'a Assignment,
     boots: &'a [Option<BootId>],
+    floor: Floor,
 }
 
 impl World for Surroundings<'_> {
@@ -78,6 +92,10 @@ impl World for Surroundings<'_> {
         true
     }
 
+    fn floor(&self, _: GroupId) -> Floor {
+        self.floor
+    }
+
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
         let boot = (*self.boots.get(replica.node() as usize)?)?;
         Some(Presence { boot, willingness: Willingness::Willing })
@@ -98,6 +116,7 @@ impl Node {
             record,
             unsynced: Vec::new(),
             stalled: false,
+            floor: Floor::default(),
             timer: None,
         }
     }
@@ -109,7 +128,15 @@ impl Group {
     }
 
     pub(crate) fn with_limits(limits: Limits) -> Group {
-        let mut group = Group {
+        let mut group = Group::unstarted(limits);
+        group.review();
+        group.deliver_all();
+        group
+    }
+
+    /// No replica has had a turn yet.
+    pub(crate) fn unstarted(limits: Limits) -> Group {
+        Group {
             nodes: (0..NODES).map(|_| Node::new(limits, MemoryData::default(), None)).collect(),
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
             boots: [Some(BootId(0)); _],
@@ -118,10 +145,7 @@ impl Group {
             replies: Vec::new(),
             orders: Vec::new(),
             sealed: Vec::new(),
-        };
-        group.review();
-        group.deliver_all();
-        group
+        }
     }
 
     pub(crate) fn node(&mut self, node: NodeId) -> &mut Node {
@@ -130,6 +154,13 @@ impl Group {
 
     pub(crate) fn status(&mut self, node: NodeId) -> Status {
         self.node(node).replica.status()
+    }
+
+    pub(crate) fn floor_set_by(&mut self, node: NodeId) -> Floor {
+        if self.status(node).role == Role::Absent {
+            self.turn(node, None);
+        }
+        self.node(node).replica.floor().unwrap_or_default()
     }
 
     pub(crate) fn write(&mut self, node: NodeId) {
@@ -171,6 +202,9 @@ impl Group {
         let Node { data, record, .. } = self.node(node);
         *self.node(node) = Node::new(Limits::default(), mem::take(data), record.take());
         self.boots[node as usize] = Some(BootId(self.now.0 + 1));
+        let others = (1..=NODES).filter(|&other| other != node);
+        let floors = others.map(|other| self.floor_set_by(other));
+        self.node(node).floor = floors.fold(Floor::default(), Floor::max);
     }
 
     pub(crate) fn review(&mut self) {
@@ -228,8 +262,9 @@ impl Group {
 
     /// Takes a turn, applies what it commits, and syncs what it writes unless the disk is stalled.
     pub(crate) fn turn(&mut self, node: NodeId, input: Option<Input<()>>) {
-        let world = &Surroundings { node, assignment: &self.assignment, boots: &self.boots };
         let own = &mut self.nodes[node as usize - 1];
+        let (assignment, boots) = (&self.assignment, &self.boots);
+        let world = &Surroundings { node, assignment, boots, floor: own.floor };
         let (mut effects, now, budget) = (Effects::default(), self.now, &own.budget);
         let mut turn =
             Turn { group: GROUP, now, unix_micros: now.0, world, budget, effects: &mut effects };

@@ -2,5 +2,6 @@
 //! places where the Raft library is known to bite, and what a confused peer can send.
 
 mod fixture;
+mod forgetting;
 mod traps;
 mod wire;

@@ -1,24 +1,12 @@
 //! Ways in which the Raft library, used without ticks, goes wrong or gets stuck.
 
-use crate::fixture::{Group, envelope, id};
+use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
 use quillmark_model::{Body, Envelope, LogRecord, Position};
 use quillmark_replica::{Input, Limits, Role};
 use std::time::Duration;
 
-const A_WHILE: Duration = Duration::from_secs(5);
-
 fn is_append(envelope: &Envelope) -> bool {
     matches!(envelope.body, Body::Append { .. })
-}
-
-/// A group in which one write has been answered.
-fn written_once() -> Group {
-    let mut group = Group::new();
-    group.write(1);
-    group.deliver_all();
-    assert_eq!(group.versions(), [Some(1)]);
-    group.replies.clear();
-    group
 }
 
 #[test]
@@ -128,47 +116,6 @@ fn a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again() {
         assert!(group.status(1).term > 1);
         assert_eq!(group.versions(), [Some(1), Some(1)], "the write, then the read");
     }
-}
-
-/// Node 1 acknowledges a write that only node 2 also has, and comes back without it.
-fn forgotten_by_its_leader() -> Group {
-    let mut group = written_once();
-    let before = (group.node(1).data.clone(), group.node(1).record.clone());
-    group.write(1);
-    group.deliver(|envelope| envelope.to != id(3) && !matches!(envelope.body, Body::Notice { .. }));
-    assert_eq!(group.versions().pop(), Some(Some(2)));
-    (group.node(1).data, group.node(1).record) = before;
-    group.restart(1);
-    group.review();
-    group
-}
-
-#[test]
-fn a_write_that_one_disk_forgot_is_kept_by_the_other_though_that_is_slow_to_answer() {
-    let mut group = forgotten_by_its_leader();
-    for _ in 0..15 {
-        group.deliver(|envelope| envelope.from != id(2));
-        group.wait(Duration::from_millis(100));
-    }
-    for _ in 0..10 {
-        group.deliver_all();
-        group.wait(A_WHILE);
-    }
-    group.read(1);
-    group.deliver_all();
-    assert_eq!(group.versions().pop(), Some(Some(2)));
-}
-
-#[test]
-fn a_voter_that_is_present_and_silent_holds_up_an_election_only_for_a_while() {
-    let mut group = written_once();
-    group.restart(1);
-    group.review();
-    for _ in 0..40 {
-        group.deliver(|envelope| envelope.from != id(2));
-        group.wait(Duration::from_millis(100));
-    }
-    assert_eq!(group.status(1).role, Role::Leader);
 }
 
 #[test]

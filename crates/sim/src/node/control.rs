@@ -68,6 +68,7 @@ impl Simulation {
                     self.post(node, group, Input::Enforce(version));
                 }
             }
+            Action::Measure { asker, groups } => self.soon(node, Step::Measure(asker, groups)),
             Action::Directory { token, request } => {
                 self.submit(node, DIRECTORY, request, Ticket::Coordinator(token));
             }
@@ -92,7 +93,10 @@ impl Simulation {
         if self.oracle.maps.published(&view) {
             trace!(self, "{}", self.describe_map());
         }
-        if self.process(node).view.replace(view.clone()).is_some() {
+        if let Some(old) = self.process(node).view.replace(view.clone()) {
+            if self.scenario.all_groups().any(|group| view.vouched(group) && !old.vouched(group)) {
+                self.ambush_voucher(node);
+            }
             return;
         }
         for group in self.scenario.all_groups() {
@@ -125,7 +129,7 @@ impl Simulation {
     pub(super) fn leave(&mut self, node: NodeId, deadline: Micros) {
         let mut seats = self.process(node).replicas.values();
         let leads = seats.any(|seat| seat.replica.status().role == Role::Leader);
-        if (leads && self.agenda.now() < deadline) || self.is_only_witness(node) {
+        if leads && self.agenda.now() < deadline {
             return self.later(node, 20 * MILLISECOND, Step::Leave(deadline));
         }
         self.crash(node);

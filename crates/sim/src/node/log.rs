@@ -89,6 +89,9 @@ impl Simulation {
         let log = &mut self.process(node).log;
         log.recent.rotate_left(1);
         log.recent[0] = now - log.began;
+        if log.syncing.iter().any(|job| job.owner().is_some()) {
+            self.meet_doom(node);
+        }
         for (then, urgency) in self.make_durable(node) {
             match then {
                 Then::Replica(group, then_send) => {

@@ -1,7 +1,12 @@
 //! Each group's mailbox, and the turns that empty it.
 
 use super::{Step, log::Then};
-use crate::{agenda::Micros, disk::Write, oracle::AttemptId, simulation::Simulation};
+use crate::{
+    agenda::{MILLISECOND, Micros},
+    disk::Write,
+    oracle::AttemptId,
+    simulation::Simulation,
+};
 use quillmark_coordinator::Event;
 use quillmark_model::{GroupId, NodeId, World};
 use quillmark_proto::{Refusal, Reply, Request};
@@ -24,6 +29,7 @@ pub(crate) struct Seat {
     scheduled: bool,
     /// Whether it has been woken since its last turn began.
     woken: bool,
+    has_had_turn: bool,
 }
 
 impl Simulation {
@@ -96,7 +102,7 @@ impl Simulation {
         let inputs = seat.mailbox.drain(..most_inputs.min(seat.mailbox.len()));
         let timer = seat.replica.turn(inputs, &mut turn).map(|at| process.started_at + at.0);
         let (status, boot) = (seat.replica.status(), process.boot);
-        seat.woken = !seat.mailbox.is_empty();
+        (seat.woken, seat.has_had_turn) = (!seat.mailbox.is_empty(), true);
 
         if mem::replace(&mut seat.timer, timer) != timer
             && let Some(at) = timer
@@ -135,6 +141,10 @@ impl Simulation {
         for (group, epoch) in effects.sealed {
             self.tell(node, Event::Sealed { group, epoch });
         }
+        for group in effects.obstructed {
+            self.counts.note("replicas: held up by a floor");
+            self.tell(node, Event::Obstructed(group));
+        }
         for (group, copy) in effects.discarded {
             self.process(node).data.discard(group, copy);
         }
@@ -149,6 +159,18 @@ impl Simulation {
         }
     }
 
+    /// Waits, as the node does, until every replica that was on the disk has had its first turn.
+    pub(super) fn measure(&mut self, node: NodeId, asker: NodeId, groups: Vec<GroupId>) {
+        let replicas = &self.process(node).replicas;
+        let seats = groups.iter().filter_map(|&group| Some((group, replicas.get(&group)?)));
+        if !seats.clone().all(|(_, seat)| seat.has_had_turn) {
+            return self.later(node, MILLISECOND, Step::Measure(asker, groups));
+        }
+        let floors =
+            seats.filter_map(|(group, seat)| Some((group, seat.replica.floor()?))).collect();
+        self.tell(node, Event::Measured { asker, floors });
+    }
+
     fn seat(&mut self, node: NodeId, group: GroupId) -> &mut Seat {
         let process = self.process(node);
         process.replicas.entry(group).or_insert_with(|| Seat {
@@ -157,6 +179,7 @@ impl Simulation {
             timer: None,
             scheduled: false,
             woken: false,
+            has_had_turn: false,
         })
     }
 }

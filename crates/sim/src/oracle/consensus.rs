@@ -96,8 +96,16 @@ impl Group {
         }
     }
 
-    /// Its votes stay on record, but its disk may now go on from an earlier term.
+    /// Its disk may now go on from an earlier term. Its votes stay on record, except for those that
+    /// it gave itself and nobody seconded: no other disk need know of them, and they elected no one.
     pub(super) fn rolled_back(&mut self, node: NodeId) {
+        let seconded: Vec<_> = (self.votes.iter())
+            .filter(|&(&(voter, _), &candidate)| voter != candidate)
+            .map(|(&(_, term), &candidate)| (candidate, term))
+            .collect();
+        self.votes.retain(|&(voter, term), &mut candidate| {
+            voter.node() != node || voter != candidate || seconded.contains(&(voter, term))
+        });
         for (_, durable) in self.durable.iter_mut().filter(|(id, _)| id.node() == node) {
             durable.hard_state = HardState::default();
         }

@@ -1,0 +1,69 @@
+//! How a restarted node comes by its floors, and gets rid of them.
+
+use crate::harness::{Cluster, SECOND, file};
+use quillmark_coordinator::Event;
+use quillmark_model::{DIRECTORY, Floor, Position, World};
+
+fn floor(term: u64, index: u64) -> Floor {
+    Floor { term, last: Position { index, term: 1 } }
+}
+
+/// Node 1 has restarted, and node 2 has set the highest of its floors.
+fn restarted() -> Cluster {
+    let mut cluster = Cluster::founded(3);
+    cluster.host(2).floor = floor(1, 9);
+    cluster.start(1);
+    cluster.settle();
+    cluster
+}
+
+#[test]
+fn a_group_is_vouched_for_only_with_every_members_floor_however_many_pages_that_takes() {
+    let groups = 70_000;
+    let mut cluster = Cluster::new(file(3, groups), 0);
+    (1..=3).for_each(|node| cluster.start(node));
+    cluster.settle();
+    (cluster.host(2).floor, cluster.host(3).floor) = (floor(1, 9), floor(4, 7));
+    cluster.unreliability = 0.3;
+    cluster.start(1);
+    cluster.run_until(30 * SECOND, |cluster| cluster.view(1).is_some_and(|it| it.vouched(0)));
+    let view = cluster.view(1).unwrap();
+    assert!((0..groups).chain([DIRECTORY]).all(|group| view.floor(group) == floor(4, 9)));
+}
+
+#[test]
+fn an_answer_to_an_earlier_boot_sets_no_floor() {
+    let mut cluster = Cluster::founded(3);
+    cluster.delays.insert((2, 1), 3 * SECOND);
+    cluster.start(1);
+    cluster.run_for(SECOND);
+    cluster.host(2).floor = floor(1, 9);
+    cluster.start(1);
+    cluster.run_until(30 * SECOND, |cluster| cluster.view(1).is_some_and(|it| it.vouched(0)));
+    assert_eq!(cluster.view(1).unwrap().floor(0), floor(1, 9));
+}
+
+#[test]
+fn a_floor_is_asked_for_again_only_once_it_has_held_up_an_election() {
+    let mut cluster = restarted();
+    cluster.host(2).floor = floor(1, 8);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.view(1).unwrap().floor(0), floor(1, 9));
+    cluster.give(1, Event::Obstructed(0));
+    cluster.run_until(SECOND, |cluster| cluster.view(1).unwrap().floor(0) == floor(1, 8));
+    assert_eq!(cluster.waiting(1), "");
+}
+
+#[test]
+fn a_floor_outlasts_its_holder_until_released() {
+    let mut cluster = restarted();
+    cluster.kill(2);
+    cluster.give(1, Event::Obstructed(0));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.view(1).unwrap().floor(0), floor(1, 9));
+    assert!(cluster.waiting(1).contains("node 2"));
+    assert!(cluster.waiting(1).contains("`quillmark cluster release 1`"));
+    cluster.give(1, Event::Release);
+    assert_eq!(cluster.view(1).unwrap().floor(0), Floor::default());
+    assert_eq!(cluster.waiting(1), "");
+}
