@@ -121,10 +121,10 @@ impl Simulation {
                 let jump = self.dice.duration(10 * MILLISECOND..7_200 * SECOND) as i64;
                 self.machine(node).clock_error = self.dice.pick(&[jump, -jump, 0]);
             }
-            Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::ByAccident => {
+            Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::Accident => {
                 self.cause_accident(node);
             }
-            Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::ByForgetting => self.doom(node),
+            Fault::LoseDisk if self.scenario.disk_loss == DiskLoss::Forgetting => self.doom(node),
             Fault::LoseDisk if self.dead.is_none() => {
                 self.counts.note("faults: long death");
                 self.dead = Some(node);

@@ -40,11 +40,11 @@ pub(crate) struct Scenario {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum DiskLoss {
     /// Wipes and rollbacks.
-    ByAccident,
+    Accident,
     /// Rollbacks of a single sync, which no peer may have heard of.
-    ByForgetting,
+    Forgetting,
     /// The cluster gives up on nodes that have been away for this long.
-    ByRepair(Duration),
+    Repair(Duration),
 }
 
 impl Scenario {
@@ -54,11 +54,11 @@ impl Scenario {
         let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| dice.percent(50)).collect();
         faults.push(dice.pick(&Fault::ALL));
         let disk_loss = match dice.within(0..10) {
-            0..3 => DiskLoss::ByRepair(repair_after),
-            3..5 => DiskLoss::ByForgetting,
-            _ => DiskLoss::ByAccident,
+            0..3 => DiskLoss::Repair(repair_after),
+            3..5 => DiskLoss::Forgetting,
+            _ => DiskLoss::Accident,
         };
-        if disk_loss == DiskLoss::ByForgetting {
+        if disk_loss == DiskLoss::Forgetting {
             faults.extend([Fault::LoseDisk; 8]);
         }
         Scenario {
@@ -86,8 +86,8 @@ impl Scenario {
 
     pub(crate) fn repair_after(&self) -> Duration {
         match self.disk_loss {
-            DiskLoss::ByAccident | DiskLoss::ByForgetting => Duration::from_secs(300),
-            DiskLoss::ByRepair(period) => period,
+            DiskLoss::Accident | DiskLoss::Forgetting => Duration::from_secs(300),
+            DiskLoss::Repair(period) => period,
         }
     }
 
