@@ -11,7 +11,8 @@ Figures are as measured at the commits named, not kept up to date.
 - [checking-histories.md](checking-histories.md): judging linearizability from outside, under faults.
 - [client.md](client.md): one task for a lane, and how a client notices a silent leader.
 - [independent-check.md](independent-check.md): the promises, checked again and again under faults, by other recorders and checkers.
-- [forgotten-writes.md](forgotten-writes.md): how one flipped bit lost an acknowledged write, two cures, and what is left.
+- [forgotten-writes.md](forgotten-writes.md): how one flipped bit lost an acknowledged write, and the first two cures.
+- [floors.md](floors.md): why those were not enough, and how a restarted replica keeps promises that its disk forgot.
 - [founding-crowd.md](founding-crowd.md): how 2,000 nodes drowned their founder, and the cure.
 - [compaction-debt.md](compaction-debt.md): two collapses under bulk data, and what still stalls the disk.
 - [heavy-work.md](heavy-work.md): pacing hot groups and chores where they start, and a governor.

@@ -13,7 +13,7 @@ not asked what followed, which is that one bad disk was enough.
 
 ## Options
 
-These were weighed by argument, and the two in bold were built.
+These were weighed by argument, and the two in bold were built. The second was not enough, and [the last](floors.md) has replaced it.
 
 | Option | Closes | Price |
 |---|---|---|
@@ -22,15 +22,14 @@ These were weighed by argument, and the two in bold were built.
 | **A receipt for each lane, written after the sync and never synced** (33d4468) | Any damage or truncation, unless the power failed too | One more small write to the page cache for each sync |
 | A restarted replica votes only if all three agree | Every case | Restart one node and then lose another, and idle groups stop until it returns |
 | **A pre-vote waits for every voter that is present** (2c60828) | Any forgetting, if the holder is in touch | 2 to 3 s if a voter is present and silent; nothing in a failover |
-| Peers send a restarted node their uncommitted tails, as floors for its votes | Every case | A scan of all replicas for each restart, and a new exchange before any may vote. Not built. |
+| Peers send a restarted node their uncommitted tails, as floors for its votes | Every case | A scan of all replicas for each restart, and a new exchange before any may vote |
 
 A receipt can lag the truth and never lead it, so it cannot condemn a sound disk. The wait for all voters is Raft as before, with later elections.
 
-## What is left
+## What that left
 
-A write can still be lost if all three of these hold. A disk loses a sync from its last moments *and* the receipt for it, by a power cut or a
-restore. The third member never got that write. And the one that did is out of touch, or silent for 2 s, when the group next elects a leader. The
-last option above would close that.
+I reasoned that a write could still be lost only if a disk lost a sync *and* its receipt, the third member never got that write, and the one that did
+was out of touch, or silent for 2 s, at the next election. It was [easier than that](floors.md).
 
 ## Two more, from the simulator
 

@@ -44,7 +44,7 @@ cancels every earlier request for a map.
 ## What is not caught
 
 - Syncs that no peer ever heard of. A rollback within that window, at most about two heartbeats for a connected node,
-  looks like a crash. That [could lose a write](forgotten-writes.md), and now does so only if its other holder is out of touch, or silent for 2 s.
+  looks like a crash. That [could lose a write](forgotten-writes.md), until there were [floors](floors.md).
 - A rollback whose only witnesses are wiped or rolled back at the same time.
 - Anything on a disk that an operator released wrongly, until a witness returns.
 

@@ -25,7 +25,7 @@ placement code from a seed, in virtual time, with models of the threads, the dis
 
 ## What it found
 
-No seed broke a promise of safety. Nearly everything that it found was a cluster stuck for good. A
+Until disks could [forget a sync unseen](floors.md), no seed broke a promise of safety. Nearly everything that it found was a cluster stuck for good. A
 seed means something only on the commit before its fix, since a fix changes what the seed leads to.
 
 | Seed | What happened | Fix |
@@ -67,7 +67,7 @@ There were: [two more](forgotten-writes.md#two-more-from-the-simulator) showed a
 
 ## Planted bugs
 
-Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74. With several threads, another seed may fail first.
+Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74, and the last two from a082a40. With several threads, another seed may fail first.
 
 | Bug | Seed | Caught as |
 |---|---|---|
@@ -78,12 +78,13 @@ Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74. With sev
 | Applying a retry twice | 1 | a copy at version 6, where 5 was due |
 | Running an expired request | 1 | a proposal past its deadline |
 | Trusting a rolled-back disk | 305 | a replica that spoke though a fellow member held a later witness |
+| Electing a log below the floor | 493 | two different entries committed at one index |
+| Voting in a term up to the floor's | 1819 | a second vote in one term |
 
 ## Limits
 
-- A backup is restored only if some peer holds a later witness, stored or about to be. Nothing else
-  can give a rollback away. The rollbacks left out for that reason are counted.
-- One disk is lost at a time. A seed has either wipes and rollbacks, or repairs after a few seconds.
+- One disk is lost at a time. A seed has wipes and rollbacks, or forgotten syncs, or repairs after a few seconds.
+  A rollback that nobody notices is the last loss of its seed.
 - A removal counts as acknowledged once the replica's own node enforces a map without it. For a node
   that has been given up on, `Move` does not wait for that, and the simulator does not cover it.
 - If a data group's last notice is lost and no link is reset, that follower keeps its last entries
