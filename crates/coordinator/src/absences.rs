@@ -57,7 +57,10 @@ impl Absences {
                 agreeing.count() * 2 > neighbours.len()
             };
             findings.down.extend(most_say(|report| &report.down).then_some(node));
-            findings.overdue.extend(most_say(|report| &report.overdue).then_some(node));
+            // Giving up on a node discards its disk, which may have the only copy of a write.
+            let is_needed = self.reports.values().any(|(report, _)| report.needed.contains(&node));
+            let is_overdue = most_say(|report| &report.overdue) && !is_needed;
+            findings.overdue.extend(is_overdue.then_some(node));
         }
         findings
     }
@@ -94,7 +97,8 @@ mod tests {
         let mut absences = Absences::default();
         let mut forgive = |node, millis| {
             let now = Moment(0) + Duration::from_millis(millis);
-            let report = Absent { version: 1, down: vec![node], overdue: vec![node] };
+            let report =
+                Absent { version: 1, down: vec![node], overdue: vec![node], needed: vec![] };
             absences.reports.insert(1, (report, now));
             let forgiven = absences.forgive(node, now);
             assert_eq!(absences.reports[&1].0.overdue.is_empty(), forgiven);

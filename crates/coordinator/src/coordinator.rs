@@ -20,7 +20,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Duty, Gate, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, DIRECTORY, Moment, NodeId, Witness, World};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A node's control plane. After each [`handle`](Self::handle), and after
 /// [`start`](Self::start), call [`poll`](Self::poll) until it returns `None`.
@@ -37,8 +37,7 @@ pub struct Coordinator {
     addresses: Addresses,
     /// Present until a map is known.
     unfounded: Option<Unfounded>,
-    /// Present if the disk has a past, until an operator answers for it.
-    asker: Option<Asker>,
+    asker: Asker,
     teller: Teller,
     gossip: Gossip,
     petitioner: Petitioner,
@@ -46,6 +45,7 @@ pub struct Coordinator {
     publisher: Publisher,
     /// The nodes in the file that last spoke for another cluster.
     strangers: BTreeMap<NodeId, ClusterId>,
+    released: bool,
     leaving: bool,
     rebuilt: bool,
 }
@@ -92,7 +92,7 @@ impl Coordinator {
             now,
             unix_micros: 0,
             outbox,
-            asker: (!history.is_first_boot()).then(|| Asker::new(boot, keeper.version())),
+            asker: Asker::new(boot, keeper.version()),
             teller: Teller::default(),
             monitor: Monitor::new(node, history, witnesses, syncs, now),
             unfounded: keeper.durable().is_none().then(unfounded),
@@ -103,6 +103,7 @@ impl Coordinator {
             steward: Steward::default(),
             publisher: Publisher::new(node),
             strangers: BTreeMap::new(),
+            released: false,
             leaving: false,
             rebuilt: false,
             settings,
@@ -155,7 +156,7 @@ impl Coordinator {
     pub fn waiting(&self) -> Vec<String> {
         match (self.view(), &self.unfounded, &self.petitioner.refusal) {
             (Some(view), ..) => {
-                let obstruction = self.asker.as_ref().and_then(|it| it.waiting(view, self.now));
+                let obstruction = self.asker.waiting(view, self.now);
                 view.waiting().iter().cloned().chain(obstruction).collect()
             }
             (_, Some(unfounded), _) => vec![unfounded.waiting()],
@@ -176,7 +177,10 @@ impl Coordinator {
         match event {
             Event::Stored(token) => self.stored(token),
             Event::Disk(report) => self.monitor.observe_disk(report),
-            Event::Release => self.asker = None,
+            Event::Release => {
+                self.released = true;
+                self.monitor.absent_for(Duration::ZERO).for_each(|peer| self.asker.waive(peer));
+            }
             Event::Leave => {
                 self.leaving = true;
                 self.monitor.set_duty(Duty::Leaving);
@@ -195,8 +199,8 @@ impl Coordinator {
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
             Event::Measured { asker, floors } => self.teller.tell(asker, floors, &mut self.outbox),
             Event::Obstructed(group) => {
-                if let (Some(asker), Some(view)) = (&mut self.asker, self.publisher.view()) {
-                    asker.note_obstruction(group, view, self.now);
+                if let Some(view) = self.publisher.view() {
+                    self.asker.note_obstruction(group, view, self.now);
                 }
             }
             Event::DirectoryReply { token, reply } => {

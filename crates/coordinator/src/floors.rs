@@ -10,7 +10,6 @@ use crate::{
     outbox::Outbox,
     view::name_nodes,
 };
-use quillmark_liveness::Health;
 use quillmark_model::{
     Assignment, BootId, DIRECTORY, Floor, GroupId, MapVersion, Moment, NodeId, World,
 };
@@ -89,8 +88,19 @@ impl Asker {
             return self.pursue(peer, now, outbox);
         }
         let mut gathered = entry.remove().gathered;
-        gathered.shrink_to_fit();
-        Arc::make_mut(&mut self.floors).insert(peer, Arc::new(gathered));
+        // Views are compared after every event, which is cheap only while equal floors are shared.
+        if self.floors.get(&peer).is_none_or(|known| **known != gathered) {
+            gathered.shrink_to_fit();
+            Arc::make_mut(&mut self.floors).insert(peer, Arc::new(gathered));
+        }
+    }
+
+    /// Does without the floors of `peer`, unless it comes back and sets them again.
+    pub(crate) fn waive(&mut self, peer: NodeId) {
+        if self.floors.contains_key(&peer) {
+            Arc::make_mut(&mut self.floors).remove(&peer);
+        }
+        self.obstructed_at.remove(&peer);
     }
 
     /// The floor of `group` has held up an election, so whoever set it is asked again.
@@ -105,13 +115,16 @@ impl Asker {
         }
     }
 
-    /// Why some groups cannot elect a leader, if an operator could do anything about it.
+    /// Whether a floor that `peer` set has lately held up an election.
+    pub(crate) fn is_obstructed_by(&self, peer: NodeId, now: Moment) -> bool {
+        self.obstructed_at.get(&peer).is_some_and(|&at| now - at < COMPLAINT)
+    }
+
+    /// Why some groups cannot elect a leader, if that is for want of a node.
     pub(crate) fn waiting(&self, view: &View, now: Moment) -> Option<String> {
-        let recent = self.obstructed_at.iter().filter(|(_, at)| now - **at < COMPLAINT);
-        let awaited: BTreeSet<_> = recent
-            .map(|(&peer, _)| peer)
-            .filter(|&peer| view.health(peer) == Health::Down)
-            .collect();
+        let is_awaited =
+            |&peer: &NodeId| self.is_obstructed_by(peer, now) && !view.is_present(peer);
+        let awaited: BTreeSet<_> = self.obstructed_at.keys().copied().filter(is_awaited).collect();
         (!awaited.is_empty()).then(|| {
             format!(
                 "some groups wait for {}, which may hold a write that this disk has lost; bring \

@@ -61,7 +61,8 @@ pub enum Event {
     DirectoryReply { token: u64, reply: Reply },
     /// An operator wants the map edited. Exactly one [`Action::Answer`] follows.
     Command { token: u64, command: Command },
-    /// An operator declares this disk sound, for the rest of this boot.
+    /// An operator declares this disk sound, for the rest of this boot. The floors of the nodes that
+    /// are absent just now are dropped.
     Release,
     /// The node is shutting down, and should hand its leaderships over.
     Leave,

@@ -91,4 +91,6 @@ pub(crate) struct Absent {
     pub(crate) down: Vec<NodeId>,
     /// Those that have been down long enough to be given up on.
     pub(crate) overdue: Vec<NodeId>,
+    /// Those that its replicas wait for, since they may hold what its own disk has lost.
+    pub(crate) needed: Vec<NodeId>,
 }

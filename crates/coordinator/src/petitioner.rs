@@ -115,17 +115,19 @@ impl Petitioner {
         &mut self,
         map: &Map,
         monitor: &Monitor,
+        is_needed: impl Fn(NodeId) -> bool,
         now: Moment,
         outbox: &mut Outbox,
     ) {
         self.expire(now, outbox);
         let unconfirmed = self.confirmed.is_none() && !monitor.history().is_first_boot();
         let confirm = unconfirmed && !self.errands.is_running(Purpose::Confirm);
+        let absent = self.absent(map, monitor, is_needed, now);
         let petitions = [
             (Purpose::Confirm, confirm.then_some(Petition::Confirm), TIMEOUT),
             (Purpose::Join, self.join(map, monitor, now).map(Petition::Command), TIMEOUT),
             (Purpose::Done, self.done(map, now).map(Petition::Command), TIMEOUT),
-            (Purpose::Absent, self.absent(map, monitor, now).map(Petition::Absent), REPEAT),
+            (Purpose::Absent, absent.map(Petition::Absent), REPEAT),
         ];
         for (purpose, petition, timeout) in petitions {
             if let Some(petition) = petition {
@@ -173,7 +175,13 @@ impl Petitioner {
         (!reports.is_empty()).then_some(Command::Done(reports))
     }
 
-    fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
+    fn absent(
+        &mut self,
+        map: &Map,
+        monitor: &Monitor,
+        is_needed: impl Fn(NodeId) -> bool,
+        now: Moment,
+    ) -> Option<Absent> {
         if now < self.next_absent {
             return None;
         }
@@ -185,6 +193,10 @@ impl Petitioner {
         };
         let down = absent_for(ABSENCE_INTERVAL.min(self.repair_after));
         let overdue = absent_for(self.repair_after);
-        (!down.is_empty()).then_some(Absent { version: map.version(), down, overdue })
+        // These are named at once: this node's return may be all that another's loss waits for.
+        let mut needed = absent_for(Duration::ZERO);
+        needed.retain(|&node| is_needed(node));
+        let is_news = !(down.is_empty() && needed.is_empty());
+        is_news.then_some(Absent { version: map.version(), down, overdue, needed })
     }
 }

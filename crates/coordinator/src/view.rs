@@ -14,8 +14,9 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 pub struct View {
     node: NodeId,
     pub(crate) facts: Facts,
-    /// Spares [`World::vouched`] all work, except just after a restart.
-    all_vouched: bool,
+    /// The nodes whose word some replica lacks. Empty except just after a restart, which spares
+    /// [`World::vouched`] all work.
+    pub(crate) awaited: BTreeSet<NodeId>,
     waiting: Vec<String>,
 }
 
@@ -38,9 +39,9 @@ impl PartialEq for Facts {
 
 impl View {
     pub(crate) fn new(node: NodeId, facts: Facts) -> View {
-        let mut view = View { node, facts, all_vouched: true, waiting: Vec::new() };
-        if let Some(reason) = view.lack_of_vouches() {
-            view.all_vouched = false;
+        let mut view = View { node, facts, awaited: BTreeSet::new(), waiting: Vec::new() };
+        if let Some((awaited, reason)) = view.lack_of_vouches() {
+            view.awaited = awaited;
             view.waiting.push(reason);
         }
         if view.health(node) == Health::Stalled {
@@ -74,6 +75,10 @@ impl View {
         &self.waiting
     }
 
+    pub(crate) fn is_present(&self, node: NodeId) -> bool {
+        self.facts.outlook.get(node).is_some_and(|sighting| sighting.presence.is_some())
+    }
+
     /// This disk's replica in `assignment`.
     pub(crate) fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId> {
         assignment.replicas().find(|&id| id.node() == self.node && !self.facts.map.is_void(id))
@@ -81,7 +86,7 @@ impl View {
 
     /// Whether this disk's replica in `assignment`, if it has one, is vouched for.
     pub(crate) fn is_vouched_in(&self, assignment: &Assignment) -> bool {
-        self.all_vouched || self.awaited(assignment).next().is_none()
+        self.awaited.is_empty() || self.awaited_in(assignment).next().is_none()
     }
 
     /// The floors that have been set for this disk's replica of `group`, and by whom.
@@ -91,30 +96,31 @@ impl View {
         own.into_iter().flat_map(move |(found, own)| vouching.floors(map, (group, found), own))
     }
 
-    fn awaited<'a>(&'a self, assignment: &'a Assignment) -> impl Iterator<Item = NodeId> + 'a {
+    fn awaited_in<'a>(&'a self, assignment: &'a Assignment) -> impl Iterator<Item = NodeId> + 'a {
         let Facts { map, vouching, .. } = &self.facts;
         self.own_in(assignment).into_iter().flat_map(|own| vouching.awaited(map, assignment, own))
     }
 
-    fn lack_of_vouches(&self) -> Option<String> {
+    fn lack_of_vouches(&self) -> Option<(BTreeSet<NodeId>, String)> {
         if self.facts.vouching.trusted {
             return None;
         }
         let (mut count, mut awaited) = (0, BTreeSet::new());
         for (groups, assignment) in shares(self.map(), self.node) {
-            if self.awaited(assignment).next().is_some() {
+            if self.awaited_in(assignment).next().is_some() {
                 count += groups.map_or(1, |groups| groups.end - groups.start);
-                awaited.extend(self.awaited(assignment));
+                awaited.extend(self.awaited_in(assignment));
             }
         }
         (count > 0).then(|| {
-            format!(
+            let reason = format!(
                 "{count} groups wait for {} to confirm that this disk has not gone back in time; \
-                 bring that about, or, if the disk was certainly not restored from a copy, run \
+                 bring that about, or, if the disk was certainly neither damaged nor restored, run \
                  `quillmark cluster release {}`",
                 name_nodes(&awaited),
                 self.node
-            )
+            );
+            (awaited, reason)
         })
     }
 }
@@ -140,7 +146,8 @@ impl World for View {
     }
 
     fn vouched(&self, group: GroupId) -> bool {
-        self.all_vouched || self.assignment(group).is_none_or(|found| self.is_vouched_in(found))
+        self.awaited.is_empty()
+            || self.assignment(group).is_none_or(|found| self.is_vouched_in(found))
     }
 
     fn floor(&self, group: GroupId) -> Floor {

@@ -11,7 +11,7 @@ use quillmark_placement::Map;
 /// What is known about this disk's past.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub(crate) struct Vouching {
-    /// The disk has no past, or an operator answers for it.
+    /// The disk has no past, or an operator answers for it. Whatever floors there are still hold.
     pub(crate) trusted: bool,
     /// Those who have set their floors and vouched, with a map no newer than the one here. Ascending.
     /// An older map here might not list every member that the replica has had dealings with.
@@ -58,7 +58,7 @@ impl Vouching {
         assignment: &'a Assignment,
         own: ReplicaId,
     ) -> impl Iterator<Item = NodeId> + 'a {
-        let exempt = self.trusted || self.is_newer_than_boot(own);
+        let exempt = self.is_newer_than_boot(own);
         let has_had_dealings = move |member: &ReplicaId| {
             !exempt
                 && member.node() != own.node()

@@ -225,7 +225,10 @@ impl<T> Replica<T> {
         }
         let hard_state = HardState { term: snapshot.term, ..HardState::default() };
         let consensus = Dormant::new(snapshot.applied.clone(), hard_state, Vec::new());
-        let mut member = Box::new(Parked::new(consensus, None).wake());
+        let mut parked = Parked::new(consensus, None);
+        // The disk may have forgotten that it had this replica before.
+        parked.abstain_through(turn.world.floor(turn.group).term);
+        let mut member = Box::new(parked.wake());
         member.adopt(snapshot, &mut self.writes, turn);
         (self.occupant, self.vouched) = (Occupant::Awake(member), true);
     }

@@ -9,7 +9,7 @@ struct Arguments {
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// How many seeds to run.
-    #[arg(long, default_value_t = 2_000)]
+    #[arg(long, default_value_t = 3_000)]
     seeds: u64,
     /// How many to run at once. By default, one for each core.
     #[arg(long)]

@@ -90,7 +90,8 @@ impl Simulation {
     }
 
     /// Whether each group that waits on `node` has a member that will never answer. Any other wait
-    /// must end by itself, and a release would hide that it did not.
+    /// must end by itself, and a release would hide that it did not. That goes for a floor too: a
+    /// node owns to waiting on one only if its holder is absent, which by now is for good.
     fn waits_only_in_vain(&self, node: NodeId) -> bool {
         let view = self.running(node).and_then(|process| process.view.as_ref());
         let is_gone = |replica: ReplicaId| {

@@ -53,10 +53,10 @@ impl Scenario {
         let repair_after = Duration::from_micros(dice.within(2 * SECOND..6 * SECOND));
         let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| dice.percent(50)).collect();
         faults.push(dice.pick(&Fault::ALL));
-        let disk_loss = match dice.within(0..10) {
+        let disk_loss = match dice.within(0..15) {
             0..3 => DiskLoss::Repair(repair_after),
-            3..5 => DiskLoss::Forgetting,
-            _ => DiskLoss::Accident,
+            3..10 => DiskLoss::Accident,
+            _ => DiskLoss::Forgetting,
         };
         if disk_loss == DiskLoss::Forgetting {
             faults.extend([Fault::LoseDisk; 8]);

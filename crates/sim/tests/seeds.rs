@@ -3,9 +3,9 @@
 use std::{num::NonZero, thread};
 
 #[test]
-fn two_thousand_seeds_keep_every_promise() {
+fn three_thousand_seeds_keep_every_promise() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
-    let report = quillmark_sim::run_all(0..2_000, threads);
+    let report = quillmark_sim::run_all(0..3_000, threads);
     println!("{}", report.counts);
     assert_eq!(report.failures, []);
 

@@ -77,9 +77,7 @@ impl Coordinator {
                 self.teller.hear((from, page, needed), view, outbox);
             }
             (Body::Floors(page, floors, next), _) => {
-                if let Some(asker) = &mut self.asker {
-                    asker.receive((from, page), (floors, next), now, outbox);
-                }
+                self.asker.receive((from, page), (floors, next), now, outbox);
             }
         }
     }
@@ -89,8 +87,8 @@ impl Coordinator {
             let evidence = evidence.to_string();
             return self.condemn(RebuildReason::RolledBack { witness: from, evidence });
         }
-        if let Some(asker) = self.asker.as_mut().filter(|_| self.monitor.watches(from)) {
-            asker.pursue(from, self.now, &mut self.outbox);
+        if self.monitor.watches(from) && !self.monitor.history().is_first_boot() {
+            self.asker.pursue(from, self.now, &mut self.outbox);
         }
         // A former neighbour gets no heartbeats, and must learn in another way that it is behind.
         if version < self.outbox.header.version && !self.monitor.watches(from) {

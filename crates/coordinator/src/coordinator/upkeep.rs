@@ -2,9 +2,7 @@
 
 use super::{Coordinator, Phase};
 use crate::{
-    Action, StopReason,
-    floors::Asker,
-    identity,
+    Action, StopReason, identity,
     note::{Body, ErrandId},
     outbox::Storing,
     view::shares,
@@ -40,7 +38,11 @@ impl Coordinator {
         }
 
         if let Some(map) = self.keeper.durable() {
-            self.petitioner.pursue(map, &self.monitor, self.now, &mut self.outbox);
+            let is_needed = |node| {
+                self.publisher.view().is_some_and(|view| view.awaited.contains(&node))
+                    || self.asker.is_obstructed_by(node, self.now)
+            };
+            self.petitioner.pursue(map, &self.monitor, is_needed, self.now, &mut self.outbox);
         }
         if self.keeps_directory() {
             let (steward, desk) = self.steward_at_desk();
@@ -131,19 +133,15 @@ impl Coordinator {
         let Some(map) = self.keeper.durable().filter(|map| self.identity.is_admitted(map)) else {
             return;
         };
-        let vouching = match self.asker.as_ref().map(Asker::floors) {
-            None => Vouching { trusted: true, ..Vouching::default() },
-            Some(floors) => {
-                let vouches = self.monitor.vouches().iter();
-                let counted =
-                    vouches.filter(|(node, at)| **at <= map.version() && floors.contains_key(node));
-                Vouching {
-                    trusted: false,
-                    vouchers: counted.map(|(&node, _)| node).collect(),
-                    floors: floors.clone(),
-                    confirmed: self.petitioner.confirmed,
-                }
-            }
+        let floors = self.asker.floors().clone();
+        let vouches = self.monitor.vouches().iter();
+        let counted =
+            vouches.filter(|(node, at)| **at <= map.version() && floors.contains_key(node));
+        let vouching = Vouching {
+            trusted: self.released || self.monitor.history().is_first_boot(),
+            vouchers: counted.map(|(&node, _)| node).collect(),
+            floors,
+            confirmed: self.petitioner.confirmed,
         };
         self.publisher.update((map.clone(), outlook, vouching), self.now, &mut self.outbox);
     }

@@ -1,8 +1,9 @@
 //! How a restarted node comes by its floors, and gets rid of them.
 
-use crate::harness::{Cluster, SECOND, file};
+use crate::harness::{Cluster, REPAIR_AFTER, SECOND, file};
 use quillmark_coordinator::Event;
 use quillmark_model::{DIRECTORY, Floor, Position, World};
+use quillmark_placement::Standing;
 
 fn floor(term: u64, index: u64) -> Floor {
     Floor { term, last: Position { index, term: 1 } }
@@ -10,7 +11,11 @@ fn floor(term: u64, index: u64) -> Floor {
 
 /// Node 1 has restarted, and node 2 has set the highest of its floors.
 fn restarted() -> Cluster {
-    let mut cluster = Cluster::founded(3);
+    restarted_among(3)
+}
+
+fn restarted_among(nodes: u32) -> Cluster {
+    let mut cluster = Cluster::founded(nodes);
     cluster.host(2).floor = floor(1, 9);
     cluster.start(1);
     cluster.settle();
@@ -66,4 +71,45 @@ fn a_floor_outlasts_its_holder_until_released() {
     cluster.give(1, Event::Release);
     assert_eq!(cluster.view(1).unwrap().floor(0), Floor::default());
     assert_eq!(cluster.waiting(1), "");
+}
+
+#[test]
+fn a_release_keeps_the_floors_of_a_node_that_is_present() {
+    let mut cluster = restarted();
+    cluster.kill(3);
+    cluster.run_for(5 * SECOND);
+    cluster.give(1, Event::Release);
+    assert_eq!(cluster.view(1).unwrap().floor(0), floor(1, 9));
+}
+
+fn is_lost(cluster: &Cluster, node: u32) -> bool {
+    cluster.view(3).unwrap().map().node(node).unwrap().standing == Standing::Lost
+}
+
+#[test]
+fn a_node_is_not_given_up_on_while_its_floor_holds_up_an_election() {
+    let mut cluster = restarted_among(6);
+    let view = cluster.view(1).unwrap();
+    let group = (0..60).find(|&group| view.floor(group) == floor(1, 9)).unwrap();
+    cluster.kill(2);
+    for _ in 0..20 {
+        cluster.give(1, Event::Obstructed(group));
+        cluster.run_for(REPAIR_AFTER / 10);
+    }
+    assert!(!is_lost(&cluster, 2));
+    cluster.give(1, Event::Release);
+    cluster.run_until(10 * SECOND, |cluster| is_lost(cluster, 2));
+}
+
+#[test]
+fn a_node_is_not_given_up_on_when_one_that_needs_its_word_comes_back() {
+    let mut cluster = Cluster::founded(6);
+    cluster.kill(1);
+    cluster.kill(2);
+    cluster.run_for(2 * REPAIR_AFTER);
+    cluster.start(1);
+    cluster.run_for(2 * REPAIR_AFTER);
+    assert!(!is_lost(&cluster, 2));
+    cluster.give(1, Event::Release);
+    cluster.run_until(10 * SECOND, |cluster| is_lost(cluster, 2));
 }

@@ -140,3 +140,16 @@ fn a_founder_that_a_floor_moves_to_a_later_term_does_not_lead_it() {
     assert_eq!(group.status(1).term, 3);
     assert_ne!(group.status(1).role, Role::Leader);
 }
+
+#[test]
+fn a_replica_that_was_forgotten_altogether_does_not_vote_again() {
+    let mut group = written_once();
+    group.move_away(3);
+    group.deliver_all();
+    group.node(4).floor.term = 2;
+    group.send_snapshot();
+    let last = group.floor_set_by(1).last;
+    let canvass = Body::Canvass { trial: false, handover: true, last, commit: Position::FOUNDING };
+    group.receive(envelope(2, 4, 2, canvass));
+    assert!(!group.in_flight.iter().any(|it| matches!(it.body, Body::Vote { granted: true, .. })));
+}

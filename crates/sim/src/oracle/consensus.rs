@@ -96,15 +96,17 @@ impl Group {
         }
     }
 
-    /// Its disk may now go on from an earlier term. Its votes stay on record, except for those that
-    /// it gave itself and nobody seconded: no other disk need know of them, and they elected no one.
-    pub(super) fn rolled_back(&mut self, node: NodeId) {
+    /// Its disk goes on from `kept`. Its votes stay on record, except for those since then that it
+    /// gave itself and nobody seconded: no disk need know of them, and they elected no one.
+    pub(super) fn rolled_back(&mut self, node: NodeId, kept: HardState) {
         let seconded: Vec<_> = (self.votes.iter())
             .filter(|&(&(voter, _), &candidate)| voter != candidate)
             .map(|(&(_, term), &candidate)| (candidate, term))
             .collect();
         self.votes.retain(|&(voter, term), &mut candidate| {
-            voter.node() != node || voter != candidate || seconded.contains(&(voter, term))
+            let is_own = voter.node() == node && voter == candidate;
+            let is_kept = kept.term > term || (kept.term, kept.vote) == (term, Some(voter));
+            !is_own || is_kept || seconded.contains(&(voter, term))
         });
         for (_, durable) in self.durable.iter_mut().filter(|(id, _)| id.node() == node) {
             durable.hard_state = HardState::default();

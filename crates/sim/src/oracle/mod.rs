@@ -14,7 +14,8 @@ use history::History;
 use maps::Maps;
 use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{
-    Body, BootId, DIRECTORY, Data, Entry, EntryKind, Envelope, GroupId, LogRecord, NodeId,
+    Body, BootId, DIRECTORY, Data, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord,
+    NodeId, Stored,
 };
 use quillmark_replica::{LogWrite, Task};
 use std::collections::BTreeMap;
@@ -81,8 +82,15 @@ impl Oracle {
         }
     }
 
-    pub(crate) fn rolled_back(&mut self, node: NodeId) {
-        self.groups.values_mut().for_each(|group| group.rolled_back(node));
+    /// The disk of `node` has gone back to what is `found` on it.
+    pub(crate) fn rolled_back(&mut self, node: NodeId, found: &BTreeMap<GroupId, Stored>) {
+        for (id, group) in &mut self.groups {
+            let kept = match found.get(id).and_then(|stored| stored.record.as_ref()) {
+                Some(LogRecord::Tail(tail)) => tail.hard_state,
+                _ => HardState::default(),
+            };
+            group.rolled_back(node, kept);
+        }
     }
 
     pub(crate) fn last_committed(&self, group: GroupId) -> u64 {
