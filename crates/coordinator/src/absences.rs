@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// A report counts until this many of its successors have failed to arrive.
 const MISSED_REPORTS: u32 = 3;
+/// In this time every node that has something to report is heard.
+pub(crate) const REPORT_LIFE: Duration = ABSENCE_INTERVAL.saturating_mul(MISSED_REPORTS);
 /// A node that crashes as fast as it starts must still be given up on.
 const FORGIVENESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -15,6 +17,9 @@ const FORGIVENESS_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
     reports: BTreeMap<NodeId, (Absent, Moment)>,
+    /// Whom each node last said that it waits for. This outlasts its reports, since a node that has
+    /// fallen silent waits no less.
+    needs: BTreeMap<NodeId, Vec<NodeId>>,
     forgiven: BTreeMap<NodeId, Moment>,
 }
 
@@ -28,6 +33,7 @@ pub(crate) struct Findings {
 impl Absences {
     pub(crate) fn record(&mut self, map: &Map, reporter: NodeId, report: Absent, now: Moment) {
         if map.node(reporter).is_some() {
+            self.needs.insert(reporter, report.needed.clone());
             self.reports.insert(reporter, (report, now));
         }
     }
@@ -46,46 +52,51 @@ impl Absences {
     }
 
     pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Findings {
-        self.reports.retain(|_, (_, at)| now - *at <= ABSENCE_INTERVAL * MISSED_REPORTS);
+        self.reports.retain(|_, (_, at)| now - *at <= REPORT_LIFE);
+        let reports = || self.reports.values().map(|(report, _)| report);
+        let suspects: BTreeSet<_> = reports().flat_map(|report| &report.down).copied().collect();
+        self.needs.retain(|reporter, needed| {
+            needed.retain(|node| suspects.contains(node) || self.reports.contains_key(reporter));
+            !needed.is_empty()
+        });
+        // A neighbour is live if it reports, or if nobody misses it.
+        let is_live = |node: &&NodeId| self.reports.contains_key(node) || !suspects.contains(node);
         let mut findings = Findings::default();
-        for (node, neighbours) in self.live_neighbours_of_suspects(map) {
+        for (node, neighbours) in neighbours_of(&suspects, map) {
             let Some(record) = map.node(node).filter(|it| !it.standing.is_gone()) else { continue };
             let most_say = |list: fn(&Absent) -> &[NodeId]| {
                 let reports = neighbours.iter().filter_map(|neighbour| self.reports.get(neighbour));
                 let about_this_disk = reports.filter(|(report, _)| report.version >= record.since);
                 let agreeing = about_this_disk.filter(|(report, _)| list(report).contains(&node));
-                agreeing.count() * 2 > neighbours.len()
+                agreeing.count() * 2 > neighbours.iter().filter(is_live).count()
             };
             findings.down.extend(most_say(|report| &report.down).then_some(node));
             // Giving up on a node discards its disk, which may have the only copy of a write.
-            let is_needed = self.reports.values().any(|(report, _)| report.needed.contains(&node));
+            let mut needs = neighbours.iter().filter_map(|neighbour| self.needs.get(neighbour));
+            let is_needed = needs.any(|needed| needed.contains(&node));
             let is_overdue = most_say(|report| &report.overdue) && !is_needed;
             findings.overdue.extend(is_overdue.then_some(node));
         }
         findings
     }
+}
 
-    /// A neighbour is live if it reports, or if nobody misses it.
-    fn live_neighbours_of_suspects(&self, map: &Map) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
-        let suspects: BTreeSet<_> =
-            self.reports.values().flat_map(|(report, _)| &report.down).copied().collect();
-        let mut neighbours: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        if suspects.is_empty() {
-            return neighbours;
-        }
-        let is_live = |node: &NodeId| self.reports.contains_key(node) || !suspects.contains(node);
-        for assignment in map.spans().map(|span| &span.assignment).chain([map.directory()]) {
-            let members =
-                || assignment.replicas().filter(|&id| !map.is_void(id)).map(|id| id.node());
-            for suspect in assignment.replicas().map(|id| id.node()) {
-                if suspects.contains(&suspect) {
-                    let others = members().filter(|&other| other != suspect).filter(is_live);
-                    neighbours.entry(suspect).or_default().extend(others);
-                }
+/// For each of `suspects`, the other nodes whose present disks share a group with it.
+fn neighbours_of(suspects: &BTreeSet<NodeId>, map: &Map) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+    let mut neighbours: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    if suspects.is_empty() {
+        return neighbours;
+    }
+    for assignment in map.spans().map(|span| &span.assignment).chain([map.directory()]) {
+        let members = || assignment.replicas().filter(|&id| !map.is_void(id)).map(|id| id.node());
+        for suspect in assignment.replicas().map(|id| id.node()) {
+            if suspects.contains(&suspect) {
+                let others = members().filter(|&other| other != suspect);
+                neighbours.entry(suspect).or_default().extend(others);
             }
         }
-        neighbours
     }
+    neighbours
 }
 
 #[cfg(test)]

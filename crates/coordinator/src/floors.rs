@@ -127,8 +127,8 @@ impl Asker {
         let awaited: BTreeSet<_> = self.obstructed_at.keys().copied().filter(is_awaited).collect();
         (!awaited.is_empty()).then(|| {
             format!(
-                "some groups wait for {}, which may hold a write that this disk has lost; bring \
-                 that back, or, if this disk certainly lost nothing, run `quillmark cluster \
+                "some groups wait for {}, which may hold a write that this disk has lost, and is \
+                 not replaced meanwhile; bring that back, or, if this disk certainly lost nothing, run `quillmark cluster \
                  release {}`",
                 name_nodes(&awaited),
                 view.node()

@@ -6,7 +6,7 @@
 
 use crate::{
     Action, Committed,
-    absences::{Absences, Findings},
+    absences::{Absences, Findings, REPORT_LIFE},
     directory::{self, Assembly},
     keeper::Keeper,
     note::{Body, ErrandId, Petition},
@@ -16,7 +16,7 @@ use quillmark_liveness::Monitor;
 use quillmark_model::{MapVersion, Moment, NodeId};
 use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused, plan, rebalance};
 use quillmark_proto::{Done, Op, Reply, refusal::Reason, reply};
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{mem, ops::ControlFlow, sync::Arc, time::Duration};
 
 /// The least time between rounds that answer petitions or edit the map.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +31,8 @@ const MOST_PER_ROUND: usize = 512;
 pub(crate) struct Steward {
     /// Whether the last request found this node leading.
     leads: bool,
+    /// A new leader gives up on nobody until then, so that any node that objects is heard first.
+    hearing_until: Moment,
     waiting: Vec<Waiting>,
     in_flight: Option<(u64, Step)>,
     absences: Absences,
@@ -167,7 +169,8 @@ impl Steward {
         let batch = &self.waiting[..self.waiting.len().min(MOST_PER_ROUND)];
         // Losses go last, but a join in the same batch must not have its new disk given up on.
         let joins = batch.iter().any(|it| matches!(it.command, Some(Command::Join { .. })));
-        let losses = self.findings.overdue.drain(..).filter(|_| !joins).map(Command::Lose);
+        let may_lose = !joins && desk.now >= self.hearing_until;
+        let losses = self.findings.overdue.drain(..).filter(|_| may_lose).map(Command::Lose);
         let commands: Vec<_> =
             batch.iter().filter_map(|it| it.command.clone()).chain(losses).collect();
         let (delta, results) =
@@ -201,7 +204,9 @@ impl Steward {
     fn complete(&mut self, step: Step, done: &Done, desk: &mut Desk) {
         match step {
             Step::Round { delta, version, results } => {
-                self.leads = true;
+                if !mem::replace(&mut self.leads, true) {
+                    self.hearing_until = desk.now + REPORT_LIFE;
+                }
                 if let Some(delta) = delta {
                     desk.keeper.extend(delta);
                 }

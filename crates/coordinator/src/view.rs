@@ -114,8 +114,8 @@ impl View {
         }
         (count > 0).then(|| {
             let reason = format!(
-                "{count} groups wait for {} to confirm that this disk has not gone back in time; \
-                 bring that about, or, if the disk was certainly neither damaged nor restored, run \
+                "{count} groups wait for {} to confirm that this disk has not gone back in time, \
+                 and no awaited node is replaced meanwhile; bring that about, or, if the disk was certainly neither damaged nor restored, run \
                  `quillmark cluster release {}`",
                 name_nodes(&awaited),
                 self.node

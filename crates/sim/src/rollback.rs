@@ -128,8 +128,11 @@ impl Simulation {
         self.counts.note(if is_witnessed { "faults: rollback" } else { "faults: unseen rollback" });
         let kind = Kind::RolledBack { age, last_boot: self.machine(node).boots, disk: restored.id };
         self.accident = Some(Accident { node, disk, version, kind });
-        let (_, found) = restored.clone().recover(self.scenario.all_groups());
-        self.oracle.rolled_back(node, &found);
+        self.oracle.rolled_back(node);
+        if !is_witnessed {
+            let (_, found) = restored.clone().recover(self.scenario.all_groups());
+            self.oracle.went_unseen(node, &found);
+        }
         self.machine(node).disk = restored;
     }
 

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, REPAIR_AFTER, SECOND, file};
 use quillmark_coordinator::Event;
-use quillmark_model::{DIRECTORY, Floor, Position, World};
+use quillmark_model::{Assignment, DIRECTORY, Floor, NodeId, Position, ReplicaId, World};
 use quillmark_placement::Standing;
 
 fn floor(term: u64, index: u64) -> Floor {
@@ -14,7 +14,7 @@ fn restarted() -> Cluster {
     restarted_among(3)
 }
 
-fn restarted_among(nodes: u32) -> Cluster {
+fn restarted_among(nodes: NodeId) -> Cluster {
     let mut cluster = Cluster::founded(nodes);
     cluster.host(2).floor = floor(1, 9);
     cluster.start(1);
@@ -82,7 +82,7 @@ fn a_release_keeps_the_floors_of_a_node_that_is_present() {
     assert_eq!(cluster.view(1).unwrap().floor(0), floor(1, 9));
 }
 
-fn is_lost(cluster: &Cluster, node: u32) -> bool {
+fn is_lost(cluster: &Cluster, node: NodeId) -> bool {
     cluster.view(3).unwrap().map().node(node).unwrap().standing == Standing::Lost
 }
 
@@ -112,4 +112,32 @@ fn a_node_is_not_given_up_on_when_one_that_needs_its_word_comes_back() {
     assert!(!is_lost(&cluster, 2));
     cluster.give(1, Event::Release);
     cluster.run_until(10 * SECOND, |cluster| is_lost(cluster, 2));
+}
+
+#[test]
+fn a_needed_node_is_kept_through_a_pause_of_the_one_that_needs_it_and_a_new_steward() {
+    let mut cluster = Cluster::founded(9);
+    let map = cluster.view(3).unwrap().map().clone();
+    let directory: Vec<_> = map.directory().replicas().map(ReplicaId::node).collect();
+    let outsiders = |assignment: &Assignment| {
+        let mut nodes = assignment.replicas().map(ReplicaId::node);
+        let mut next = || nodes.find(|node| !directory.contains(node));
+        next().zip(next())
+    };
+    let (restarted, holder) = map.spans().find_map(|span| outsiders(&span.assignment)).unwrap();
+    cluster.kill(holder);
+    cluster.run_for(5 * SECOND);
+    cluster.start(restarted);
+    cluster.run_for(2 * REPAIR_AFTER);
+    for seconds in [3, 10, 60] {
+        cluster.pause(restarted);
+        cluster.run_for(seconds * SECOND);
+        cluster.resume(restarted);
+        cluster.run_for(10 * SECOND);
+        cluster.kill(directory[0]);
+        cluster.run_for(10 * SECOND);
+        cluster.start(directory[0]);
+        cluster.run_for(10 * SECOND);
+        assert!(!is_lost(&cluster, holder));
+    }
 }

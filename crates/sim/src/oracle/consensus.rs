@@ -96,9 +96,9 @@ impl Group {
         }
     }
 
-    /// Its disk goes on from `kept`. Its votes stay on record, except for those since then that it
-    /// gave itself and nobody seconded: no disk need know of them, and they elected no one.
-    pub(super) fn rolled_back(&mut self, node: NodeId, kept: HardState) {
+    /// Its disk has gone back to `kept` unseen. The votes since then that it gave itself and nobody
+    /// seconded are struck from the record: no disk knows of them, and they elected no one.
+    pub(super) fn forget_lone_votes(&mut self, node: NodeId, kept: HardState) {
         let seconded: Vec<_> = (self.votes.iter())
             .filter(|&(&(voter, _), &candidate)| voter != candidate)
             .map(|(&(_, term), &candidate)| (candidate, term))
@@ -108,6 +108,10 @@ impl Group {
             let is_kept = kept.term > term || (kept.term, kept.vote) == (term, Some(voter));
             !is_own || is_kept || seconded.contains(&(voter, term))
         });
+    }
+
+    /// Its votes stay on record, but its disk may now go on from an earlier term.
+    pub(super) fn rolled_back(&mut self, node: NodeId) {
         for (_, durable) in self.durable.iter_mut().filter(|(id, _)| id.node() == node) {
             durable.hard_state = HardState::default();
         }

@@ -82,14 +82,18 @@ impl Oracle {
         }
     }
 
-    /// The disk of `node` has gone back to what is `found` on it.
-    pub(crate) fn rolled_back(&mut self, node: NodeId, found: &BTreeMap<GroupId, Stored>) {
+    pub(crate) fn rolled_back(&mut self, node: NodeId) {
+        self.groups.values_mut().for_each(|group| group.rolled_back(node));
+    }
+
+    /// No witness saw the disk of `node` get beyond what is now `found` on it.
+    pub(crate) fn went_unseen(&mut self, node: NodeId, found: &BTreeMap<GroupId, Stored>) {
         for (id, group) in &mut self.groups {
             let kept = match found.get(id).and_then(|stored| stored.record.as_ref()) {
                 Some(LogRecord::Tail(tail)) => tail.hard_state,
                 _ => HardState::default(),
             };
-            group.rolled_back(node, kept);
+            group.forget_lone_votes(node, kept);
         }
     }
 
