@@ -73,3 +73,16 @@ It passed again after each later change to the node: at 667fe12 with 551 faults 
 | Three tests of torn writes also put the lane's [receipt](forgotten-writes.md) back. 33d4468 | Yes, now. They tore a write whose sync had returned, which is damage. | Yes, by a second reader. The tests of damage delete the receipt, so the older checks are still tried alone. |
 | `crash_often` looks for the first log file in its lane. 667fe12 | Yes. Since there were lanes, it could not fail. | Stricter. |
 | It then failed once, and now goes on until that file is gone. f1cdbc6 | Yes, by a second reader. A cut is made in the background, and a crash may come first. | Its first ten rounds are the same. The cut may now take 200 rounds, which is looser than 667fe12, and was accepted. |
+
+## With floors
+
+The simulator gained a fault that forgets one sync, and no longer spares a rollback that nobody witnessed, or its only witness.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| A second vote is forgiven if the first was a candidate's for itself, was lost unseen, and had no seconder. a082a40, ecd7b21, d5429b5 | Yes, under the new fault. No disk knows of that vote, so nothing could remember it. | Not at first. One reader found that it forgave votes that the disk still held, and the next that it forgave witnessed rollbacks. Both are mended. |
+| The operator also revives a dead node if another has given up its disk before any map said so. a082a40 | Yes. Seed 51328 lost three of the directory's five members, which the old rule meant to prevent. | Yes, by a second reader. |
+| 3,000 seeds instead of 2,000, a third of them forgetting. ecd7b21 | At first the new seeds displaced a third of the wipes. | The same shares as before, on top. But a node is now rebuilt after being given up on 25 times, not 42, and after finding a replaced disk 3 times, not 13. |
+| `scripts/planted-bugs` tries 30,000 seeds. d5429b5 | A forgotten vote matters in about one seed of 10,000. | It is the search for a planted bug that is longer. |
+
+a082a40 also deleted a saved failing case of a property test, by accident. A reader noticed, and it is back (7b51ca1).

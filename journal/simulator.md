@@ -63,11 +63,11 @@ faults and 740,642 acknowledged removals. They had passed on 58fab04 too. The la
 there all along, and came to light when a change of timing sent the same seeds down other paths. So
 there are probably more of their kind, at about one in 50,000 seeds.
 
-There were: [two more](forgotten-writes.md#two-more-from-the-simulator) showed after the next such change. On 667fe12, seeds 0 to 299,999 pass.
+There were: [two more](forgotten-writes.md#two-more-from-the-simulator) showed after the next such change. On 667fe12, and again on d5429b5, seeds 0 to 299,999 pass.
 
 ## Planted bugs
 
-Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74, and the last two from a082a40. With several threads, another seed may fail first.
+Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74, and the last two from d5429b5. With several threads, another seed may fail first.
 
 | Bug | Seed | Caught as |
 |---|---|---|
@@ -78,8 +78,8 @@ Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74, and the 
 | Applying a retry twice | 1 | a copy at version 6, where 5 was due |
 | Running an expired request | 1 | a proposal past its deadline |
 | Trusting a rolled-back disk | 305 | a replica that spoke though a fellow member held a later witness |
-| Electing a log below the floor | 493 | two different entries committed at one index |
-| Voting in a term up to the floor's | 1819 | a second vote in one term |
+| Electing a log below the floor | 163 | two different entries committed at one index |
+| Voting in a term up to the floor's | 11575 | a second vote in one term |
 
 ## Limits
 
