@@ -100,11 +100,13 @@ fn endpoint(
 ) -> Result<Endpoint, tonic::transport::Error> {
     let scheme = if tls.is_some() { "https" } else { "http" };
     let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+        // The channel also reconnects by itself, where only these two limits apply.
+        .connect_timeout(CONNECT_TIMEOUT)
         .tcp_nodelay(true)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES);
     match tls {
-        Some(tls) => endpoint.tls_config(tls.clone()),
+        Some(tls) => endpoint.tls_config(tls.clone().timeout(CONNECT_TIMEOUT)),
         None => Ok(endpoint),
     }
 }

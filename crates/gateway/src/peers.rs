@@ -40,7 +40,9 @@ pub(crate) struct Peer {
 
 impl Peers {
     pub(crate) fn new(identity: Option<&Identity>) -> Peers {
-        Peers { tls: identity.map(Identity::tonic_client_config), known: Mutex::default() }
+        // No other limit covers the handshake, so a node that died in it would hold the channel for ever.
+        let tls = identity.map(|it| it.tonic_client_config().timeout(CONNECTION_TIMEOUT));
+        Peers { tls, known: Mutex::default() }
     }
 
     /// The node, if it is answering. A write sent to a dead or paused node would have an unknown

@@ -188,3 +188,24 @@ async fn forwarding_works_under_tls() {
     leader.take().await.1.reply(done());
     assert!(call.await.unwrap().is_ok());
 }
+
+#[tokio::test]
+async fn a_leader_that_falls_silent_in_the_handshake_is_dialled_again() {
+    let certificates = tempfile::tempdir().unwrap();
+    let mut follower = secure_port(certificates.path(), 2).await;
+    let leader = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    follower.node.peers.lock().push(leader.local_addr().unwrap());
+    let channel = dial_as(&follower, certificates.path(), Role::Client);
+    tokio::spawn(async move {
+        loop {
+            follower.take().await.1.reply(Refusal::not_leader(1).into());
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            drop(execute(channel.clone(), write(1, "a")).await);
+        }
+    });
+    let _silent = soon(leader.accept()).await.unwrap();
+    soon(leader.accept()).await.unwrap();
+}
