@@ -68,7 +68,7 @@ Neither broke the rule. Both broke what surrounds it.
 
 - **Giving up on the holder threw the write away.** After `--repair-after` its disk was discarded, and the new one set no floor. Witnesses had always had the same
   hole. Now a node says whom it waits for, and the directory does not give up on those (ecd7b21). With repair after 2 s added to the forgetting seeds, 15 of
-  some 43,000 broke a promise before, and none after; 43 still stopped, each having lost two disks or more. The price is that one restart near a dead node holds up all
+  some 43,000 broke a promise before, and none after, or on d5429b5; 31 still stopped there, each having lost two disks or more. The price is that one restart near a dead node holds up all
   of its repair until an operator releases the restarted one, which their shared groups needed anyway.
 - **That objection lapsed with its report,** so a pause of 3 s undid it in 15 of 20 trials. It now lasts while the absence does, and a new steward listens for 3 s first (d5429b5).
   My first version of that lasted for ever once the objector had moved away, which seed 172 showed within seconds.
