@@ -86,3 +86,9 @@ The simulator gained a fault that forgets one sync, and no longer spares a rollb
 | `scripts/planted-bugs` tries 30,000 seeds. d5429b5 | A forgotten vote matters in about one seed of 10,000. | It is the search for a planted bug that is longer. |
 
 a082a40 also deleted a saved failing case of a property test, by accident. A reader noticed, and it is back (7b51ca1).
+
+## A chaos run that was right
+
+The same seed failed on d5429b5 after 744 s: a replica had a role, under its old id, 18 ms after its removal was acknowledged. The test was not changed.
+A retiring node becomes *retired* in the very edit that removes its last replica, and `Move` did not wait for retired nodes, since they may be dead. This one was
+alive and had not heard yet. The bug was old, and three runs of 30 minutes had missed it. `Move` now waits for such a node's word, or for 10 s of silence (e72b3c7).

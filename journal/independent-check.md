@@ -194,3 +194,13 @@ failed on `identity`, which was then mended, so everything was done once more.
    receipt condemns no sound disk, later runs flushed it every 2 ms.
 
 **Not checked:** latency, full scale, torn blocks, clock jumps, growing and retiring. Damaged and full disks and votes were checked only on one machine.
+
+## With floors
+
+One checker staged [the forgotten sync](floors.md). Another ran that suite and the earlier one on d5429b5, and both passed. It then cut the power of five
+virtual machines 30 times under load, 9 times of all at once, and 12 times took a second node away just as the first came back. It found no violation of safety in
+454,876 writes, 228,546 reads and 4,497 removals, and its judge caught 22 of 22 planted lies.
+
+**It did find that forwarding could stop for good under TLS.** A node that died in mid-handshake, without a reset, held its peers' channels for ever: neither the limit
+on connecting nor the keep-alive covers a handshake. `Execute` at those peers answered `NOT_LEADER` for up to 103 s, until they were restarted. The judges had
+missed it, since their clients try other nodes. The handshake now has a limit of its own.

@@ -85,8 +85,8 @@ Each is a patch in `crates/sim/planted/`. These seeds are from 5d12e74, and the 
 
 - One disk is lost at a time. A seed has wipes and rollbacks, or forgotten syncs, or repairs after a few seconds.
   A rollback that nobody notices is the last loss of its seed.
-- A removal counts as acknowledged once the replica's own node enforces a map without it. For a node
-  that has been given up on, `Move` does not wait for that, and the simulator does not cover it.
+- A removal counts as acknowledged once the replica's own node enforces a map without it. For a silent node
+  that has left the cluster, `Move` does not wait for that, and the simulator does not cover it.
 - If a data group's last notice is lost and no link is reset, that follower keeps its last entries
   until the next request or review. The write that ends each seed hides this.
 - A peer that forges a well-formed membership entry can still stop a node.
