@@ -204,3 +204,10 @@ virtual machines 30 times under load, 9 times of all at once, and 12 times took 
 **It did find that forwarding could stop for good under TLS.** A node that died in mid-handshake, without a reset, held its peers' channels for ever: neither the limit
 on connecting nor the keep-alive covers a handshake. `Execute` at those peers answered `NOT_LEADER` for up to 103 s, until they were restarted. The judges had
 missed it, since their clients try other nodes. The handshake now has a limit of its own.
+
+After that fix and [one to `Move`](changed-tests.md#a-chaos-run-that-was-right), a third checker repeated it all on e72b3c7. Both suites passed, and forwarding recovered.
+On five 1-core machines, with 4 power cuts of every node and 6 of one, it found no violation in 93,267 writes, 47,845 reads and 3,807 removals. That run is a fifth of the one before.
+With a retiring source, 242 of 360 replicas still had a role at their acknowledgement before the fix, and none after.
+
+One case remains. A retiring node that was frozen for over 10 s woke with its 60 removed replicas still in their roles, for 30 ms, or for as long as it was kept from its peers.
+They served none of 15,720 requests. The alternative is that retiring a dead node never ends a `Move`.
