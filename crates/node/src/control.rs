@@ -212,6 +212,9 @@ impl Driver {
                 }]);
             }
             Action::Publish(view) => {
+                let map = view.map();
+                let gone = map.nodes().keys().copied().filter(|&id| !map.is_in_cluster(id));
+                node.departures.observe(gone, node.clock.now());
                 node.view.store(Some(view));
                 self.loader.get_or_insert_with(|| loading::start(node.clone()));
             }

@@ -56,4 +56,5 @@ struct Node {
     snapshots: snapshots::Snapshots,
     control: control::Control,
     watches: admin::removals::Arrivals,
+    departures: admin::departures::Departures,
 }

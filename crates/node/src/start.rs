@@ -137,6 +137,7 @@ fn assemble(
         unloaded: groups.into_iter().collect(),
         loaded: false.into(),
         watches: Default::default(),
+        departures: Default::default(),
         appliers: Appliers::new(Config::blocking()),
         log: store.start_log(synced),
         state: store.state(),

@@ -14,13 +14,11 @@ use quillmark_proto::{GetStatusRequest, Removed};
 use rustc_hash::FxHashMap;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc::{self, error::TrySendError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 const POLL: Duration = Duration::from_millis(50);
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
-/// How long a node that has left the cluster must be silent before its word is done without.
-const GRACE: Duration = Duration::from_secs(10);
 /// Of the groups that stay where they are, an error names this many.
 const MOST_NAMED: usize = 100;
 
@@ -37,7 +35,7 @@ pub(super) fn watch(
 ) -> Removals {
     let (watch, mut reports) = Watch::new(pending, version);
     let start_task = || {
-        tokio::spawn(follow(node.clone(), Source::new(from)));
+        tokio::spawn(follow(node.clone(), Source { id: from, connection: None, is_silent: false }));
         Vec::new()
     };
     node.watches.0.lock().entry(from).or_insert_with(start_task).push(watch);
@@ -137,39 +135,27 @@ impl Watch {
 struct Source {
     id: NodeId,
     connection: Option<NodeConnection>,
-    silent_since: Option<Instant>,
+    is_silent: bool,
 }
 
 impl Source {
-    fn new(id: NodeId) -> Source {
-        Source { id, connection: None, silent_since: None }
-    }
-
-    /// The version up to which it can never again act on a removed replica. 0 if that is not known.
+    /// The version up to which it can never again act on a removed replica. 0 if it does not say.
     async fn enforced_version(&mut self, node: &Node, map: &Map) -> MapVersion {
         let answer = timeout(ANSWER_LIMIT, self.ask(node)).await.ok().flatten();
-        let left_by = (!map.is_in_cluster(self.id)).then(|| map.version());
-        self.conclude(answer, left_by, Instant::now())
-    }
-
-    /// A node that has left the cluster may never answer, and its replicas can gather no majority.
-    /// But it leaves in the very edit that removes its last replica, and runs on until it hears so.
-    fn conclude(
-        &mut self,
-        answer: Option<MapVersion>,
-        left_by: Option<MapVersion>,
-        now: Instant,
-    ) -> MapVersion {
-        if let Some(version) = answer {
-            self.silent_since = None;
-            return version;
+        if answer.is_none() {
+            self.connection = None;
+            // It may never say, and its replicas can gather no majority.
+            if !map.is_in_cluster(self.id)
+                && node.departures.is_long_gone(self.id, node.clock.now())
+            {
+                return map.version();
+            }
+            if !self.is_silent {
+                tracing::warn!(node = self.id, "removals wait for a node's client port to answer");
+            }
         }
-        self.connection = None;
-        if self.silent_since.is_none() {
-            tracing::warn!(node = self.id, "removals wait for a node's client port to answer");
-        }
-        let silence = now - *self.silent_since.get_or_insert(now);
-        left_by.filter(|_| silence >= GRACE).unwrap_or(0)
+        self.is_silent = answer.is_none();
+        answer.unwrap_or(0)
     }
 
     async fn ask(&mut self, node: &Node) -> Option<MapVersion> {
@@ -213,16 +199,6 @@ mod tests {
         assert_eq!(reports.try_recv().unwrap().unwrap().groups, [7]);
         assert!(!watch.report(3));
         assert_eq!(reports.try_recv().unwrap().unwrap_err().code(), tonic::Code::Aborted);
-    }
-
-    #[test]
-    fn a_retired_node_is_waited_for_until_it_has_been_silent_for_a_while() {
-        let (mut source, start) = (Source::new(1), Instant::now());
-        assert_eq!(source.conclude(None, Some(9), start), 0);
-        assert_eq!(source.conclude(Some(8), Some(9), start + GRACE), 8, "it still runs");
-        assert_eq!(source.conclude(None, Some(9), start + 2 * GRACE), 0);
-        assert_eq!(source.conclude(None, None, start + 3 * GRACE), 0, "a member must answer");
-        assert_eq!(source.conclude(None, Some(9), start + 3 * GRACE), 9);
     }
 
     #[test]
