@@ -62,3 +62,16 @@ That is worse than af761bf had done, so I alternated those two as well. That mac
 | 4 | a6a254e | 6.5 | 9.0 | **13** | **19** | 238 |
 | 5 | af761bf | 6.9 | 6.6 | 7.6 | 6.4 | 22 |
 | 6 | a6a254e | 4.6 | 5.3 | 7.5 | 6.7 | 1 |
+
+With [floors](floors.md), on the Xeon and with `--short` for both:
+
+| Run | Commit | Stressed p99, ms: calm | Hot | Wave | Cleanup | Hot served/s, wave | CPU a write |
+|---|---|---|---|---|---|---|---|
+| 1 | 4912a61 | inf | inf | inf | inf | 703 | 857 µs |
+| 2 | 86441c2 | 4.9 | 5.8 | 7.3 | 7.0 | 61,080 | 239 µs |
+| 3 | 4912a61 | inf | inf | inf | inf | 1,049 | 783 µs |
+| 4 | 86441c2 | 4.9 | 5.9 | 7.0 | 7.0 | 61,034 | 240 µs |
+| 5 | 4912a61 | inf | inf | inf | inf | 1,199 | 727 µs |
+| 6 | 86441c2 | 4.9 | 5.4 | 6.3 | 5.8 | 61,191 | 232 µs |
+
+One more pair ran beside a fault test by mistake. It gave 9.1 in the wave, with a worst second of 23, and the baseline was again infinite.

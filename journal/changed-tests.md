@@ -92,3 +92,6 @@ a082a40 also deleted a saved failing case of a property test, by accident. A rea
 The same seed failed on d5429b5 after 744 s: a replica had a role, under its old id, 18 ms after its removal was acknowledged. The test was not changed.
 A retiring node becomes *retired* in the very edit that removes its last replica, and `Move` did not wait for retired nodes, since they may be dead. This one was
 alive and had not heard yet. The bug was old, and three runs of 30 minutes had missed it. `Move` now waits for such a node's word, or for 10 s of silence (e72b3c7).
+
+That fix failed the same seed after 1,741 s, with a move that was never acknowledged. The 10 s began anew with each call, and the test's mover retries after 3 s, as a real
+caller might. They now run from when a node first sees the other leave (86441c2).
