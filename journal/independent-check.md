@@ -211,3 +211,7 @@ With a retiring source, 242 of 360 replicas still had a role at their acknowledg
 
 One case remains. A retiring node that was frozen for over 10 s woke with its 60 removed replicas still in their roles, for 30 ms, or for as long as it was kept from its peers.
 They served none of 15,720 requests. The alternative is that retiring a dead node never ends a `Move`.
+
+A fourth checked 86441c2, the final node. Both suites passed again. With 2 power cuts of every node and 3 of one, it found no violation in 44,290 writes, 23,852 reads and
+2,120 removals. It also found that the case above is now wider: from 10 s after a node has left, one missed poll is enough. A retired node that was cut off and then paused
+for 1.5 s kept 60 of 60 roles past their acknowledgement, and served nothing. Counting the 10 s from its last answer as well would narrow that again. That is not built.
