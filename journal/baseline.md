@@ -75,3 +75,11 @@ With [floors](floors.md), on the Xeon and with `--short` for both:
 | 6 | 86441c2 | 4.9 | 5.4 | 6.3 | 5.8 | 61,191 | 232 µs |
 
 One more pair ran beside a fault test by mistake. It gave 9.1 in the wave, with a worst second of 23, and the baseline was again infinite.
+
+Those are worse than a6a254e's earlier runs on the same machine, so I alternated the two. A fault test had 8 of the cores and shared the disk, and the storm
+was sized down to three quarters. That shows no difference, but is too noisy to rule out a small one.
+
+| Commit | Hot, three runs | Wave | Cleanup | CPU a write, µs |
+|---|---|---|---|---|
+| a6a254e | 5.6, **15**, **11** | 6.7, 6.7, **10.4** | 6.5, 6.8, 7.2 | 206, 202, 230 |
+| 86441c2 | 5.7, **35**, 4.4 | 7.0, 7.3, 5.1 | 5.4, 8.5, 5.6 | 203, 205, 199 |
