@@ -94,4 +94,4 @@ A retiring node becomes *retired* in the very edit that removes its last replica
 alive and had not heard yet. The bug was old, and three runs of 30 minutes had missed it. `Move` now waits for such a node's word, or for 10 s of silence (e72b3c7).
 
 That fix failed the same seed after 1,741 s, with a move that was never acknowledged. The 10 s began anew with each call, and the test's mover retries after 3 s, as a real
-caller might. They now run from when a node first sees the other leave (86441c2).
+caller might. They now run from when a node first sees the other leave (86441c2). There the seed passed, with 533 faults and 10,142 removals.
