@@ -4,7 +4,7 @@ use crate::{
     Haste,
     mailbox::Mailbox,
     ready::Class,
-    router::{Queued, Ready, Shared},
+    shared::{Queued, Ready, Shared},
 };
 use smallvec::SmallVec;
 use std::time::{Duration, Instant};

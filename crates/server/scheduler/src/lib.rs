@@ -23,6 +23,7 @@ mod poller;
 mod pool;
 mod ready;
 mod router;
+mod shared;
 mod sync;
 mod table;
 mod timers;

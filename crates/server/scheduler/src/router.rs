@@ -1,44 +1,10 @@
 //! Finds a group by its key, and queues it when it has something to do.
 
-use crate::{
-    Config, Delivery, Haste, dispatcher::Dispatcher, mailbox::Mailbox, ready::Class, sync::Mutex,
-    table::Table, timers::Timers,
-};
-use std::{sync::Arc, time::Instant};
+use crate::{Config, Delivery, Haste, mailbox::Mailbox, shared::Shared};
+use std::sync::Arc;
 
 /// About as many lines of memory as a processor can fetch at once.
 const PREFETCHED_GROUPS: usize = 16;
-
-pub(crate) struct Group<S, M> {
-    pub(crate) key: u64,
-    /// Never held during a turn, so a sender never waits for one.
-    pub(crate) mailbox: Mutex<Mailbox<M>>,
-    pub(crate) state: Mutex<Option<S>>,
-}
-
-/// A group on its way to a worker.
-pub(crate) struct Ready<S, M> {
-    pub(crate) group: Arc<Group<S, M>>,
-    pub(crate) since: Instant,
-    pub(crate) hot: bool,
-}
-
-/// With the queue that it joins.
-pub(crate) type Queued<S, M> = (Ready<S, M>, Class);
-
-impl<S, M> Ready<S, M> {
-    pub(crate) fn new(group: Arc<Group<S, M>>, class: Class, since: Instant) -> Ready<S, M> {
-        Ready { group, since, hot: class != Class::Quiet }
-    }
-}
-
-pub(crate) struct Shared<S, M> {
-    pub(crate) config: Config,
-    pub(crate) dispatcher: Dispatcher<Ready<S, M>>,
-    pub(crate) timers: Timers,
-    pub(crate) origin: Instant,
-    groups: Table<Group<S, M>>,
-}
 
 /// Delivers mail to groups, from any thread, without waiting for a turn.
 ///
@@ -55,13 +21,7 @@ impl<S, M> Clone for Router<S, M> {
 impl<S, M> Router<S, M> {
     /// A router with no groups yet.
     pub fn new(config: Config) -> Router<S, M> {
-        Router(Arc::new(Shared {
-            config,
-            dispatcher: Dispatcher::new(config),
-            timers: Timers::default(),
-            origin: Instant::now(),
-            groups: Table::new(config.expected_groups),
-        }))
+        Router(Arc::new(Shared::new(config)))
     }
 
     /// Starts delivering several messages, which then share one visit to the ready queue.
@@ -71,7 +31,7 @@ impl<S, M> Router<S, M> {
 
     /// Makes a delivery to these groups, which follows at once, wait less for memory.
     pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
-        self.0.groups.prefetch(keys);
+        self.0.prefetch(keys);
     }
 
     /// A prompt [`Delivery::send`] by itself.
@@ -115,16 +75,5 @@ impl<S, M> Router<S, M> {
                 keys.iter().for_each(|&key| delivery.update(key, Mailbox::end_period));
             }
         }
-    }
-}
-
-impl<S, M> Shared<S, M> {
-    fn find(&self, key: u64) -> Option<Arc<Group<S, M>>> {
-        self.groups.find(key)
-    }
-
-    pub(crate) fn find_or_add(&self, key: u64) -> Arc<Group<S, M>> {
-        let new = || Group { key, mailbox: Mutex::new(Mailbox::new()), state: Mutex::new(None) };
-        self.groups.find_or_add(key, new)
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     dispatcher::Wakeup,
     mailbox::Spent,
     ready::Class,
-    router::{Group, Queued, Ready},
+    shared::{Group, Queued, Ready},
     table::prefetch,
 };
 use std::{
