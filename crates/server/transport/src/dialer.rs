@@ -1,10 +1,10 @@
 //! A link's task: it dials, writes, and redials.
 
-use super::{Link, ReturnPath, Writer};
 use crate::{
     connection::{Stream, dial},
+    outgoing::{Link, ReturnPath, Writer},
     reader::read_frames,
-    transport::Shared,
+    shared::Shared,
     wire::hello::{Hello, Purpose},
 };
 use std::{
@@ -23,8 +23,15 @@ const BACKOFF_LIMIT: Duration = Duration::from_millis(100);
 /// After writing this much, a link lets the others on its thread have a turn.
 const TURN_BYTES: usize = 256 << 10;
 
+/// Has the link's task write what is due, and starts one if it has none.
+pub(crate) fn flush(link: &Arc<Link>, shared: &Arc<Shared>) {
+    if link.flush() {
+        shared.runtime.spawn(run(link.clone(), shared.clone()));
+    }
+}
+
 /// Runs for as long as the link has traffic.
-pub(super) async fn run(link: Arc<Link>, shared: Arc<Shared>) {
+async fn run(link: Arc<Link>, shared: Arc<Shared>) {
     let hello = Hello { purpose: Purpose::Link, from: shared.node, to: link.peer };
     loop {
         shared.metrics.dials.add(1);
@@ -53,7 +60,7 @@ fn is_refusal(error: &io::Error) -> bool {
 }
 
 async fn recover(link: &Arc<Link>, error: &io::Error, is_reset: bool, shared: &Shared) {
-    let in_a_row = link.abandon(shared);
+    let in_a_row = link.abandon(&shared.metrics);
     shared.metrics.failures.add(1);
     if in_a_row == 1 {
         tracing::info!(peer = link.peer, address = link.address, %error, "a link failed");

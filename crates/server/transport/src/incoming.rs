@@ -5,7 +5,7 @@ use crate::{
     connection::{Stream, identify, say},
     outgoing::{ReturnPath, Writer},
     reader::read_frames,
-    transport::Shared,
+    shared::Shared,
     wire::hello::Purpose,
 };
 use quillmark_model::NodeId;

@@ -2,7 +2,7 @@
 
 use crate::{
     connection::{Stream, read_more},
-    transport::Shared,
+    shared::Shared,
     wire::{
         frame::Deframer,
         lane::Lane,

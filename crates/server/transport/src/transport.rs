@@ -3,9 +3,10 @@
 use crate::{
     Bulk, Inbound, Options,
     connection::dial,
-    incoming,
+    dialer, incoming,
     metrics::Metrics,
     outgoing::{Link, ReturnPaths},
+    shared::Shared,
     wire::{
         hello::{Hello, Purpose},
         lane::Lane,
@@ -37,26 +38,6 @@ const ACCEPT_BACKLOG: i32 = 4096;
 /// A node's links to its peers. Clones share them, and they last as long as the runtime.
 #[derive(Clone)]
 pub struct Transport(Arc<Shared>);
-
-pub(crate) struct Shared {
-    pub(crate) node: NodeId,
-    pub(crate) options: Options,
-    pub(crate) metrics: Metrics,
-    pub(crate) runtime: Handle,
-    /// One for each known address. A link that is not in use has no task and no socket.
-    pub(crate) links: ArcSwap<FxHashMap<NodeId, Arc<Link>>>,
-    pub(crate) return_paths: ReturnPaths,
-    pub(crate) reassembly_budget: Arc<Semaphore>,
-    /// Those that have been given something since the last flush.
-    unflushed: Mutex<Vec<Arc<Link>>>,
-    inbound: OnceLock<Arc<dyn Inbound>>,
-}
-
-impl Shared {
-    pub(crate) fn inbound(&self) -> &dyn Inbound {
-        self.inbound.get().expect("nothing is queued or accepted before the start").as_ref()
-    }
-}
 
 impl Transport {
     /// The links of `node`, which will run on `runtime`. Until [`start`](Self::start), whatever
@@ -141,7 +122,7 @@ impl Transport {
     /// Wakes the links that have something queued. Each then writes one frame, if that holds it all.
     pub fn flush(&self) {
         let links: SmallVec<[_; 16]> = self.0.unflushed.lock().drain(..).collect();
-        links.iter().for_each(|link| link.flush(&self.0));
+        links.iter().for_each(|link| dialer::flush(link, &self.0));
     }
 
     /// Sends an opaque control message. Never blocks. Notes of up to 16 KiB go before everything
@@ -172,7 +153,7 @@ impl Transport {
     fn post(&self, to: NodeId, parcels: impl Iterator<Item = Parcel>) {
         match self.0.links.load().get(&to) {
             Some(link) if self.0.inbound.get().is_some() => {
-                if link.post(parcels, &self.0) {
+                if link.post(parcels, &self.0.metrics) {
                     self.0.unflushed.lock().push(link.clone());
                 }
             }
@@ -186,7 +167,9 @@ async fn sweep_lazy(shared: Arc<Shared>) {
     loop {
         sleep(LAZY_DELAY).await;
         for link in shared.links.load().values() {
-            link.hurry(&shared);
+            if link.hurry() {
+                dialer::flush(link, &shared);
+            }
         }
     }
 }

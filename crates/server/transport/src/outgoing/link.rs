@@ -1,8 +1,8 @@
 //! What callers and a link's task share: the outbox, and whether the task knows of it.
 
-use super::{task, writer::Writer};
+use super::writer::Writer;
 use crate::{
-    transport::Shared,
+    metrics::Metrics,
     wire::{
         lane::Lane,
         outbox::{Outbox, Parcel},
@@ -12,10 +12,7 @@ use parking_lot::Mutex;
 use quillmark_model::NodeId;
 use std::{
     mem,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 use tokio::sync::Notify;
 
@@ -47,52 +44,53 @@ impl Link {
 
     /// Queues `parcels`. Returns whether the caller must see to a [`flush`](Self::flush).
     #[must_use]
-    pub(crate) fn post(&self, parcels: impl Iterator<Item = Parcel>, shared: &Shared) -> bool {
+    pub(crate) fn post(&self, parcels: impl Iterator<Item = Parcel>, metrics: &Metrics) -> bool {
         let mut state = self.state.lock();
         let dropped = parcels.map(|parcel| state.outbox.push(parcel)).sum();
         if dropped > 0 {
-            shared.metrics.dropped.add(dropped);
+            metrics.dropped.add(dropped);
         }
         self.may_hold_lazy.store(state.outbox.holds(Lane::Lazy), Relaxed);
         state.outbox.is_due() && !mem::replace(&mut state.awaits_flush, true)
     }
 
-    /// Has the task write what is due.
-    pub(crate) fn flush(self: &Arc<Link>, shared: &Arc<Shared>) {
+    /// Wakes the task if something is due. Returns whether there is none, and the caller must start it.
+    #[must_use]
+    pub(crate) fn flush(&self) -> bool {
         let mut state = self.state.lock();
         state.awaits_flush = false;
         if !state.outbox.is_due() {
-            return;
+            return false;
         }
         let had_task = mem::replace(&mut state.has_task, true);
         drop(state);
         if had_task {
             self.wake_task.notify_one();
-        } else {
-            shared.runtime.spawn(task::run(self.clone(), shared.clone()));
         }
+        !had_task
     }
 
-    /// Sends any lazy messages that are still waiting.
-    pub(crate) fn hurry(self: &Arc<Link>, shared: &Arc<Shared>) {
-        if self.may_hold_lazy.load(Relaxed) {
+    /// Makes any lazy messages due. Returns whether the caller must see to a [`flush`](Self::flush).
+    #[must_use]
+    pub(crate) fn hurry(&self) -> bool {
+        let may_hold_lazy = self.may_hold_lazy.load(Relaxed);
+        if may_hold_lazy {
             let mut state = self.state.lock();
             self.may_hold_lazy.store(false, Relaxed);
             state.outbox.hurry();
-            drop(state);
-            self.flush(shared);
         }
+        may_hold_lazy
     }
 }
 
 /// The task's side.
 impl Link {
-    pub(super) fn note_connected(&self) {
+    pub(crate) fn note_connected(&self) {
         self.state.lock().failures_in_a_row = 0;
     }
 
     /// Starts the next frame. False if none is due.
-    pub(super) fn fill(&self, writer: &mut Writer) -> bool {
+    pub(crate) fn fill(&self, writer: &mut Writer) -> bool {
         let mut state = self.state.lock();
         let is_due = state.outbox.is_due();
         if is_due {
@@ -102,28 +100,28 @@ impl Link {
     }
 
     /// Whether no message is waiting to be written, in whole or in part.
-    pub(super) fn is_drained(&self) -> bool {
+    pub(crate) fn is_drained(&self) -> bool {
         !self.state.lock().outbox.is_due()
     }
 
     /// Waits for a flush.
-    pub(super) async fn flushed(&self) {
+    pub(crate) async fn flushed(&self) {
         self.wake_task.notified().await;
     }
 
     /// Drops all that is queued. Returns the number of failures in a row.
-    pub(super) fn abandon(&self, shared: &Shared) -> u32 {
+    pub(crate) fn abandon(&self, metrics: &Metrics) -> u32 {
         let mut state = self.state.lock();
         state.failures_in_a_row = state.failures_in_a_row.saturating_add(1);
         let (in_a_row, outbox) = (state.failures_in_a_row, mem::take(&mut state.outbox));
         // Freeing a long queue takes a while, and callers must not wait for that.
         drop(state);
-        shared.metrics.dropped.add(outbox.items());
+        metrics.dropped.add(outbox.items());
         in_a_row
     }
 
     /// Whether the task may end. If so, the next flush starts another.
-    pub(super) fn try_close(&self) -> bool {
+    pub(crate) fn try_close(&self) -> bool {
         let mut state = self.state.lock();
         state.has_task = state.outbox.is_due();
         !state.has_task

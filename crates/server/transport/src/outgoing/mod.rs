@@ -1,8 +1,7 @@
-//! The sending side of a link. Callers fill its outbox, and its task does all the writing.
+//! The sending side of a link. Callers fill its outbox, and its task, in `dialer`, does all the writing.
 
 mod link;
 mod return_path;
-mod task;
 mod writer;
 
 pub(crate) use link::Link;

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 /// The writing half of an incoming connection.
 pub(crate) struct ReturnPath {
-    pub(super) writer: tokio::sync::Mutex<Writer>,
+    pub(crate) writer: tokio::sync::Mutex<Writer>,
     /// By whichever half finds the connection broken. The other half then lets go too.
     pub(crate) ended: CancellationToken,
     last_heard: Mutex<Option<Instant>>,
@@ -34,7 +34,7 @@ impl ReturnPath {
     }
 
     /// Whether the peer has used it too lately to be about to close it as idle.
-    pub(super) fn is_in_use(&self, idle_timeout: Duration) -> bool {
+    pub(crate) fn is_in_use(&self, idle_timeout: Duration) -> bool {
         self.last_heard.lock().is_some_and(|heard| heard.elapsed() < idle_timeout / 2)
     }
 }
@@ -53,7 +53,7 @@ impl ReturnPaths {
         self.0.lock().retain(|_, other| !Arc::ptr_eq(other, path));
     }
 
-    pub(super) fn get(&self, peer: NodeId, boot: BootId) -> Option<Arc<ReturnPath>> {
+    pub(crate) fn get(&self, peer: NodeId, boot: BootId) -> Option<Arc<ReturnPath>> {
         self.0.lock().get(&(peer, boot)).cloned()
     }
 }

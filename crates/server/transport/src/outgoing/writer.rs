@@ -34,14 +34,14 @@ impl Writer {
     }
 
     /// Starts a frame. This is the only step that needs the link's lock.
-    pub(super) fn fill(&mut self, outbox: &mut Outbox) {
+    pub(crate) fn fill(&mut self, outbox: &mut Outbox) {
         assert!(self.frame.is_empty(), "the last frame is unfinished");
         self.frame.extend([0; HEADER]);
         outbox.cut(&mut self.frame, &mut self.receipts);
     }
 
     /// Completes the frame with the name of this boot, writes it, and returns its size.
-    pub(super) async fn write(&mut self, boot: BootId, metrics: &Metrics) -> io::Result<usize> {
+    pub(crate) async fn write(&mut self, boot: BootId, metrics: &Metrics) -> io::Result<usize> {
         postcard::to_io(&boot, &mut self.frame).expect("a vector takes any boot");
         let (header, payload) = self.frame.split_at_mut(HEADER);
         header.copy_from_slice(&self.framer.header(payload));

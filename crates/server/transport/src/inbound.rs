@@ -1,0 +1,25 @@
+//! What the links need from the node.
+
+use crate::Bulk;
+use bytes::Bytes;
+use quillmark_model::{BootId, Envelope, NodeId};
+
+/// The node, as its links see it. No method may block.
+pub trait Inbound: Send + Sync + 'static {
+    /// This process's boot, which every frame names.
+    fn boot(&self) -> BootId;
+
+    /// The messages that one frame completed. All are from a replica on `from` to one on this node.
+    fn messages(&self, from: NodeId, boot: BootId, messages: Vec<Envelope>);
+
+    /// What `from` passed to [`Transport::note`](crate::Transport::note).
+    fn note(&self, from: NodeId, note: Bytes);
+
+    /// Our connection to `peer` broke or was refused, and messages may be lost. Not called for an
+    /// idle close, or for a dial that nobody answers.
+    fn reset(&self, peer: NodeId);
+
+    /// `from` called [`Transport::open_bulk`](crate::Transport::open_bulk). Drop the stream to
+    /// refuse it.
+    fn bulk(&self, from: NodeId, stream: Bulk);
+}

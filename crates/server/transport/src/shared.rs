@@ -1,0 +1,33 @@
+//! What all of a node's links share.
+
+use crate::{
+    Inbound, Options,
+    metrics::Metrics,
+    outgoing::{Link, ReturnPaths},
+};
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use quillmark_model::NodeId;
+use rustc_hash::FxHashMap;
+use std::sync::{Arc, OnceLock};
+use tokio::{runtime::Handle, sync::Semaphore};
+
+pub(crate) struct Shared {
+    pub(crate) node: NodeId,
+    pub(crate) options: Options,
+    pub(crate) metrics: Metrics,
+    pub(crate) runtime: Handle,
+    /// One for each known address. A link that is not in use has no task and no socket.
+    pub(crate) links: ArcSwap<FxHashMap<NodeId, Arc<Link>>>,
+    pub(crate) return_paths: ReturnPaths,
+    pub(crate) reassembly_budget: Arc<Semaphore>,
+    /// Those that have been given something since the last flush.
+    pub(crate) unflushed: Mutex<Vec<Arc<Link>>>,
+    pub(crate) inbound: OnceLock<Arc<dyn Inbound>>,
+}
+
+impl Shared {
+    pub(crate) fn inbound(&self) -> &dyn Inbound {
+        self.inbound.get().expect("nothing is queued or accepted before the start").as_ref()
+    }
+}
