@@ -2,7 +2,7 @@
 
 use crate::{
     Backend, Removals, connection::caller::Caller, monitoring::latency_history::LatencyHistory,
-    monitoring::process, monitoring::surveyor::Surveyor, requests::ingress::Ingress,
+    monitoring::process, monitoring::surveyor::Surveyor, shared::Shared,
 };
 use futures::StreamExt;
 use quillmark_proto::{
@@ -32,7 +32,7 @@ type Outcome<T> = Result<Response<T>, Status>;
 
 pub(crate) struct AdminService<B> {
     pub(crate) backend: Arc<B>,
-    pub(crate) ingress: Arc<Ingress>,
+    pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) history: LatencyHistory,
     started: Instant,
@@ -43,14 +43,14 @@ pub(crate) struct AdminService<B> {
 impl<B: Backend> AdminService<B> {
     pub(crate) fn new(
         backend: Arc<B>,
-        ingress: Arc<Ingress>,
+        shared: Arc<Shared>,
         surveyor: Arc<Surveyor<B>>,
     ) -> AdminService<B> {
         let describers = Arc::new(Semaphore::new(DESCRIBERS));
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
         AdminService {
             backend,
-            ingress,
+            shared,
             surveyor,
             history: LatencyHistory::default(),
             started: Instant::now(),
@@ -62,28 +62,28 @@ impl<B: Backend> AdminService<B> {
     /// Runs `work` away from the threads that serve requests, since it may take milliseconds.
     pub(crate) async fn describe<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&B, &Ingress) -> T + Send + 'static,
+        work: impl FnOnce(&B, &Shared) -> T + Send + 'static,
     ) -> Result<T, Status> {
         let permit = self.describers.clone().acquire_owned().await;
-        let (backend, ingress) = (self.backend.clone(), self.ingress.clone());
+        let (backend, shared) = (self.backend.clone(), self.shared.clone());
         let described = spawn_blocking(move || {
             let _held_even_if_the_caller_leaves = permit;
-            work(&backend, &ingress)
+            work(&backend, &shared)
         });
         described.await.map_err(|_| Status::unavailable("the node is stopping"))
     }
 
     pub(crate) async fn inspection(&self) -> Result<Inspection, Status> {
         let started = self.started;
-        self.describe(move |backend, ingress| {
+        self.describe(move |backend, shared| {
             let mut inspection = backend.inspect();
             inspection.uptime_micros = started.elapsed().as_micros() as u64;
             inspection.cpu_micros = process::cpu_micros();
             inspection.resident_bytes = process::resident_bytes();
             inspection.threads = process::threads() as u32;
-            inspection.stages = ingress.telemetry.stages();
-            inspection.counters.extend(ingress.telemetry.counters());
-            inspection.hottest = ingress.admission.lock().hottest(HOT_SPOTS, Instant::now());
+            inspection.stages = shared.telemetry.stages();
+            inspection.counters.extend(shared.telemetry.counters());
+            inspection.hottest = shared.admission.lock().hottest(HOT_SPOTS, Instant::now());
             inspection
         })
         .await
@@ -91,13 +91,13 @@ impl<B: Backend> AdminService<B> {
 
     fn room_for_command(&self) -> Result<OwnedSemaphorePermit, Status> {
         let room = self.open_commands.clone().try_acquire_owned();
-        room.map_err(|_| self.ingress.refuse(Refusal::busy(BUSY_RETRY_MICROS)))
+        room.map_err(|_| self.shared.refuse(Refusal::busy(BUSY_RETRY_MICROS)))
     }
 
     pub(crate) fn require_admin<T: Debug>(&self, call: Request<T>) -> Result<T, Status> {
         if !Caller::of(&call).may_give(call.get_ref()) {
             return Err(self
-                .ingress
+                .shared
                 .refuse(Refusal::new(Reason::Denied, "this needs the admin role")));
         }
         Ok(call.into_inner())
@@ -117,7 +117,7 @@ impl<B: Backend> Cluster for AdminService<B> {
         let request = self.require_admin(call)?;
         if !matches!(request.move_id.len(), 0 | ID_BYTES) {
             let message = format!("a move id must be empty or {ID_BYTES} bytes");
-            return Err(self.ingress.refuse(Refusal::new(Reason::Invalid, message)));
+            return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
         }
         let room = self.room_for_command()?;
         let reports = self.backend.start_move(request).await?;

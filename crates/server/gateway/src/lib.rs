@@ -15,12 +15,15 @@ mod archive;
 mod backend;
 mod connection;
 mod monitoring;
+mod options;
 mod peers;
 mod replies;
 mod requests;
+mod shared;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, Pieces, Removals};
+pub use options::Options;
 pub use replies::ticket::Ticket;
 
 use admin::AdminService;
@@ -32,47 +35,13 @@ use quillmark_proto::{
     archive_server::ArchiveServer, cluster_server::ClusterServer, limits::BATCH_BYTES,
 };
 use quillmark_telemetry::Telemetry;
-use quillmark_tls::Identity;
-use requests::ingress::Ingress;
 use requests::service::LedgerService;
-use std::{sync::Arc, time::Duration};
-use tokio::{net::TcpListener, runtime::Handle};
+use shared::Shared;
+use std::sync::Arc;
+use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
-
-/// How a gateway runs.
-#[derive(Debug, Clone)]
-pub struct Options {
-    /// The node's own identity. Without one the port is plain, and every caller is an admin.
-    pub tls: Option<Identity>,
-    /// How much work it lets in.
-    pub credits: Credits,
-    /// Further connections are closed at once.
-    pub connections: usize,
-    /// Further `Pipeline` calls are refused as busy.
-    pub pipelines: usize,
-    /// For a handshake, a connection's first request, a request's headers, or the answer to a ping.
-    pub patience: Duration,
-    /// Connections are dealt out to these. If there are none, they share the listener's runtime.
-    pub runtimes: Vec<Handle>,
-    /// The runtime of the thread that runs quiet groups. Light streams of requests are served there.
-    pub poller: Option<Handle>,
-}
-
-impl Default for Options {
-    fn default() -> Options {
-        Options {
-            tls: None,
-            credits: Credits::default(),
-            connections: 4_096,
-            pipelines: 4_096,
-            patience: Duration::from_secs(20),
-            runtimes: Vec::new(),
-            poller: None,
-        }
-    }
-}
 
 /// Serves the client port until `shutdown` completes. Then it takes no more requests, allows a
 /// second for the last replies to leave, and returns.
@@ -85,12 +54,12 @@ pub async fn serve<B: Backend>(
 ) {
     monitoring::process::register(&telemetry, options.tls.as_ref());
     let closing = CancellationToken::new();
-    let ingress = Ingress::new(options.credits, telemetry.clone());
+    let shared = Shared::new(options.credits, telemetry.clone());
     let peers = Arc::new(Peers::new(options.tls.as_ref()));
     let surveyor = Surveyor::new(backend.clone(), peers.clone(), telemetry.clone());
     let ledger =
-        LedgerService::new(backend.clone(), ingress.clone(), peers, &options, closing.clone());
-    let admin = Arc::new(AdminService::new(backend.clone(), ingress, surveyor));
+        LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
+    let admin = Arc::new(AdminService::new(backend.clone(), shared, surveyor));
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()

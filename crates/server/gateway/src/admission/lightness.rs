@@ -4,7 +4,7 @@
 //! requests are counted by their group's heat, and the light ones are the coolest that together
 //! come to three quarters of what the node answers.
 
-use super::LEAST_CHARGE;
+use super::weight::LEAST_CHARGE;
 use std::time::{Duration, Instant};
 
 const INTERVAL: Duration = Duration::from_millis(20);

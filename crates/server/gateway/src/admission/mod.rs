@@ -13,8 +13,10 @@ mod occupancy;
 mod pressure;
 #[cfg(test)]
 mod tests;
+mod weight;
 
-use crate::requests::outline::Outline;
+pub(crate) use weight::Weight;
+
 use backlog::{Backlog, Share};
 use demand::Demand;
 use heat::Heat;
@@ -29,10 +31,6 @@ use std::time::{Duration, Instant};
 const MAX_QUIET_HEAT: f32 = 65_536.0;
 /// A group gives way to cooler ones above this heat, once the node is nearly full.
 const WARM_HEAT: f32 = 8_192.0;
-/// Even the smallest request takes memory and work.
-const LEAST_CHARGE: usize = 512;
-const GET_CHARGE: usize = 1 << 10;
-const SCAN_CHARGE: usize = 16 << 10;
 
 /// How much may be in a node at once.
 #[derive(Debug, Clone, Copy)]
@@ -59,21 +57,6 @@ impl Default for Credits {
             node_bytes: 64 << 20,
             target_delay: Duration::from_millis(8),
         }
-    }
-}
-
-/// What a request asks of the node.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Weight {
-    /// The credits, in bytes, for it and for the reply it may get.
-    pub(crate) charge: u32,
-}
-
-impl Weight {
-    pub(crate) fn of(request: &Outline<'_>) -> Weight {
-        let size = request.bytes.len();
-        let replies = request.gets * GET_CHARGE + request.scans * SCAN_CHARGE;
-        Weight { charge: (size + replies).max(LEAST_CHARGE) as u32 }
     }
 }
 

@@ -1,4 +1,5 @@
-use super::*;
+use super::{weight::LEAST_CHARGE, *};
+use crate::requests::outline::Outline;
 use prost::Message;
 use quillmark_proto::{Op, Request};
 use std::collections::VecDeque;
@@ -6,16 +7,16 @@ use std::collections::VecDeque;
 const SMALL: u32 = LEAST_CHARGE as u32;
 const MILLISECOND: Duration = Duration::from_millis(1);
 
-struct Ingress {
+struct Port {
     admission: Admission,
     now: Instant,
     last_group: u64,
 }
 
-impl Ingress {
-    fn new() -> Ingress {
+impl Port {
+    fn new() -> Port {
         let now = Instant::now();
-        Ingress { admission: Admission::new(Credits::default(), now), now, last_group: 1_000 }
+        Port { admission: Admission::new(Credits::default(), now), now, last_group: 1_000 }
     }
 
     fn ask(&mut self, connection: u64, group: u64, charge: u32) -> Result<Grant, Busy> {
@@ -41,11 +42,11 @@ impl Server {
     }
 
     /// Runs for a millisecond, and returns the delays of what it answered.
-    fn run(&mut self, ingress: &mut Ingress) -> Vec<Duration> {
-        ingress.now += MILLISECOND;
+    fn run(&mut self, port: &mut Port) -> Vec<Duration> {
+        port.now += MILLISECOND;
         let answer = |(grant, admitted): (Grant, Instant)| {
-            ingress.admission.release(grant, Some(ingress.now - admitted));
-            ingress.now - admitted
+            port.admission.release(grant, Some(port.now - admitted));
+            port.now - admitted
         };
         self.0.drain(..self.0.len().min(40)).map(answer).collect()
     }
@@ -53,7 +54,7 @@ impl Server {
 
 fn weigh(ops: Vec<Op>) -> Weight {
     let request = Request { account: "a".into(), ops, ..Request::default() };
-    Weight::of(&Outline::of(&request.encode_to_vec()).unwrap())
+    Outline::of(&request.encode_to_vec()).unwrap().weight()
 }
 
 #[test]
@@ -64,35 +65,35 @@ fn reads_and_scans_are_charged_for_their_replies() {
 
 #[test]
 fn a_full_group_refuses_only_itself_until_credits_return() {
-    let mut ingress = Ingress::new();
-    let mut grants: Vec<_> = (0..3_000).filter_map(|_| ingress.ask(1, 7, SMALL).ok()).collect();
+    let mut port = Port::new();
+    let mut grants: Vec<_> = (0..3_000).filter_map(|_| port.ask(1, 7, SMALL).ok()).collect();
     assert_eq!(grants.len(), 2_048);
     assert!(!grants[0].hot && grants[2_047].hot);
-    assert_eq!(ingress.ask(1, 7, SMALL).unwrap_err(), Busy::Group);
-    assert!(!ingress.ask_quietly(1).unwrap().hot);
+    assert_eq!(port.ask(1, 7, SMALL).unwrap_err(), Busy::Group);
+    assert!(!port.ask_quietly(1).unwrap().hot);
 
-    ingress.admission.release(grants.pop().unwrap(), None);
-    assert!(ingress.ask(1, 7, SMALL).is_ok());
+    port.admission.release(grants.pop().unwrap(), None);
+    assert!(port.ask(1, 7, SMALL).is_ok());
 }
 
 #[test]
 fn connections_that_follow_their_windows_share_a_group_and_are_not_refused() {
-    let (mut ingress, mut server) = (Ingress::new(), Server::default());
+    let (mut port, mut server) = (Port::new(), Server::default());
     // One floods, one joins it later, and one only ever has a single request out.
     let (mut windows, mut held) = ([1, 1, 1], [0, 0, 0]);
     for millisecond in 0..2_000 {
         for connection in (0..3).filter(|&connection| connection != 1 || millisecond >= 1_000) {
             let wanted = if connection == 2 { 1 } else { windows[connection].max(200) };
             while held[connection] < wanted {
-                assert!(server.offer(ingress.ask(connection as u64, 7, SMALL), ingress.now));
+                assert!(server.offer(port.ask(connection as u64, 7, SMALL), port.now));
                 held[connection] += 1;
             }
         }
-        ingress.now += MILLISECOND;
+        port.now += MILLISECOND;
         for (grant, _) in server.0.drain(..40) {
             let connection = grant.connection as usize;
             held[connection] -= 1;
-            if let Some(window) = ingress.admission.release(grant, None) {
+            if let Some(window) = port.admission.release(grant, None) {
                 windows[connection] = window.requests;
             }
         }
@@ -106,19 +107,19 @@ fn connections_that_follow_their_windows_share_a_group_and_are_not_refused() {
 #[test]
 fn light_groups_are_served_on_the_connections_that_carry_a_flood() {
     for flood_per_millisecond in [80, 200] {
-        let (mut ingress, mut server, mut refused) = (Ingress::new(), Server::default(), 0);
+        let (mut port, mut server, mut refused) = (Port::new(), Server::default(), 0);
         for millisecond in 0..3_000 {
             for request in 0..flood_per_millisecond {
                 let group = (1 << 40) + (millisecond * flood_per_millisecond + request) % 2_000;
-                server.offer(ingress.ask(request % 4, group, SMALL), ingress.now);
+                server.offer(port.ask(request % 4, group, SMALL), port.now);
             }
             for request in 0..7 {
-                refused += u32::from(!server.offer(ingress.ask_quietly(request % 4), ingress.now));
+                refused += u32::from(!server.offer(port.ask_quietly(request % 4), port.now));
             }
             if (2_000..2_150).contains(&millisecond) {
-                ingress.now += MILLISECOND; // The disk stalls.
+                port.now += MILLISECOND; // The disk stalls.
             } else {
-                assert_eq!(server.run(&mut ingress).len(), 40, "the node ran out of work");
+                assert_eq!(server.run(&mut port).len(), 40, "the node ran out of work");
             }
         }
         assert!(refused < 100, "{refused} of 21,000");
@@ -127,68 +128,68 @@ fn light_groups_are_served_on_the_connections_that_carry_a_flood() {
 
 #[test]
 fn a_group_may_always_have_one_request() {
-    let mut ingress = Ingress::new();
-    let grant = ingress.ask(1, 7, 4 << 20).unwrap();
-    assert_eq!(ingress.ask(1, 7, SMALL).unwrap_err(), Busy::Group);
-    ingress.admission.release(grant, None);
-    assert!(ingress.ask(1, 7, 4 << 20).is_ok());
+    let mut port = Port::new();
+    let grant = port.ask(1, 7, 4 << 20).unwrap();
+    assert_eq!(port.ask(1, 7, SMALL).unwrap_err(), Busy::Group);
+    port.admission.release(grant, None);
+    assert!(port.ask(1, 7, 4 << 20).is_ok());
 }
 
 #[test]
 fn hot_groups_share_evenly_and_leave_room_for_quiet_ones() {
-    let (mut ingress, mut server) = (Ingress::new(), Server::default());
-    ingress.admission.credits.hot_bytes = 16 * 128 * u64::from(SMALL);
+    let (mut port, mut server) = (Port::new(), Server::default());
+    port.admission.credits.hot_bytes = 16 * 128 * u64::from(SMALL);
     for _ in 0..500 {
         for group in 0..16 {
             for _ in 0..10 + group * 5 {
-                server.offer(ingress.ask(1, group, SMALL), ingress.now);
+                server.offer(port.ask(1, group, SMALL), port.now);
             }
         }
-        server.run(&mut ingress);
+        server.run(&mut port);
     }
     for group in 0..16 {
         let held = server.0.iter().filter(|(grant, _)| grant.group == group).count();
         assert!((88..=128).contains(&held), "group {group} holds {held}");
     }
-    assert!((0..1_000).all(|_| ingress.ask_quietly(1).is_ok()));
+    assert!((0..1_000).all(|_| port.ask_quietly(1).is_ok()));
 }
 
 #[test]
 fn the_node_is_bounded_in_requests_and_bytes() {
-    let mut ingress = Ingress::new();
+    let mut port = Port::new();
     assert_eq!(
-        (0..10_000).filter(|&connection| ingress.ask_quietly(connection).is_ok()).count(),
+        (0..10_000).filter(|&connection| port.ask_quietly(connection).is_ok()).count(),
         8_192
     );
 
-    let mut ingress = Ingress::new();
+    let mut port = Port::new();
     for group in 0..10_000 {
-        ingress.now += MILLISECOND;
-        _ = ingress.ask(group, group, 200 << 10);
+        port.now += MILLISECOND;
+        _ = port.ask(group, group, 200 << 10);
     }
-    assert!((63 << 20..=64 << 20).contains(&ingress.admission.bytes()));
+    assert!((63 << 20..=64 << 20).contains(&port.admission.bytes()));
 }
 
 #[test]
 fn requests_stuck_in_leaderless_groups_do_not_shut_out_the_rest() {
-    let mut ingress = Ingress::new();
+    let mut port = Port::new();
     for _ in 0..5_000 {
-        ingress.now += MILLISECOND;
-        assert!((0..5).all(|_| ingress.ask_quietly(1).is_ok()));
+        port.now += MILLISECOND;
+        assert!((0..5).all(|_| port.ask_quietly(1).is_ok()));
     }
 }
 
 #[test]
 fn overload_sheds_heavy_users_keeps_delay_low_and_ends() {
-    let (mut ingress, mut server) = (Ingress::new(), Server::default());
+    let (mut port, mut server) = (Port::new(), Server::default());
     for millisecond in 0..3_000 {
         let mut hot_admitted = 0;
         for request in 0..200 {
-            server.offer(ingress.ask_quietly(request % 4), ingress.now);
-            hot_admitted += u32::from(server.offer(ingress.ask(5, 7, SMALL), ingress.now));
+            server.offer(port.ask_quietly(request % 4), port.now);
+            hot_admitted += u32::from(server.offer(port.ask(5, 7, SMALL), port.now));
         }
-        assert!(server.offer(ingress.ask_quietly(9), ingress.now), "a light user was refused");
-        let delays = server.run(&mut ingress);
+        assert!(server.offer(port.ask_quietly(9), port.now), "a light user was refused");
+        let delays = server.run(&mut port);
         assert_eq!(delays.len(), 40, "the node ran out of work");
         if millisecond > 1_000 {
             assert!(hot_admitted <= 1);
@@ -196,43 +197,43 @@ fn overload_sheds_heavy_users_keeps_delay_low_and_ends() {
         }
     }
     for _ in 0..1_000 {
-        server.run(&mut ingress);
-        assert!(server.offer(ingress.ask_quietly(9), ingress.now));
+        server.run(&mut port);
+        assert!(server.offer(port.ask_quietly(9), port.now));
     }
-    assert_eq!(ingress.admission.window(), Ingress::new().admission.window());
+    assert_eq!(port.admission.window(), Port::new().admission.window());
 }
 
 #[test]
 fn a_node_that_is_slow_but_not_crowded_refuses_nothing() {
-    let (mut ingress, mut waiting) = (Ingress::new(), VecDeque::new());
+    let (mut port, mut waiting) = (Port::new(), VecDeque::new());
     for _ in 0..2_000 {
-        ingress.now += MILLISECOND;
-        waiting.extend((0..7).map(|_| ingress.ask_quietly(1).unwrap()));
+        port.now += MILLISECOND;
+        waiting.extend((0..7).map(|_| port.ask_quietly(1).unwrap()));
         for grant in waiting.drain(..waiting.len().saturating_sub(7 * 40)) {
-            ingress.admission.release(grant, Some(40 * MILLISECOND));
+            port.admission.release(grant, Some(40 * MILLISECOND));
         }
     }
 }
 
 #[test]
 fn hot_groups_stand_out_from_any_number_of_quiet_ones_and_then_cool() {
-    let (mut ingress, mut server) = (Ingress::new(), Server::default());
+    let (mut port, mut server) = (Port::new(), Server::default());
     for _ in 0..3_000 {
         for group in [3, 3, 3, 4] {
-            server.offer(ingress.ask(1, group, SMALL), ingress.now);
+            server.offer(port.ask(1, group, SMALL), port.now);
         }
         for _ in 0..30 {
-            let grant = ingress.ask_quietly(1).unwrap();
+            let grant = port.ask_quietly(1).unwrap();
             assert!(!grant.hot);
-            server.offer(Ok(grant), ingress.now);
+            server.offer(Ok(grant), port.now);
         }
-        server.run(&mut ingress);
+        server.run(&mut port);
     }
-    let hottest = ingress.admission.hottest(5, ingress.now);
+    let hottest = port.admission.hottest(5, port.now);
     let found = hottest.iter().map(|spot| (spot.group, (spot.requests_per_second + 50) / 100));
     assert_eq!(Vec::from_iter(found), [(3, 30), (4, 10)]);
     assert_eq!(hottest[0].account[..], 3u64.to_be_bytes());
 
-    ingress.now += Duration::from_secs(2);
-    assert!(!ingress.ask(1, 3, SMALL).unwrap().hot);
+    port.now += Duration::from_secs(2);
+    assert!(!port.ask(1, 3, SMALL).unwrap().hot);
 }

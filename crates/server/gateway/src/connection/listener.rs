@@ -2,9 +2,9 @@
 
 use crate::{
     Options,
+    connection::PIPELINE_PATH,
     connection::caller::Caller,
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
-    requests::service::PIPELINE_PATH,
 };
 use axum::Router;
 use hyper::{Request, body::Incoming, service::service_fn};

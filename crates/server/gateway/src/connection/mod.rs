@@ -4,3 +4,5 @@ pub(crate) mod caller;
 pub(crate) mod listener;
 pub(crate) mod round_trip;
 pub(crate) mod seat;
+
+pub(crate) const PIPELINE_PATH: &str = "/quillmark.v1.Ledger/Pipeline";

@@ -106,7 +106,7 @@ async fn metrics<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse,
         admin.surveyor.census(MAX_AGE_FOR_METRICS).await;
     };
     _ = timeout(SCRAPE_TIMEOUT, refresh).await;
-    let text = admin.describe(|_, ingress| ingress.telemetry.prometheus()).await;
+    let text = admin.describe(|_, shared| shared.telemetry.prometheus()).await;
     let text = text.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }

@@ -1,5 +1,5 @@
 //! A reply's way out.
 
+pub(crate) mod answer;
 pub(crate) mod queue;
 pub(crate) mod ticket;
-pub(crate) mod unsent;

@@ -1,9 +1,12 @@
 //! The replies that one `Pipeline` stream has not sent yet.
 //!
 //! They hold no credits, so a client that stops reading costs the others nothing. It is bounded by
-//! no longer reading that client's requests. All streams together are bounded in `unsent.rs`.
+//! no longer reading that client's requests. All streams together are bounded in `shared/unsent.rs`.
 
-use crate::{replies::ticket::Answer, replies::unsent::Holder, requests::ingress::Ingress};
+use crate::{
+    replies::answer::Answer,
+    shared::{Shared, unsent::Holder},
+};
 use parking_lot::Mutex;
 use prost::Message;
 use quillmark_proto::{
@@ -31,7 +34,7 @@ const FULL_BATCH_BYTES: usize = 64 << 10;
 const IDLE_CAPACITY: usize = 256;
 
 pub(crate) struct ReplyQueue {
-    ingress: Arc<Ingress>,
+    shared: Arc<Shared>,
     contents: Arc<Mutex<Contents>>,
     drained: Notify,
 }
@@ -56,11 +59,11 @@ struct Contents {
 }
 
 impl ReplyQueue {
-    pub(crate) fn new(ingress: Arc<Ingress>) -> ReplyQueue {
-        let node_bytes = ingress.unsent.bytes.clone();
+    pub(crate) fn new(shared: Arc<Shared>) -> ReplyQueue {
+        let node_bytes = shared.unsent.bytes.clone();
         let contents = Arc::new(Mutex::new(Contents { node_bytes, ..Contents::default() }));
-        ingress.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
-        ReplyQueue { ingress, contents, drained: Notify::new() }
+        shared.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
+        ReplyQueue { shared, contents, drained: Notify::new() }
     }
 
     /// Keeps the stream open until this many more answers have come through [`ReplyQueue::fulfil`].
@@ -91,7 +94,7 @@ impl ReplyQueue {
         contents.bytes > PAUSE_BYTES || contents.abandoned
     }
 
-    /// Waits until replies have left a full outbox.
+    /// Waits until replies have left a full queue.
     pub(crate) async fn drained(&self) {
         self.drained.notified().await;
     }
@@ -122,7 +125,7 @@ impl ReplyQueue {
             self.drained.notify_one();
         }
         let windows = latest_windows(&answers);
-        let replies = answers.into_iter().map(|answer| answer.depart(&self.ingress.telemetry, now));
+        let replies = answers.into_iter().map(|answer| answer.depart(&self.shared.telemetry, now));
         Poll::Ready(Some(Ok(ReplyBatch { replies: replies.collect(), windows })))
     }
 
@@ -137,7 +140,7 @@ impl ReplyQueue {
             }
             reason
         });
-        self.ingress.tally.refused(reasons);
+        self.shared.tally.refused(reasons);
         if bytes > 0 {
             contents.unread_since.get_or_insert_with(Instant::now);
         }
@@ -152,7 +155,7 @@ impl ReplyQueue {
         if let Some(sender) = sender {
             sender.wake();
         }
-        self.ingress.unsent.enforce_limit();
+        self.shared.unsent.enforce_limit();
     }
 }
 
@@ -200,7 +203,7 @@ impl Contents {
     }
 }
 
-/// Refuses a reply that cannot be sent, or is large and finds the outbox full. Returns its size.
+/// Refuses a reply that cannot be sent, or is large and finds the queue full. Returns its size.
 fn make_fit(answer: &mut Answer, is_full: bool) -> usize {
     let size = size_in_batch(answer);
     let no_room = is_full && size > SMALL_REPLY_BYTES;

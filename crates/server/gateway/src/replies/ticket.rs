@@ -2,11 +2,10 @@
 
 use crate::{
     admission::{Admission, Grant},
-    replies::queue::ReplyQueue,
-    requests::ingress::Ingress,
+    replies::{answer::Answer, queue::ReplyQueue},
+    shared::Shared,
 };
-use quillmark_proto::{GroupWindow, Refusal, Reply, Request, refusal::Reason};
-use quillmark_telemetry::{Stage, Telemetry};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use std::{fmt, sync::Arc, time::Instant};
 use tokio::sync::oneshot;
 
@@ -15,7 +14,7 @@ use tokio::sync::oneshot;
 pub struct Ticket(Option<Open>);
 
 struct Open {
-    ingress: Arc<Ingress>,
+    shared: Arc<Shared>,
     grant: Grant,
     destination: Destination,
     tag: u64,
@@ -28,45 +27,16 @@ pub(crate) enum Destination {
     Call(oneshot::Sender<Answer>),
 }
 
-/// A reply on its way out.
-pub(crate) struct Answer {
-    pub(crate) reply: Reply,
-    pub(crate) hot: bool,
-    /// Whether its request may have changed anything.
-    pub(crate) writes: bool,
-    pub(crate) window: Option<GroupWindow>,
-    /// When its request arrived and when it was answered. Requests that were turned away have
-    /// none, or their speed would flatter the histograms.
-    pub(crate) times: Option<(Instant, Instant)>,
-}
-
-impl Answer {
-    /// For a request that was not let in. These come in floods, so they count as hot.
-    pub(crate) fn turned_away(tag: u64, refusal: Refusal, window: Option<GroupWindow>) -> Answer {
-        let reply = Reply { tag, ..refusal.into() };
-        Answer { reply, hot: true, writes: false, window, times: None }
-    }
-
-    /// Call this as the reply is handed to its connection.
-    pub(crate) fn depart(self, telemetry: &Telemetry, now: Instant) -> Reply {
-        if let Some((arrived, answered)) = self.times {
-            telemetry.record(Stage::Reply, self.hot, now - answered);
-            telemetry.record(Stage::Total, self.hot, now - arrived);
-        }
-        self.reply
-    }
-}
-
 impl Ticket {
     pub(crate) fn new(
-        ingress: Arc<Ingress>,
+        shared: Arc<Shared>,
         grant: Grant,
         request: &Request,
         arrived: Instant,
         destination: Destination,
     ) -> Ticket {
         let (tag, writes) = (request.tag, request.writes());
-        Ticket(Some(Open { ingress, grant, destination, tag, writes, arrived }))
+        Ticket(Some(Open { shared, grant, destination, tag, writes, arrived }))
     }
 
     /// Sets the reply's tag, sends it, and returns the request's credits. It never blocks, and may
@@ -82,23 +52,23 @@ impl Ticket {
             (ticket.0.take().expect("a ticket is open until it is consumed"), reply)
         };
         let replies: Vec<_> = replies.into_iter().map(open).collect();
-        let Some(ingress) = replies.first().map(|(open, _)| open.ingress.clone()) else { return };
+        let Some(shared) = replies.first().map(|(open, _)| open.shared.clone()) else { return };
         let mut streams: Vec<(Arc<ReplyQueue>, Vec<Answer>)> = Vec::new();
         let mut calls = Vec::new();
-        let (now, mut admission) = (Instant::now(), ingress.admission.lock());
+        let (now, mut admission) = (Instant::now(), shared.admission.lock());
         for (open, reply) in replies {
             match open.close(reply, &mut admission, now) {
                 (Destination::Call(caller), answer) => calls.push((caller, answer)),
-                (Destination::Pipeline(outbox), answer) => {
-                    match streams.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, &outbox)) {
+                (Destination::Pipeline(queue), answer) => {
+                    match streams.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, &queue)) {
                         Some((_, answers)) => answers.push(answer),
-                        None => streams.push((outbox, vec![answer])),
+                        None => streams.push((queue, vec![answer])),
                     }
                 }
             }
         }
         drop(admission);
-        streams.into_iter().for_each(|(outbox, answers)| outbox.fulfil(answers));
+        streams.into_iter().for_each(|(queue, answers)| queue.fulfil(answers));
         calls.into_iter().for_each(|(caller, answer)| _ = caller.send(answer));
     }
 

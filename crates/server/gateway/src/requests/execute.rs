@@ -1,8 +1,7 @@
-//! `LedgerService.Execute`: tries here, then follows hints to the leader.
+//! `Ledger.Execute`: tries here, then follows hints to the leader.
 
 use crate::{
     Backend,
-    admission::Weight,
     connection::caller::Caller,
     peers::FORWARDED_HEADER,
     replies::ticket::Destination,
@@ -39,7 +38,7 @@ pub(crate) async fn run<B: Backend>(
 ) -> Result<Response<Reply>, Status> {
     let encoded = match call.get_mut().message().await {
         Err(status) if status.code() == Code::OutOfRange => {
-            return Err(ledger.ingress.refuse(invalid(Invalid::TooLarge)));
+            return Err(ledger.shared.refuse(invalid(Invalid::TooLarge)));
         }
         message => message?.unwrap_or_default(),
     };
@@ -47,19 +46,19 @@ pub(crate) async fn run<B: Backend>(
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
     let deadline = CallDeadline::new(call.metadata(), now);
-    let outline = Outline::of(&encoded).map_err(|(_, why)| ledger.ingress.refuse(invalid(why)))?;
-    let request = ingress::check(&outline, caller, deadline, now)
-        .map_err(|why| ledger.ingress.refuse(why))?;
+    let outline = Outline::of(&encoded).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
+    let request =
+        ingress::check(&outline, caller, deadline, now).map_err(|why| ledger.shared.refuse(why))?;
 
     let allowed = Duration::from_micros(request.deadline_unix_micros - now);
     let call = Call { ledger, caller, outline, request, deadline: Instant::now() + allowed };
     if forwarded {
-        // The forwarding node does the chasing, so it needs the refusal whole, hint and all.
+        // The forwarding node does the redirecting, so it needs the refusal whole, hint and all.
         return Ok(Response::new(call.try_here().await));
     }
     match call.redirect_policy().await {
         Reply { outcome: Some(Outcome::Refusal(refusal)), .. } => {
-            Err(ledger.ingress.refuse(refusal))
+            Err(ledger.shared.refuse(refusal))
         }
         reply => Ok(Response::new(reply)),
     }
@@ -76,7 +75,7 @@ struct Call<'a, B> {
 impl<B: Backend> Call<'_, B> {
     async fn redirect_policy(&self) -> Reply {
         let Ok(_room) =
-            self.ledger.chasing.try_acquire_many(Weight::of(&self.outline).charge + CALL_BYTES)
+            self.ledger.redirecting.try_acquire_many(self.outline.weight().charge + CALL_BYTES)
         else {
             // Calls stuck on other groups must not keep this one from a leader that is right here.
             let reply = self.try_here().await;
@@ -102,25 +101,16 @@ impl<B: Backend> Call<'_, B> {
     }
 
     async fn try_here(&self) -> Reply {
-        let LedgerService { ingress, backend, .. } = self.ledger;
-        let grant = match ingress
-            .admit(&**backend, self.caller, slice::from_ref(&self.outline))
-            .remove(0)
-        {
+        let grant = match self.ledger.admit(self.caller, slice::from_ref(&self.outline)).remove(0) {
             Ok(grant) => grant,
             Err(refused) => return Refusal::busy(refused.limit.retry_after_micros()).into(),
         };
         let (sender, answer) = oneshot::channel();
         let mut sender = Some(sender);
         let destination = || Destination::Call(sender.take().expect("a call has one request"));
-        ingress.submit(
-            &**backend,
-            vec![(grant, self.request.clone())],
-            Instant::now(),
-            destination,
-        );
+        self.ledger.submit(vec![(grant, self.request.clone())], Instant::now(), destination);
         match timeout(self.time_left() + GRACE, answer).await {
-            Ok(Ok(answer)) => answer.depart(&ingress.telemetry, Instant::now()),
+            Ok(Ok(answer)) => answer.depart(&self.ledger.shared.telemetry, Instant::now()),
             _ => unknown("the node did not answer in time"),
         }
     }
@@ -131,7 +121,7 @@ impl<B: Backend> Call<'_, B> {
         };
         let time = self.time_left() + GRACE;
         let time = if repeatable { time.min(TIMEOUT) } else { time };
-        self.ledger.ingress.tally.forwarded.add(1);
+        self.ledger.shared.tally.forwarded.add(1);
         let reply = timeout(time, peer.forward(self.request.clone())).await;
         reply.unwrap_or_else(|_| unknown("the leader did not answer in time"))
     }

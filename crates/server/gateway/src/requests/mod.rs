@@ -8,5 +8,4 @@ pub(crate) mod pipeline;
 pub(crate) mod redirect_policy;
 mod routes;
 pub(crate) mod service;
-pub(crate) mod tally;
 pub(crate) mod wire;

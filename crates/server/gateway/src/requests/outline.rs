@@ -2,6 +2,7 @@
 //!
 //! So a refused request is never decoded, and a flood costs little more than receiving its bytes.
 
+use crate::admission::Weight;
 use crate::requests::wire::{Field, take_field};
 use bytes::Bytes;
 use prost::Message;
@@ -41,6 +42,10 @@ impl<'a> Outline<'a> {
             Ok(()) => Ok(outline),
             Err(why) => Err((outline.tag, why)),
         }
+    }
+
+    pub(crate) fn weight(&self) -> Weight {
+        Weight::of(self.bytes.len(), self.gets, self.scans)
     }
 
     /// The request gets a buffer of its own, since it may long outlive its batch.

@@ -1,4 +1,4 @@
-//! `LedgerService.Pipeline`: a task reads requests, while the connection drains the outbox.
+//! `Ledger.Pipeline`: a task reads requests, while the connection drains the queue of replies.
 
 use crate::{
     Backend,
@@ -6,7 +6,7 @@ use crate::{
     connection::caller::Caller,
     connection::seat::{HEAVY_STAY, Seat},
     replies::queue::ReplyQueue,
-    replies::ticket::{Answer, Destination},
+    replies::{answer::Answer, ticket::Destination},
     requests::deadline::CallDeadline,
     requests::ingress::{self, expired, invalid},
     requests::outline::Outline,
@@ -37,9 +37,9 @@ pub(crate) fn open<B: Backend>(
 ) -> Result<impl Stream<Item = Result<ReplyBatch, Status>>, Status> {
     let Ok(permit) = ledger.pipelines.clone().try_acquire_owned() else {
         let message = "this node has too many pipelines open".into();
-        return Err(ledger.ingress.refuse(Refusal { message, ..Refusal::busy(1_000_000) }));
+        return Err(ledger.shared.refuse(Refusal { message, ..Refusal::busy(1_000_000) }));
     };
-    let outbox = Arc::new(ReplyQueue::new(ledger.ingress.clone()));
+    let replies = Arc::new(ReplyQueue::new(ledger.shared.clone()));
     let seat: Seat = call.extensions().get().cloned().expect("the listener names the seat");
     let reader = Reader {
         caller: Caller::of(&call).clone(),
@@ -47,7 +47,7 @@ pub(crate) fn open<B: Backend>(
         arrived: Instant::now(),
         is_oversized: false,
         deadline: CallDeadline::new(call.metadata(), unix_micros()),
-        outbox: outbox.clone(),
+        replies: replies.clone(),
         ledger,
         work: 0,
         refusals: Vec::new(),
@@ -55,13 +55,13 @@ pub(crate) fn open<B: Backend>(
     let reading = seat.spawn(reader.run(call.into_inner()));
     Ok(stream::poll_fn(move |cx| {
         let _kept_while_the_client_listens = (&permit, &reading);
-        outbox.poll_batch(cx)
+        replies.poll_batch(cx)
     }))
 }
 
 struct Reader<B> {
     ledger: Arc<LedgerService<B>>,
-    outbox: Arc<ReplyQueue>,
+    replies: Arc<ReplyQueue>,
     caller: Caller,
     seat: Seat,
     /// Of the batch being read.
@@ -78,7 +78,8 @@ impl<B: Backend> Reader<B> {
     async fn run(mut self, batches: Streaming<Bytes>) {
         let closing = self.ledger.closing.clone();
         let end = closing.run_until_cancelled(self.read(batches)).await;
-        self.outbox.finish(end.unwrap_or_else(|| Err(Status::unavailable("the node is stopping"))));
+        self.replies
+            .finish(end.unwrap_or_else(|| Err(Status::unavailable("the node is stopping"))));
     }
 
     /// An error here is no refusal: it says nothing about the requests of the stream.
@@ -107,8 +108,8 @@ impl<B: Backend> Reader<B> {
     ) -> Result<Option<Bytes>, Status> {
         let next = poll_fn(|cx| {
             let next = batches.poll_next_unpin(cx);
-            // Waiting lets others run too, but is no reason to overlook a full outbox.
-            if next.is_pending() && !self.outbox.is_full() {
+            // Waiting lets others run too, but is no reason to overlook a full queue.
+            if next.is_pending() && !self.replies.is_full() {
                 self.work = 0;
             }
             next
@@ -125,7 +126,7 @@ impl<B: Backend> Reader<B> {
         let split = self.split(batch, &mut requests, now);
         self.submit(&requests, now);
         if !self.refusals.is_empty() {
-            self.outbox.refuse(&mut self.refusals);
+            self.replies.refuse(&mut self.refusals);
         }
         split
     }
@@ -158,11 +159,8 @@ impl<B: Backend> Reader<B> {
 
     /// Only what is let in is decoded, and quiet requests go on their way before the others are.
     fn submit(&mut self, requests: &[Outline<'_>], now: u64) {
-        let LedgerService { ingress, backend, .. } = &*self.ledger;
         let mut classes = [Vec::new(), Vec::new()];
-        for (request, verdict) in
-            requests.iter().zip(ingress.admit(&**backend, &self.caller, requests))
-        {
+        for (request, verdict) in requests.iter().zip(self.ledger.admit(&self.caller, requests)) {
             match verdict {
                 Ok(grant) => classes[usize::from(grant.hot)].push((grant, request)),
                 Err(Refused { limit, window }) => {
@@ -182,23 +180,21 @@ impl<B: Backend> Reader<B> {
                 match ingress::check(request, &self.caller, self.deadline, now) {
                     Ok(request) => valid.push((grant, request)),
                     Err(refusal) => {
-                        ingress.admission.lock().release(grant, None);
+                        self.ledger.shared.admission.lock().release(grant, None);
                         self.refusals.push(Answer::turned_away(request.tag, refusal, None));
                     }
                 }
             }
-            self.outbox.expect_replies(valid.len());
-            ingress.submit(&**backend, valid, self.arrived, || {
-                Destination::Pipeline(self.outbox.clone())
-            });
+            self.replies.expect_replies(valid.len());
+            self.ledger.submit(valid, self.arrived, || Destination::Pipeline(self.replies.clone()));
         }
     }
 
     async fn rest(&mut self) {
         self.work = 0;
         tokio::task::yield_now().await;
-        while self.outbox.is_full() {
-            self.outbox.drained().await;
+        while self.replies.is_full() {
+            self.replies.drained().await;
             // This wait was the client's doing, and must not pass for the node's own delay.
             self.arrived = Instant::now();
         }

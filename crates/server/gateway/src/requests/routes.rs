@@ -2,11 +2,8 @@
 
 use crate::{
     Backend,
-    requests::{
-        execute, pipeline,
-        service::{LedgerService, PIPELINE_PATH},
-        wire::Undecoded,
-    },
+    connection::PIPELINE_PATH,
+    requests::{execute, pipeline, service::LedgerService, wire::Undecoded},
 };
 use axum::{
     Router,

@@ -1,36 +1,34 @@
 //! What the calls of the `Ledger` service share.
 
-use crate::{Backend, Options, peers::Peers, requests::ingress::Ingress};
+use crate::{Backend, Options, peers::Peers, shared::Shared};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) const PIPELINE_PATH: &str = "/quillmark.v1.Ledger/Pipeline";
-
 pub(crate) struct LedgerService<B> {
     pub(crate) backend: Arc<B>,
-    pub(crate) ingress: Arc<Ingress>,
+    pub(crate) shared: Arc<Shared>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) pipelines: Arc<Semaphore>,
     /// Bytes, for calls that are looking for a leader and so hold no credits.
-    pub(crate) chasing: Semaphore,
+    pub(crate) redirecting: Semaphore,
     pub(crate) closing: CancellationToken,
 }
 
 impl<B: Backend> LedgerService<B> {
     pub(crate) fn new(
         backend: Arc<B>,
-        ingress: Arc<Ingress>,
+        shared: Arc<Shared>,
         peers: Arc<Peers>,
         options: &Options,
         closing: CancellationToken,
     ) -> LedgerService<B> {
         LedgerService {
             backend,
-            ingress,
+            shared,
             peers,
             pipelines: Arc::new(Semaphore::new(options.pipelines)),
-            chasing: Semaphore::new(options.credits.node_bytes as usize),
+            redirecting: Semaphore::new(options.credits.node_bytes as usize),
             closing,
         }
     }
