@@ -3,6 +3,7 @@
 mod commit;
 mod disk;
 mod inspection;
+mod job;
 mod lane;
 mod queue;
 mod receipt;
@@ -11,15 +12,13 @@ mod stream;
 mod writer;
 
 pub(crate) use commit::Commit;
+pub use job::{Job, Write};
 pub(crate) use stream::Stream;
 pub(crate) use writer::Writer;
 
 use crate::signal::Signal;
-use bytes::Bytes;
 use disk::Faults;
 use queue::Queue;
-use quillmark_model::{GroupId, LogRecord, Urgency};
-use serde::{Deserialize, Serialize};
 use std::{
     sync::{
         Arc,
@@ -27,25 +26,6 @@ use std::{
     },
     time::{Duration, Instant},
 };
-
-/// Something to make durable.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Write {
-    /// A group's next record.
-    Record(GroupId, LogRecord),
-    /// Sets or deletes some of the node's own values, atomically. With none, it only asks for a
-    /// sync.
-    Values(Vec<(String, Option<Bytes>)>),
-}
-
-/// A write, and what to do once it is durable.
-#[derive(Debug)]
-#[allow(missing_docs)]
-pub struct Job<T> {
-    pub write: Write,
-    pub urgency: Urgency,
-    pub then: T,
-}
 
 /// The log's owner. It is called on the log's threads, so every microsecond here delays later jobs.
 pub trait Sink<T>: Send + Sync + 'static {
@@ -133,34 +113,5 @@ impl<T> Log<T> {
 impl<T> Clone for Log<T> {
     fn clone(&self) -> Log<T> {
         Log { shared: Arc::clone(&self.shared) }
-    }
-}
-
-impl Write {
-    /// Roughly its size in bytes.
-    pub(crate) fn cost(&self) -> usize {
-        let payload = match self {
-            Write::Record(_, LogRecord::Tail(tail)) => {
-                tail.entries.iter().map(|entry| entry.data.len() + 16).sum()
-            }
-            Write::Record(_, LogRecord::Tombstone(_)) => 0,
-            Write::Values(values) => values
-                .iter()
-                .map(|(name, value)| name.len() + value.as_ref().map_or(0, Bytes::len))
-                .sum(),
-        };
-        48 + payload
-    }
-
-    fn is_empty(&self) -> bool {
-        matches!(self, Write::Values(values) if values.is_empty())
-    }
-
-    /// Writes with the same owner must stay in order.
-    fn owner(&self) -> Option<GroupId> {
-        match self {
-            Write::Record(group, _) => Some(*group),
-            Write::Values(_) => None,
-        }
     }
 }

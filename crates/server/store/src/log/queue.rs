@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use std::{collections::VecDeque, time::Instant};
 
 /// Quiet jobs wait for every byte in their sync, so the others get only this much of one.
-const BACKLOG_BYTES_PER_SYNC: usize = 256 << 10;
+const HOT_BYTES_PER_SYNC: usize = 256 << 10;
 
 pub(super) struct Waiting<T> {
     pub(super) job: Job<T>,
@@ -49,7 +49,7 @@ impl<T> Queue<T> {
 
     /// Fixes the jobs of the next sync.
     pub(super) fn begin_sync(&mut self) -> Vec<Waiting<T>> {
-        let mut room = BACKLOG_BYTES_PER_SYNC;
+        let mut room = HOT_BYTES_PER_SYNC;
         let mut held_back = FxHashSet::default();
         let goes = |Waiting { job, .. }: &mut Waiting<T>| {
             let is_quiet = job.urgency == Urgency::Quiet;

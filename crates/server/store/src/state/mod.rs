@@ -13,13 +13,16 @@ mod chunk;
 mod cleanup;
 mod compaction;
 mod damage;
+mod data;
 mod flusher;
 mod ingest;
 mod keys;
+mod merge;
+mod metrics;
 mod reads;
 mod reclaimer;
 mod record;
-mod reverse;
+mod scans;
 mod snapshot;
 mod staging;
 mod table_writer;
@@ -39,16 +42,14 @@ use crate::{
 use appointments::Appointments;
 use balances::Balances;
 use buffer::{Buffer, Stripe};
-use bytes::Bytes;
 use caching::Caching;
-use cleanup::{Cleanup, Garbage, Reason};
+use cleanup::{Cleanup, Garbage};
 use compaction::{Compaction, Filters};
 use damage::Damage;
 use dashmap::DashMap;
 use flusher::Flusher;
-use keys::{COPY_PREFIX_BYTES, Table};
-use quillmark_model::{Applied, Change, CopyId, Data, GroupId, ReplicaId, section};
-use quillmark_telemetry::Telemetry;
+use keys::COPY_PREFIX_BYTES;
+use quillmark_model::{Applied, Data, GroupId, ReplicaId, section};
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
@@ -65,8 +66,6 @@ use std::{
 };
 
 const READ: &str = "read the state store";
-/// Most keys are shorter.
-const USUAL_KEY_BYTES: usize = 128;
 
 /// An encoded key, and its new value unless it is deleted.
 type Setting = (Vec<u8>, Option<Vec<u8>>);
@@ -189,33 +188,6 @@ impl State {
         }
     }
 
-    pub(crate) fn report_to(&self, telemetry: &Telemetry) {
-        let gauge = |name, help, read: fn(&State) -> u64| {
-            let inner = Arc::downgrade(&self.0);
-            telemetry
-                .gauge_with(name, help, move || inner.upgrade().map_or(0, |it| read(&State(it))));
-        };
-        gauge("state_file_bytes", "Size of the state store's files.", |state| {
-            state.property("rocksdb.live-sst-files-size")
-        });
-        gauge("state_buffer_bytes", "Memory held by writes that wait for a flush.", |state| {
-            state.0.buffer.bytes() as u64
-        });
-        gauge("state_cache_bytes", "Memory in the state store's block cache.", |state| {
-            state.property("rocksdb.block-cache-usage")
-        });
-        gauge("state_read_errors_total", "Reads for requests that met a bad block.", |state| {
-            state.0.damage.read_errors.load(Ordering::Relaxed)
-        });
-        gauge("state_damaged_files", "Files that compaction cannot read.", |state| {
-            state.damaged_files() as u64
-        });
-        let help = "Sorted runs in the state store. They pile up when compaction is behind.";
-        gauge("state_sorted_runs", help, |state| state.0.compaction.runs().into());
-        let help = "Sorted runs beyond those usual for the store's size. They slow large writes.";
-        gauge("state_compaction_debt", help, |state| state.0.compaction.debt().into());
-    }
-
     /// The index of the log's last synced commit.
     pub(crate) fn synced(&self) -> u64 {
         self.0.synced.load(Ordering::Acquire)
@@ -290,96 +262,6 @@ impl State {
 
     fn property(&self, name: &str) -> u64 {
         self.0.database.property_int_value(name).or_fatal(READ).unwrap_or(0)
-    }
-}
-
-impl Data for State {
-    fn applied(&self, group: GroupId) -> Option<Applied> {
-        self.read::<Current>(Key::Current(group)).or_fatal(READ).map(|current| current.applied)
-    }
-
-    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
-        let options = self.0.caching.options(Table::of(key));
-        self.0.damage.check(group, self.look_up(Key::Data(group, copy, key), options))?
-    }
-
-    fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
-        self.look_up(Key::Data(group, copy, key), &self.0.caching.cached_only).ok()
-    }
-
-    fn scan(
-        &self,
-        group: GroupId,
-        copy: CopyId,
-        start: &[u8],
-        end: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) {
-        self.scan_copy(group, copy, start..end, visit);
-    }
-
-    fn scan_reverse(
-        &self,
-        group: GroupId,
-        copy: CopyId,
-        start: &[u8],
-        end: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) {
-        self.scan_copy_reverse(group, copy, start..end, visit);
-    }
-
-    fn is_unreadable(&self, group: GroupId) -> bool {
-        self.0.damage.is_unreadable(group)
-    }
-
-    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
-        self.0.buffer.wait_for_room();
-        let (number, (current, record)) =
-            (keys::number_of(group, applied.copy), self.current(group, applied));
-        let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
-        self.write_buffer(group, |stripe| {
-            for (key, value) in changes {
-                Table::of(key).write_key(number, key, &mut encoded);
-                self.change(stripe, &encoded, value.as_deref());
-            }
-            self.change(stripe, &current, record.as_deref());
-        });
-        self.0.progress.insert(group, (applied.replica, applied.position.index));
-        if self.awaited_index(group).is_some_and(|index| index <= applied.position.index) {
-            self.snapshot_now(group);
-        }
-    }
-
-    fn awaited_index(&self, group: GroupId) -> Option<u64> {
-        self.0.appointments.index_of(group)
-    }
-
-    fn spare_reserve(&self) {
-        self.0.buffer.spare_reserve();
-    }
-
-    fn has_buffer_room(&self) -> bool {
-        self.0.buffer.has_room()
-    }
-
-    fn install(&self, group: GroupId, applied: &Applied) {
-        let replaced = self.applied(group).filter(|old| old.copy != applied.copy).map(|old| {
-            let reason =
-                if old.replica == applied.replica { Reason::Unused } else { Reason::Removed };
-            Garbage { group, copy: old.copy, reason }
-        });
-        // An initial copy was never listed.
-        let unlisting = (applied.copy != CopyId::BOOTSTRAP)
-            .then(|| deletion(Key::Garbage(group, applied.copy)));
-        self.retire(group, unlisting.into_iter().chain([self.current(group, applied)]), replaced);
-    }
-
-    /// A replica that has no copy is cleaned up like any other, so call this once per replica.
-    fn destroy(&self, group: GroupId) {
-        let copy = self.applied(group).map_or_else(|| self.0.arrivals.fresh_copy(), |it| it.copy);
-        let garbage = Garbage { group, copy, reason: Reason::Removed };
-        self.retire(group, [Key::Current(group), Key::Agreed(group)].map(deletion), Some(garbage));
     }
 }
 

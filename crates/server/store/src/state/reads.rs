@@ -7,20 +7,14 @@ use super::{
     buffer::{Changes, SortKey},
     caching::uncached,
     decode,
-    keys::{COPY_PREFIX_BYTES, Table, is_number, number_of},
+    keys::{Table, is_number},
+    merge::{Direction, Visit, merge},
 };
 use crate::OpenError;
 use bytes::Bytes;
-use quillmark_model::{CopyId, GroupId};
 use rocksdb::{Error, ReadOptions};
 use serde::de::DeserializeOwned;
 use std::ops::Range;
-
-/// How many buffered changes a scan copies at a time. It may want only the first few.
-pub(super) const SCAN_PAGE: usize = 128;
-
-/// Sees one key and value, and says whether to go on.
-pub(super) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
 impl State {
     pub(crate) fn read<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, OpenError> {
@@ -64,30 +58,6 @@ impl State {
         Ok(value.as_deref().map(Bytes::copy_from_slice))
     }
 
-    pub(super) fn scan_copy(
-        &self,
-        group: GroupId,
-        copy: CopyId,
-        range: Range<&[u8]>,
-        visit: Visit,
-    ) {
-        let tables = Table::of(range.start)..=Table::of(range.end);
-        let visit = &mut |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
-        for table in Table::DATA.into_iter().filter(|table| tables.contains(table)) {
-            let [mut start, end] = [range.start, range.end]
-                .map(|key| SortKey::from(table.key(number_of(group, copy), key)));
-            while start < end {
-                let (changes, next) = self.0.buffer.stripe(group).copy(&start..&end, SCAN_PAGE);
-                let page = &start.bytes[..]..&next.bytes[..];
-                let walked = self.walk(ReadOptions::default(), page, &changes, visit);
-                if self.0.damage.check(group, walked) != Some(true) {
-                    return;
-                }
-                start = next;
-            }
-        }
-    }
-
     /// Shows `visit` the keys in `range`, as amended by `changes`. Returns whether it saw them all.
     pub(super) fn walk(
         &self,
@@ -97,27 +67,9 @@ impl State {
         visit: Visit,
     ) -> Result<bool, Error> {
         let [start, end] = [range.start, range.end].map(|key| SortKey::from(key.to_vec()));
-        let mut changes = changes.range(start..end).peekable();
         options.set_iterate_upper_bound(range.end);
         let mut cursor = self.0.database.raw_iterator_opt(options);
         cursor.seek(range.start);
-        loop {
-            let stored = cursor.item();
-            if stored.is_none() {
-                cursor.status()?;
-            }
-            let is_next = |key: &SortKey| stored.is_none_or(|(stored, _)| *key.bytes <= *stored);
-            let (key, value) = match (changes.next_if(|(key, _)| is_next(key)), stored) {
-                (Some((key, value)), _) => (&key.bytes[..], value.as_deref()),
-                (None, Some((key, value))) => (key, Some(value)),
-                (None, None) => return Ok(true),
-            };
-            if value.is_some_and(|value| !visit(key, value)) {
-                return Ok(false);
-            }
-            if stored.is_some_and(|(stored, _)| stored == key) {
-                cursor.next();
-            }
-        }
+        merge(Direction::Ascending, changes.range(start..end), cursor, visit)
     }
 }

@@ -1,69 +1,77 @@
-//! Descending scans: the mirror image of the ascending ones in `reads`.
+//! Scans of a group's current copy, one page of the buffer's changes at a time.
 
 use super::{
     State,
-    buffer::{Changes, SortKey},
+    buffer::SortKey,
     keys::{COPY_PREFIX_BYTES, Table, number_of},
-    reads::{SCAN_PAGE, Visit},
+    merge::{Direction, Visit, merge},
 };
 use quillmark_model::{CopyId, GroupId};
 use rocksdb::{Error, ReadOptions};
 use std::ops::Range;
 
+/// How many buffered changes a scan copies at a time. It may want only the first few.
+const SCAN_PAGE: usize = 128;
+
 impl State {
-    pub(super) fn scan_copy_reverse(
+    pub(super) fn scan_copy(
         &self,
         group: GroupId,
         copy: CopyId,
         range: Range<&[u8]>,
+        direction: Direction,
         visit: Visit,
     ) {
-        let tables = Table::of(range.start)..=Table::of(range.end);
+        let wanted = Table::of(range.start)..=Table::of(range.end);
         let visit = &mut |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
-        for table in Table::DATA.into_iter().rev().filter(|table| tables.contains(table)) {
-            let [start, mut end] = [range.start, range.end]
+        let mut tables = Table::DATA;
+        if let Direction::Descending = direction {
+            tables.reverse();
+        }
+        for table in tables.into_iter().filter(|table| wanted.contains(table)) {
+            let [start, end] = [range.start, range.end]
                 .map(|key| SortKey::from(table.key(number_of(group, copy), key)));
-            while start < end {
-                let (changes, first) =
-                    self.0.buffer.stripe(group).copy_last(&start..&end, SCAN_PAGE);
-                let walked = self.walk_reverse(&first.bytes..&end.bytes, &changes, visit);
-                if self.0.damage.check(group, walked) != Some(true) {
+            let mut rest = start..end;
+            while !rest.is_empty() {
+                let scanned = match direction {
+                    Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
+                    Direction::Descending => self.scan_last_page(group, &mut rest, visit),
+                };
+                if self.0.damage.check(group, scanned) != Some(true) {
                     return;
                 }
-                end = first;
             }
         }
     }
 
-    /// All of `changes` must lie in `range`. Returns whether `visit` saw every key.
-    fn walk_reverse(
+    /// Takes a page off the start of `rest`. Returns whether `visit` saw all of it.
+    fn scan_first_page(
         &self,
-        range: Range<&[u8]>,
-        changes: &Changes,
+        group: GroupId,
+        rest: &mut Range<SortKey>,
         visit: Visit,
     ) -> Result<bool, Error> {
-        let mut changes = changes.iter().rev().peekable();
+        let (changes, next) = self.0.buffer.stripe(group).copy(&rest.start..&rest.end, SCAN_PAGE);
+        let page = &rest.start.bytes[..]..&next.bytes[..];
+        let walked = self.walk(ReadOptions::default(), page, &changes, visit);
+        rest.start = next;
+        walked
+    }
+
+    /// Takes a page off the end of `rest`. Returns whether `visit` saw all of it.
+    fn scan_last_page(
+        &self,
+        group: GroupId,
+        rest: &mut Range<SortKey>,
+        visit: Visit,
+    ) -> Result<bool, Error> {
+        let (changes, first) =
+            self.0.buffer.stripe(group).copy_last(&rest.start..&rest.end, SCAN_PAGE);
         let mut options = ReadOptions::default();
-        options.set_iterate_range(range);
+        options.set_iterate_range(&first.bytes[..]..&rest.end.bytes[..]);
         let mut cursor = self.0.database.raw_iterator_opt(options);
         cursor.seek_to_last();
-        loop {
-            let stored = cursor.item();
-            if stored.is_none() {
-                cursor.status()?;
-            }
-            let is_next = |key: &SortKey| stored.is_none_or(|(stored, _)| *key.bytes >= *stored);
-            let (key, value) = match (changes.next_if(|(key, _)| is_next(key)), stored) {
-                (Some((key, value)), _) => (&key.bytes[..], value.as_deref()),
-                (None, Some((key, value))) => (key, Some(value)),
-                (None, None) => return Ok(true),
-            };
-            if value.is_some_and(|value| !visit(key, value)) {
-                return Ok(false);
-            }
-            if stored.is_some_and(|(stored, _)| stored == key) {
-                cursor.prev();
-            }
-        }
+        rest.end = first;
+        merge(Direction::Descending, changes.iter().rev(), cursor, visit)
     }
 }

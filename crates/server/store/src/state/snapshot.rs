@@ -8,7 +8,7 @@ use super::{
     cleanup::Pin,
     decode,
     keys::{COPY_PREFIX_BYTES, TABLES, Table, number_of},
-    reads::Visit,
+    merge::Visit,
     window::Window,
 };
 use crate::{

@@ -3,7 +3,7 @@
 //! Each read of the store begins with a seek in every run, and no cache serves those of a snapshot.
 //! An iterator that stayed open would spare them, but a slow reader's would keep old files on the disk.
 
-use super::reads::Visit;
+use super::merge::Visit;
 use rocksdb::Error;
 use std::ops::Range;
 

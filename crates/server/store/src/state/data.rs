@@ -1,0 +1,105 @@
+//! The state store as replicas use it.
+
+use super::{
+    Current, Key, READ, State,
+    cleanup::{Garbage, Reason},
+    deletion,
+    keys::{self, Table},
+    merge::Direction,
+};
+use crate::error::OrFatal;
+use bytes::Bytes;
+use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+
+/// Most keys are shorter.
+const USUAL_KEY_BYTES: usize = 128;
+
+impl Data for State {
+    fn applied(&self, group: GroupId) -> Option<Applied> {
+        self.read::<Current>(Key::Current(group)).or_fatal(READ).map(|current| current.applied)
+    }
+
+    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        let options = self.0.caching.options(Table::of(key));
+        self.0.damage.check(group, self.look_up(Key::Data(group, copy, key), options))?
+    }
+
+    fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
+        self.look_up(Key::Data(group, copy, key), &self.0.caching.cached_only).ok()
+    }
+
+    fn scan(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.scan_copy(group, copy, start..end, Direction::Ascending, visit);
+    }
+
+    fn scan_reverse(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.scan_copy(group, copy, start..end, Direction::Descending, visit);
+    }
+
+    fn is_unreadable(&self, group: GroupId) -> bool {
+        self.0.damage.is_unreadable(group)
+    }
+
+    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+        self.0.buffer.wait_for_room();
+        let (number, (current, record)) =
+            (keys::number_of(group, applied.copy), self.current(group, applied));
+        let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
+        self.write_buffer(group, |stripe| {
+            for (key, value) in changes {
+                Table::of(key).write_key(number, key, &mut encoded);
+                self.change(stripe, &encoded, value.as_deref());
+            }
+            self.change(stripe, &current, record.as_deref());
+        });
+        self.0.progress.insert(group, (applied.replica, applied.position.index));
+        if self.awaited_index(group).is_some_and(|index| index <= applied.position.index) {
+            self.snapshot_now(group);
+        }
+    }
+
+    fn awaited_index(&self, group: GroupId) -> Option<u64> {
+        self.0.appointments.index_of(group)
+    }
+
+    fn spare_reserve(&self) {
+        self.0.buffer.spare_reserve();
+    }
+
+    fn has_buffer_room(&self) -> bool {
+        self.0.buffer.has_room()
+    }
+
+    fn install(&self, group: GroupId, applied: &Applied) {
+        let replaced = self.applied(group).filter(|old| old.copy != applied.copy).map(|old| {
+            let reason =
+                if old.replica == applied.replica { Reason::Unused } else { Reason::Removed };
+            Garbage { group, copy: old.copy, reason }
+        });
+        // An initial copy was never listed.
+        let unlisting = (applied.copy != CopyId::BOOTSTRAP)
+            .then(|| deletion(Key::Garbage(group, applied.copy)));
+        self.retire(group, unlisting.into_iter().chain([self.current(group, applied)]), replaced);
+    }
+
+    /// A replica that has no copy is cleaned up like any other, so call this once per replica.
+    fn destroy(&self, group: GroupId) {
+        let copy = self.applied(group).map_or_else(|| self.0.arrivals.fresh_copy(), |it| it.copy);
+        let garbage = Garbage { group, copy, reason: Reason::Removed };
+        self.retire(group, [Key::Current(group), Key::Agreed(group)].map(deletion), Some(garbage));
+    }
+}

@@ -1,0 +1,34 @@
+//! The state store's gauges.
+
+use super::State;
+use quillmark_telemetry::Telemetry;
+use std::sync::{Arc, atomic::Ordering};
+
+impl State {
+    pub(crate) fn report_to(&self, telemetry: &Telemetry) {
+        let gauge = |name, help, read: fn(&State) -> u64| {
+            let inner = Arc::downgrade(&self.0);
+            telemetry
+                .gauge_with(name, help, move || inner.upgrade().map_or(0, |it| read(&State(it))));
+        };
+        gauge("state_file_bytes", "Size of the state store's files.", |state| {
+            state.property("rocksdb.live-sst-files-size")
+        });
+        gauge("state_buffer_bytes", "Memory held by writes that wait for a flush.", |state| {
+            state.0.buffer.bytes() as u64
+        });
+        gauge("state_cache_bytes", "Memory in the state store's block cache.", |state| {
+            state.property("rocksdb.block-cache-usage")
+        });
+        gauge("state_read_errors_total", "Reads for requests that met a bad block.", |state| {
+            state.0.damage.read_errors.load(Ordering::Relaxed)
+        });
+        gauge("state_damaged_files", "Files that compaction cannot read.", |state| {
+            state.damaged_files() as u64
+        });
+        let help = "Sorted runs in the state store. They pile up when compaction is behind.";
+        gauge("state_sorted_runs", help, |state| state.0.compaction.runs().into());
+        let help = "Sorted runs beyond those usual for the store's size. They slow large writes.";
+        gauge("state_compaction_debt", help, |state| state.0.compaction.debt().into());
+    }
+}
