@@ -1,6 +1,6 @@
 //! `quillmark init`
 
-use crate::target::credentials;
+use crate::target::{TLS_VARIABLE, credentials, inherited_path};
 use anyhow::{Result, anyhow};
 use quillmark_client::{Init, InitError};
 use quillmark_config::ClusterFile;
@@ -12,8 +12,8 @@ pub(crate) struct Arguments {
     /// The file that the nodes were started with
     #[arg(long, env = "QUILLMARK_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
-    /// Use mutual TLS, with certificates from `quillmark certs`
-    #[arg(long, env = "QUILLMARK_TLS", value_name = "CERTDIR")]
+    /// Use mutual TLS, with certificates from `quillmark certs` [env: QUILLMARK_TLS]
+    #[arg(long, value_name = "CERTDIR")]
     tls: Option<PathBuf>,
     /// How long to wait for every node in the file to be up
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
@@ -22,6 +22,7 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { cluster, tls, timeout }: Arguments) -> Result<()> {
     let ClusterFile { groups, nodes } = ClusterFile::load(cluster)?;
+    let tls = tls.or_else(|| inherited_path(TLS_VARIABLE));
     let count = nodes.len();
     let init = Init {
         groups,

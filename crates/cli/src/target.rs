@@ -12,6 +12,7 @@ use std::{
 };
 use tonic::{Code, Response, Status, transport::ClientTlsConfig};
 
+pub(crate) const TLS_VARIABLE: &str = "QUILLMARK_TLS";
 const DEFAULT_ADDRESSES: &str = "127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103";
 
 #[derive(clap::Args)]
@@ -24,9 +25,9 @@ pub(crate) struct Target {
     /// Without --address, take the addresses from this cluster.toml [env: QUILLMARK_CLUSTER]
     #[arg(long, global = true, value_name = "FILE")]
     cluster: Option<PathBuf>,
-    /// Use mutual TLS, with certificates from `quillmark certs`
-    #[arg(long, global = true, env = "QUILLMARK_TLS", value_name = "CERTDIR")]
-    pub(crate) tls: Option<PathBuf>,
+    /// Use mutual TLS, with certificates from `quillmark certs` [env: QUILLMARK_TLS]
+    #[arg(long, global = true, value_name = "CERTDIR")]
+    tls: Option<PathBuf>,
     /// How long to wait for each answer
     #[arg(long, global = true, default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -35,8 +36,13 @@ pub(crate) struct Target {
 impl Target {
     /// The cluster's file. The environment has no say once a flag names a cluster in either way.
     pub(crate) fn cluster_file(&self) -> Option<PathBuf> {
-        let inherited = env::var_os("QUILLMARK_CLUSTER").filter(|path| !path.is_empty());
-        self.cluster.clone().or(inherited.filter(|_| self.address.is_empty()).map(PathBuf::from))
+        let inherited = inherited_path("QUILLMARK_CLUSTER");
+        self.cluster.clone().or(inherited.filter(|_| self.address.is_empty()))
+    }
+
+    /// The directory of certificates, if TLS is to be used.
+    pub(crate) fn tls(&self) -> Option<PathBuf> {
+        self.tls.clone().or_else(|| inherited_path(TLS_VARIABLE))
     }
 
     /// The addresses to try first.
@@ -53,7 +59,7 @@ impl Target {
 
     pub(crate) async fn connect(&self) -> Result<Client> {
         let seeds = self.seeds()?;
-        let tls = self.tls.as_deref().map(credentials).transpose()?;
+        let tls = self.tls().as_deref().map(credentials).transpose()?;
         let options = Options { timeout: self.timeout, tls, ..Options::default() };
         let error = match Client::connect(&seeds, options.clone()).await {
             Ok(client) => return Ok(client),
@@ -101,6 +107,11 @@ impl Target {
         }
         Err(failure)
     }
+}
+
+/// A path from the environment. An empty variable counts as unset.
+pub(crate) fn inherited_path(variable: &str) -> Option<PathBuf> {
+    env::var_os(variable).filter(|path| !path.is_empty()).map(PathBuf::from)
 }
 
 /// The admin's certificate if `directory` has it, or else the client's.

@@ -33,7 +33,7 @@ pub(super) fn list_node(arguments: Arguments, target: &Target) -> Result<u32> {
     if !file.nodes.contains(&entry) {
         append(path, file, entry)?;
     }
-    let tls = target.tls.as_ref().map(|path| format!(" --tls {}", path.display()));
+    let tls = target.tls().map(|path| format!(" --tls {}", path.display()));
     println!(
         "Node {id} is listed in {file}. Start it on an empty directory:\n\n    \
          quillmark node --cluster {file} --id {id} --data {data}{tls}\n",

@@ -40,6 +40,14 @@ async fn a_flag_beats_an_environment_variable() {
 }
 
 #[tokio::test]
+async fn an_empty_environment_variable_counts_as_unset() {
+    let cluster = Cluster::start(3).await;
+    let empty = ["QUILLMARK_TLS", "QUILLMARK_CLUSTER", "QUILLMARK_ADDRESS"].map(|name| (name, ""));
+    assert_eq!(run(cluster.command("add alice balance 1").envs(empty)).await.succeeds(), "1\n");
+    run(cluster.command("init").envs(empty)).await.fails_with("`init` was interrupted");
+}
+
+#[tokio::test]
 async fn a_timeout_may_be_longer_than_any_deadline() {
     let cluster = Cluster::start(3).await;
     let line = format!("add alice balance 1 --timeout 5m --address {}", cluster.address(1));
