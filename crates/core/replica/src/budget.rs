@@ -210,7 +210,7 @@ impl Budget {
     }
 
     /// Whether a hot group has had a slot in the last second.
-    pub fn has_backlog(&self, now: Moment) -> bool {
+    pub fn has_hot_work(&self, now: Moment) -> bool {
         Moment(self.hot_work.booked_until.load(Relaxed)) + Duration::from_secs(1) > now
     }
 

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 /// For each hot group that has credits out, the bytes that each connection holds.
 #[derive(Default)]
-pub(super) struct Backlog(FxHashMap<u64, Holdings>);
+pub(super) struct HotGroups(FxHashMap<u64, Holdings>);
 
 /// One connection's standing in one hot group, in bytes.
 pub(super) struct Share {
@@ -18,7 +18,7 @@ pub(super) struct Share {
     even: u64,
 }
 
-impl Backlog {
+impl HotGroups {
     /// `pool` divided evenly between the groups, with `group` among them.
     pub(super) fn group_share(&self, pool: u64, group: u64) -> u64 {
         pool / (self.0.len() as u64 + u64::from(!self.0.contains_key(&group)))

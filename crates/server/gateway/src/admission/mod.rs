@@ -4,10 +4,10 @@
 //! a limit first: busy groups, then the connections with the most in flight, and only then everyone.
 //! The groups that ask for least are let in on any connection.
 
-mod backlog;
 mod demand;
 mod heat;
 mod holdings;
+mod hot_groups;
 mod lightness;
 mod occupancy;
 mod pressure;
@@ -17,10 +17,10 @@ mod weight;
 
 pub(crate) use weight::Weight;
 
-use backlog::{Backlog, Share};
 use demand::Demand;
 use heat::Heat;
 use holdings::Holdings;
+use hot_groups::{HotGroups, Share};
 use lightness::Lightness;
 use occupancy::Occupancy;
 use pressure::Pressure;
@@ -118,7 +118,7 @@ pub(crate) struct Admission {
     occupancy: Occupancy,
     bytes: u64,
     group_bytes: Holdings,
-    backlog: Backlog,
+    hot_groups: HotGroups,
     connection_places: Holdings,
 }
 
@@ -133,7 +133,7 @@ impl Admission {
             occupancy: Occupancy::new(now),
             bytes: 0,
             group_bytes: Holdings::default(),
-            backlog: Backlog::default(),
+            hot_groups: HotGroups::default(),
             connection_places: Holdings::default(),
         }
     }
@@ -165,7 +165,7 @@ impl Admission {
         self.bytes += u64::from(charge);
         self.group_bytes.add(group, charge.into());
         if hot {
-            self.backlog.add(group, connection, charge.into());
+            self.hot_groups.add(group, connection, charge.into());
         }
         self.connection_places.add(connection, places);
         Ok(Grant { connection, group, charge, generation: self.occupancy.add(places), hot })
@@ -183,7 +183,7 @@ impl Admission {
         self.lightness.note_answer();
         if hot {
             // It queued behind its own group, which says nothing about the node.
-            self.backlog.remove(group, connection, charge.into());
+            self.hot_groups.remove(group, connection, charge.into());
         } else if let Some(took) = took {
             self.pressure.observe(took);
         }
@@ -208,8 +208,8 @@ impl Admission {
 
     fn share(&self, group: u64, connection: u64) -> Share {
         let pool = self.pressure.scale(self.credits.hot_bytes);
-        let limit = self.backlog.group_share(pool, group).min(self.credits.group_bytes);
-        self.backlog.share(group, connection, self.group_bytes.of(group), limit)
+        let limit = self.hot_groups.group_share(pool, group).min(self.credits.group_bytes);
+        self.hot_groups.share(group, connection, self.group_bytes.of(group), limit)
     }
 
     fn group_has_room(&self, group: u64, share: Option<&Share>, charge: u64) -> bool {

@@ -60,7 +60,7 @@ impl Governor {
                 self.transfers.observe(tail, target, node.snapshots.were_active());
             }
         }
-        if !node.budget.has_backlog(now) {
+        if !node.budget.has_hot_work(now) {
             self.controller.note_unused();
         }
         let Shares { hot, copying, merging } = self.shares(node.state.is_behind());

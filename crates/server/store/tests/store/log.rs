@@ -30,7 +30,7 @@ fn a_groups_jobs_finish_in_order_whatever_their_urgency() {
 }
 
 #[test]
-fn a_quiet_job_overtakes_a_backlog() {
+fn a_quiet_job_overtakes_hot_ones() {
     let directory = tempdir().unwrap();
     let node = Node::open(&directory);
     let job = |group, urgency| Job {

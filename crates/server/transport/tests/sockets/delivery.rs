@@ -68,7 +68,7 @@ fn a_message_sent_alone_is_never_stranded() {
 }
 
 #[test]
-fn quiet_messages_and_heartbeats_overtake_a_backlog_and_a_map() {
+fn quiet_messages_and_heartbeats_overtake_hot_ones_and_a_map() {
     let patient = Options { stall_timeout: TIMEOUT, ..Options::default() };
     let (sender, receiver) = pair(patient, Options::default());
     let gate = receiver.record.gate.lock();
