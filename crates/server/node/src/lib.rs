@@ -9,6 +9,7 @@ mod backend;
 mod clock;
 mod control;
 mod error;
+mod gauges;
 mod governor;
 mod loading;
 mod memory;
@@ -31,7 +32,7 @@ use arc_swap::ArcSwapOption;
 use clock::Clock;
 use dashmap::DashMap;
 use quillmark_coordinator::{Gate, View};
-use quillmark_model::{BootId, GroupId, Stored};
+use quillmark_model::{BootId, GroupId, ReplicaId, Stored, World};
 use quillmark_replica::Budget;
 use quillmark_store::{Log, Spool, State};
 use quillmark_tls::Identity;
@@ -66,5 +67,15 @@ struct Node {
     snapshots: snapshots::Snapshots,
     archive: quillmark_backup::Server,
     control: control::Control,
-    watches: admin::removals::Sources,
+    watches: admin::watches::Watches,
+}
+
+impl Node {
+    /// Whether the map, once there is one, still has all of `replicas`.
+    fn are_mapped(&self, group: GroupId, replicas: &[ReplicaId]) -> bool {
+        let Some(view) = self.view.load_full() else { return true };
+        let is_mapped =
+            |id| view.assignment(group).is_some_and(|it| it.replicas().any(|it| it == id));
+        replicas.iter().copied().all(is_mapped)
+    }
 }

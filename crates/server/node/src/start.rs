@@ -5,7 +5,8 @@ use crate::{
     backend::Front,
     clock::Clock,
     control::{Control, Driver, Mailbox, Report},
-    metrics::{self, Metrics},
+    gauges,
+    metrics::Metrics,
     path::{Appliers, ApplyWorker, Mailboxes, Peers, Synced, Worker, poller},
     snapshots::{self, Snapshots},
     stop,
@@ -69,7 +70,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let workers = start_workers(&node, links)?;
     let appliers =
         Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
-    metrics::watch(&node, workers.busy());
+    gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     if !node.settings.scrub_every.is_zero() {
         node.snapshots.runtime().spawn(crate::scrub::run(node.clone(), node.settings.scrub_every));

@@ -5,3 +5,4 @@ pub(crate) mod moves;
 pub(crate) mod removals;
 pub(crate) mod revival;
 pub(crate) mod status;
+pub(crate) mod watches;

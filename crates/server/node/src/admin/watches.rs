@@ -1,29 +1,20 @@
-//! Tells the callers of `Move` how their removals are getting on. [`RemovalWatch`] decides that.
-//!
-//! One task looks after all that leave the same node, so a thousand calls cost that node no more
-//! questions than one does.
+//! The calls of `Move` that wait for their removals, by the node that the replicas are leaving.
 
-use crate::Node;
-use futures::StreamExt;
 use parking_lot::Mutex;
-use quillmark_coordinator::{Event, RemovalReport, RemovalWatch, Word};
-use quillmark_gateway::Removals;
+use quillmark_coordinator::{RemovalReport, RemovalWatch, Word};
 use quillmark_model::NodeId;
 use quillmark_placement::Map;
 use quillmark_proto::Removed;
 use rustc_hash::FxHashMap;
-use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc::{self, error::TrySendError};
-use tokio::time::sleep;
 use tonic::Status;
 
-const POLL: Duration = Duration::from_millis(50);
 /// Of the groups that stay where they are, an error names this many.
 const MAX_NAMED: usize = 100;
 
 /// The nodes that replicas are leaving. Each is listed while its task runs.
 #[derive(Default)]
-pub(crate) struct Sources(Mutex<FxHashMap<NodeId, Source>>);
+pub(crate) struct Watches(Mutex<FxHashMap<NodeId, Source>>);
 
 #[derive(Default)]
 struct Source {
@@ -32,43 +23,25 @@ struct Source {
     word: Option<Word>,
 }
 
-pub(super) fn watch(
-    node: &Arc<Node>,
-    from: NodeId,
-    watch: RemovalWatch,
-    report_voted_out: bool,
-) -> Removals {
-    let (reports, mut receiver) = mpsc::channel(1);
-    let start_task = || {
-        tokio::spawn(follow(node.clone(), from));
-        Source::default()
-    };
-    let call = Call { watch, report_voted_out, reports };
-    node.watches.0.lock().entry(from).or_insert_with(start_task).arrivals.push(call);
-    futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
-}
-
-async fn follow(node: Arc<Node>, source: NodeId) {
-    let mut calls = Vec::new();
-    while node.watches.take(source, &mut calls) {
-        if let Some(view) = node.view.load_full() {
-            let word = node.watches.0.lock()[&source].word;
-            calls.retain_mut(|call| call.report(view.map(), word));
-        }
-        if calls.iter().any(|call| call.watch.awaited().len() > 0) {
-            node.control.tell(Event::AskWord(source));
-        }
-        sleep(POLL).await;
-    }
-}
-
-impl Sources {
+impl Watches {
     pub(crate) fn keep_word(&self, from: NodeId, word: Word) {
         self.0.lock().entry(from).and_modify(|source| source.word = Some(word));
     }
 
+    /// Returns whether `source` had no task, so that the caller must start one.
+    pub(super) fn add(&self, source: NodeId, call: Call) -> bool {
+        let mut sources = self.0.lock();
+        let is_new = !sources.contains_key(&source);
+        sources.entry(source).or_default().arrivals.push(call);
+        is_new
+    }
+
+    pub(super) fn word(&self, source: NodeId) -> Option<Word> {
+        self.0.lock()[&source].word
+    }
+
     /// Adds the new calls to `calls`. If there are then none, the task must end.
-    fn take(&self, source: NodeId, calls: &mut Vec<Call>) -> bool {
+    pub(super) fn take(&self, source: NodeId, calls: &mut Vec<Call>) -> bool {
         let mut sources = self.0.lock();
         let listed = sources.get_mut(&source).expect("a source is listed while its task runs");
         calls.append(&mut listed.arrivals);
@@ -79,15 +52,15 @@ impl Sources {
     }
 }
 
-struct Call {
-    watch: RemovalWatch,
-    report_voted_out: bool,
-    reports: mpsc::Sender<Result<Removed, Status>>,
+pub(super) struct Call {
+    pub(super) watch: RemovalWatch,
+    pub(super) report_voted_out: bool,
+    pub(super) reports: mpsc::Sender<Result<Removed, Status>>,
 }
 
 impl Call {
     /// Reports what is new, if the caller has room for it. Returns whether more is to come.
-    fn report(&mut self, map: &Map, word: Option<Word>) -> bool {
+    pub(super) fn report(&mut self, map: &Map, word: Option<Word>) -> bool {
         let room = match self.reports.try_reserve() {
             Ok(room) => room,
             Err(TrySendError::Full(())) => return true,

@@ -2,114 +2,18 @@
 //!
 //! Heartbeats come from here, so nothing on it may wait for the disk or for the workers.
 
+use super::handle::{Answer, Mail, Mailbox, Report};
 use crate::{Node, governor::Governor, loading};
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
-use parking_lot::Mutex;
 use quillmark_coordinator::{
-    CommandError, Committed, Coordinator, Counts, DiskReport, Event, StopReason, View, Word,
+    CommandError, Committed, Coordinator, DiskReport, Event, StopReason, View, Word,
 };
-use quillmark_model::{ClusterId, GroupId, NodeId};
-use quillmark_placement::{Command, Refused};
+use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::unix_micros;
 use quillmark_store::Store;
 use quillmark_wiring::control::{ControlIo, carry_out};
 use rustc_hash::FxHashMap;
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
-use std::{collections::BTreeMap, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::timeout;
-use tonic::Status;
-
-/// Notes from peers that may wait here. Any other event answers something that this node did.
-const NOTE_BYTES: usize = 64 << 20;
-const NOTE_OVERHEAD_BYTES: usize = 256;
-/// Operators' commands on their way to the metadata group. More wait their turn, though not for ever.
-const MAX_COMMANDS: usize = 256;
-const TURN_LIMIT: Duration = Duration::from_secs(10);
-
-struct Answer {
-    caller: oneshot::Sender<Result<Committed, CommandError>>,
-    /// Held even if the caller leaves, as the command goes on.
-    _turn: OwnedSemaphorePermit,
-}
-
-enum Mail {
-    Event(Event),
-    Command(Command, Answer),
-}
-
-/// How other threads reach the coordinator.
-#[derive(Clone)]
-pub(crate) struct Control {
-    mail: Sender<Mail>,
-    note_bytes: Arc<AtomicUsize>,
-    turns: Arc<Semaphore>,
-    report: Arc<Mutex<Report>>,
-}
-
-/// What the coordinator has to say besides its view.
-#[derive(Clone)]
-pub(crate) struct Report {
-    pub(crate) cluster: Option<ClusterId>,
-    pub(crate) waiting: Vec<String>,
-    pub(crate) counts: Counts,
-    pub(crate) may_stop: bool,
-}
-
-impl Report {
-    pub(crate) fn of(coordinator: &Coordinator) -> Report {
-        let (cluster, waiting) = (coordinator.cluster(), coordinator.waiting());
-        Report { cluster, waiting, counts: coordinator.counts(), may_stop: coordinator.may_stop() }
-    }
-}
-
-pub(crate) struct Mailbox(Receiver<Mail>);
-
-impl Control {
-    pub(crate) fn new(report: Report) -> (Control, Mailbox) {
-        let (mail, mailbox) = crossbeam_channel::unbounded();
-        let (note_bytes, report) = (Arc::default(), Arc::new(Mutex::new(report)));
-        let turns = Arc::new(Semaphore::new(MAX_COMMANDS));
-        (Control { mail, note_bytes, turns, report }, Mailbox(mailbox))
-    }
-
-    pub(crate) fn tell(&self, event: Event) {
-        // It fails only once the node is on its way down.
-        let _ = self.mail.send(Mail::Event(event));
-    }
-
-    pub(crate) fn offer_note(&self, from: NodeId, bytes: Bytes) {
-        if self.note_bytes.load(Relaxed) < NOTE_BYTES {
-            self.note_bytes.fetch_add(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
-            self.tell(Event::ControlMessage { from, bytes });
-        }
-    }
-
-    /// The metadata group's decision, or the status of a failure to get one.
-    pub(crate) async fn command(
-        &self,
-        command: Command,
-    ) -> Result<Result<Committed, Refused>, Status> {
-        let Ok(Ok(turn)) = timeout(TURN_LIMIT, self.turns.clone().acquire_owned()).await else {
-            return Err(Status::unavailable(CommandError::Busy.to_string()));
-        };
-        let (caller, answered) = oneshot::channel();
-        let _ = self.mail.send(Mail::Command(command, Answer { caller, _turn: turn }));
-        match answered.await.map_err(|_| Status::unavailable("this node is stopping"))? {
-            Ok(committed) => Ok(Ok(committed)),
-            Err(CommandError::Refused(refused)) => Ok(Err(refused)),
-            Err(error) => Err(Status::unavailable(error.to_string())),
-        }
-    }
-
-    pub(crate) fn report(&self) -> Report {
-        self.report.lock().clone()
-    }
-}
+use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) struct Driver {
     node: Arc<Node>,
@@ -158,10 +62,7 @@ impl Driver {
         match mail {
             Mail::Event(event) => {
                 if let Event::ControlMessage { bytes, .. } = &event {
-                    self.node
-                        .control
-                        .note_bytes
-                        .fetch_sub(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
+                    self.node.control.release_note(bytes);
                 }
                 self.handle(event);
             }
@@ -190,7 +91,7 @@ impl Driver {
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
         self.governor.govern(&self.node);
-        *self.node.control.report.lock() = Report::of(&self.coordinator);
+        self.node.control.set_report(Report::of(&self.coordinator));
     }
 
     fn handle(&mut self, event: Event) {

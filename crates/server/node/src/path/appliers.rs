@@ -5,13 +5,10 @@ use crate::Node;
 use quillmark_model::GroupId;
 use quillmark_priority::Priority;
 use quillmark_replica::{Applier, Task};
-use quillmark_scheduler::{Handler, Inbox, Router};
+use quillmark_scheduler::{Handler, Inbox};
 use quillmark_telemetry::Stage;
 use quillmark_wiring as wiring;
 use std::{sync::Arc, time::Instant};
-
-/// Every applier's mailbox.
-pub(crate) type Appliers = Router<Applier, Task<Waiter>>;
 
 pub(crate) struct ApplyWorker(pub(crate) Arc<Node>);
 

@@ -10,16 +10,16 @@
 mod appliers;
 mod beat;
 mod io;
+mod mailboxes;
 mod peers;
 pub(crate) mod poller;
 mod synced;
 mod wakeup;
 mod workers;
 
-pub(crate) use appliers::{Appliers, ApplyWorker};
+pub(crate) use appliers::ApplyWorker;
+pub(crate) use mailboxes::{Appliers, Mailboxes, Waiter};
 pub(crate) use peers::Peers;
 pub(crate) use synced::Synced;
 pub(crate) use wakeup::Wakeup;
-pub(crate) use workers::{Mailboxes, Worker};
-
-pub(crate) type Waiter = quillmark_wiring::Waiter<quillmark_gateway::Ticket>;
+pub(crate) use workers::Worker;

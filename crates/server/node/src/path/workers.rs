@@ -5,13 +5,10 @@ use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
 use quillmark_priority::Priority;
 use quillmark_replica::{Effects, Input, Replica};
-use quillmark_scheduler::{Handler, Inbox, Router};
+use quillmark_scheduler::{Handler, Inbox};
 use quillmark_telemetry::Stage;
 use quillmark_wiring as wiring;
 use std::{mem, sync::Arc, time::Instant};
-
-/// Every replica's mailbox.
-pub(crate) type Mailboxes = Router<Replica<Waiter>, Input<Waiter>>;
 
 pub(crate) struct Worker {
     node: Arc<Node>,

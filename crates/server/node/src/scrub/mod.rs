@@ -11,33 +11,11 @@ mod verdict;
 use crate::Node;
 use compare::Comparer;
 use quillmark_model::{GroupId, ReplicaId, World};
-use quillmark_telemetry::{Counter, Telemetry};
 use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::time::{Instant, sleep_until};
-
-pub(crate) struct Metrics {
-    compared: Counter,
-    skipped: Counter,
-    damaged: Counter,
-    disputed: Counter,
-    bytes: Counter,
-}
-
-impl Metrics {
-    pub(crate) fn new(telemetry: &Telemetry) -> Metrics {
-        let count = |name, help| telemetry.counter(name, help);
-        Metrics {
-            compared: count("scrub_compared_total", "Groups whose copies were compared from here"),
-            skipped: count("scrub_skipped_total", "Groups that could not be compared in this pass"),
-            damaged: count("scrub_damaged_total", "Copies here that were unreadable, or outvoted"),
-            disputed: count("scrub_disputed_total", "Groups whose copies differ, with no verdict"),
-            bytes: count("scrub_read_bytes_total", "Keys and values that the scrubber read here"),
-        }
-    }
-}
 
 /// Goes round all groups once in every `period`. The time of day says where to begin, so a node
 /// that restarts goes on about where it left off.

@@ -5,13 +5,6 @@ use quillmark_model::NodeId;
 use quillmark_transport::Bulk;
 use std::io;
 
-/// Catching up never waits behind snapshots.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Kind {
-    Snapshots,
-    Entries,
-}
-
 /// A lane's stream to its peer, which is kept from one transfer to the next.
 pub(super) struct Lane {
     pub(super) peer: NodeId,

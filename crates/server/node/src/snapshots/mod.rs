@@ -5,8 +5,10 @@ mod entries;
 mod frame;
 mod lanes;
 mod outbox;
+mod pacer;
 mod partials;
 mod receive;
+mod resumption;
 mod send;
 mod senders;
 
@@ -15,17 +17,13 @@ pub(crate) use partials::await_resumption;
 pub(crate) use receive::receive;
 pub(crate) use senders::send;
 
-use crate::Node;
+use pacer::{Pacer, Pacers};
 use parking_lot::Mutex;
-use quillmark_model::{CopyId, GroupId, NodeId, ReplicaId, World};
+use quillmark_model::{CopyId, GroupId, NodeId, ReplicaId};
 use quillmark_store::State;
 use rustc_hash::FxHashMap;
-use std::{
-    mem,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
-use tokio::{runtime::Handle, task::block_in_place, time::Instant};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tokio::{runtime::Handle, task::block_in_place};
 
 /// One large group may be all that a node sends, so it can match what another takes.
 const SENT_BYTES_PER_SECOND: f64 = 160_000_000.0;
@@ -34,15 +32,8 @@ const RECEIVED_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// Entries are logged, applied and compacted, where a snapshot is written once. This is six times
 /// what a node at full load misses.
 const CAUGHT_UP_BYTES_PER_SECOND: f64 = 32_000_000.0;
-/// Makes a flood of tiny snapshots count for the work that installing each one causes.
-const BYTES_PER_SNAPSHOT: usize = 96_000;
 /// A smaller snapshot is neither interrupted nor resumed. A larger one is looked at this often.
 const STRIDE_BYTES: usize = 4 << 20;
-/// A group is down until its urgent snapshot arrives, so those have a larger allowance of their own.
-const URGENT_BYTES_PER_SECOND: f64 = 200_000_000.0;
-/// How long both ends keep a snapshot that broke off. It outlasts a reboot.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(600);
-const RESUME_POLL: Duration = Duration::from_secs(1);
 /// What backups, exports and listings may read together.
 const ARCHIVE_BYTES_PER_SECOND: f64 = 128_000_000.0;
 /// Even a share of it reads a node of 240,000 full replicas within a day.
@@ -50,9 +41,9 @@ const SCRUBBED_BYTES_PER_SECOND: f64 = 16_000_000.0;
 
 pub(crate) struct Snapshots {
     runtime: Handle,
-    outboxes: Mutex<FxHashMap<(NodeId, lanes::Kind), outbox::Outbox>>,
-    interrupted: Mutex<FxHashMap<(GroupId, ReplicaId), send::Interrupted>>,
-    partials: Mutex<partials::Partials>,
+    outboxes: Mutex<FxHashMap<(NodeId, outbox::Kind), outbox::Outbox>>,
+    interrupted: Mutex<FxHashMap<(GroupId, ReplicaId), resumption::Interrupted>>,
+    partials: Mutex<resumption::Partials>,
     has_taken_entries: AtomicBool,
     sending: Pacers,
     receiving: Pacers,
@@ -81,17 +72,16 @@ impl Snapshots {
     /// of catching up, backups and scrubbing.
     pub(crate) fn set_shares(&self, transfers: f64, others: f64) {
         for pacer in [&self.sending.ordinary, &self.receiving.ordinary] {
-            pacer.pace.lock().share = transfers;
+            pacer.set_share(transfers);
         }
         for pacer in [&self.catching_up, &self.archiving, &self.scrubbing] {
-            pacer.pace.lock().share = others;
+            pacer.set_share(others);
         }
     }
 
     /// Whether transfers that are not urgent have run since this was last asked.
     pub(crate) fn were_active(&self) -> bool {
-        let was_used = |pacer: &Pacer| mem::take(&mut pacer.pace.lock().was_used);
-        was_used(&self.sending.ordinary) | was_used(&self.receiving.ordinary)
+        self.sending.ordinary.was_used() | self.receiving.ordinary.was_used()
     }
 
     /// Waits until a backup, an export or a listing may have read `bytes` more.
@@ -124,71 +114,4 @@ impl Snapshots {
 /// written in order, with no installs and no changes of leader, so its bytes harm less than a wave's.
 fn cost_of(chunk: &[u8], before: usize) -> usize {
     if before > STRIDE_BYTES { chunk.len() * 2 / 5 } else { chunk.len() }
-}
-
-/// Whether the map, once there is one, still has all of `replicas`.
-fn are_mapped(node: &Node, group: GroupId, replicas: &[ReplicaId]) -> bool {
-    let Some(view) = node.view.load_full() else { return true };
-    let is_mapped = |id| view.assignment(group).is_some_and(|it| it.replicas().any(|it| it == id));
-    replicas.iter().copied().all(is_mapped)
-}
-
-struct Pacers {
-    ordinary: Pacer,
-    urgent: Pacer,
-}
-
-impl Pacers {
-    fn new(bytes_per_second: f64) -> Pacers {
-        Pacers {
-            ordinary: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
-            urgent: Pacer::new(URGENT_BYTES_PER_SECOND, BYTES_PER_SNAPSHOT / 4),
-        }
-    }
-
-    fn of(&self, is_urgent: bool) -> &Pacer {
-        if is_urgent { &self.urgent } else { &self.ordinary }
-    }
-}
-
-struct Pacer {
-    pace: Mutex<Pace>,
-    bytes_per_snapshot: usize,
-}
-
-struct Pace {
-    bytes_per_second: f64,
-    share: f64,
-    booked_until: Instant,
-    was_used: bool,
-}
-
-impl Pacer {
-    /// The timer is coarse, so a little unused time can be made up for.
-    const SLACK: Duration = Duration::from_millis(4);
-
-    fn new(bytes_per_second: f64, bytes_per_snapshot: usize) -> Pacer {
-        let pace =
-            Pace { bytes_per_second, share: 1.0, booked_until: Instant::now(), was_used: false };
-        Pacer { pace: Mutex::new(pace), bytes_per_snapshot }
-    }
-
-    async fn begin(&self) {
-        self.spend(self.bytes_per_snapshot).await;
-    }
-
-    async fn spend(&self, bytes: usize) {
-        let now = Instant::now();
-        let until = {
-            let mut pace = self.pace.lock();
-            pace.was_used = true;
-            let length =
-                Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
-            pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
-            pace.booked_until
-        };
-        if until > now {
-            tokio::time::sleep_until(until).await;
-        }
-    }
 }

@@ -11,6 +11,13 @@ const LANES: usize = 3;
 
 type Key = (GroupId, ReplicaId);
 
+/// Catching up never waits behind snapshots.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Kind {
+    Snapshots,
+    Entries,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Order {
     Snapshot(SnapshotOrder),

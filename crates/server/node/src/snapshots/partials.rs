@@ -1,24 +1,13 @@
 //! Copies that are being received, or whose stream broke off and may be followed by another.
 
-use super::{RESUME_POLL, RESUME_TIMEOUT, are_mapped};
+use super::resumption::{Partial, RESUME_POLL, RESUME_TIMEOUT};
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_model::GroupId;
 use quillmark_store::{Origin, Staging};
 use quillmark_wiring::snapshots::Header;
-use rustc_hash::FxHashMap;
 use std::{io, sync::Arc};
 use tokio::{task::block_in_place, time::Instant};
-
-/// One for each group at most, so that copies which never finish cannot fill the disk.
-pub(super) type Partials = FxHashMap<GroupId, Partial>;
-
-pub(super) struct Partial {
-    /// The sender's, or 0 if it has no stream.
-    term: u64,
-    /// A later stream empties it, which ends the one before.
-    staging: Arc<Mutex<Option<Staging>>>,
-}
 
 /// A stream's hold on its group's copy. Dropping it leaves the copy to be resumed.
 pub(super) struct Claim {
@@ -81,7 +70,7 @@ impl Drop for Claim {
             block_in_place(|| staging.lock().as_mut().map(Staging::free_memory));
             let is_worth_keeping = || {
                 let origin = staging.lock().as_ref().filter(|it| it.is_on_disk())?.origin()?;
-                are_mapped(&node, group, &[origin.to]).then_some(())
+                node.are_mapped(group, &[origin.to]).then_some(())
             };
             while is_worth_keeping().is_some()
                 && broken_at.elapsed() < RESUME_TIMEOUT

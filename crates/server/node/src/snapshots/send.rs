@@ -1,9 +1,11 @@
 //! The leader's side of a snapshot.
 
 use super::{
-    RESUME_TIMEOUT, STRIDE_BYTES, cost_of,
+    STRIDE_BYTES, cost_of,
     frame::{self, LastKey, Opening},
-    lanes::{Kind, Lane},
+    lanes::Lane,
+    outbox::Kind,
+    resumption::{Interrupted, RESUME_POLL, RESUME_TIMEOUT},
 };
 use crate::{Node, scrub};
 use bytes::Bytes;
@@ -21,14 +23,6 @@ const CHUNKS_AHEAD: usize = 12;
 /// A snapshot holds a copy of its group's unflushed writes. One that breaks off when those that wait
 /// have used up their share of memory is kept only for as long as it takes to dial again.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// A snapshot that broke off, kept as it was so that the rest can follow.
-pub(super) struct Interrupted {
-    reader: SnapshotReader,
-    at: Instant,
-    /// Its part of that share.
-    reserved_bytes: usize,
-}
 
 struct Sending {
     reader: SnapshotReader,
@@ -155,8 +149,8 @@ fn set_aside(node: &Arc<Node>, key: (GroupId, ReplicaId), reader: SnapshotReader
     drop(waiting);
     tokio::spawn(async move {
         let is_kept = || node.snapshots.interrupted.lock().get(&key).is_some_and(|it| it.at == at);
-        while is_kept() && at.elapsed() < timeout && super::are_mapped(&node, key.0, &replicas) {
-            tokio::time::sleep(super::RESUME_POLL).await;
+        while is_kept() && at.elapsed() < timeout && node.are_mapped(key.0, &replicas) {
+            tokio::time::sleep(RESUME_POLL).await;
         }
         node.snapshots.interrupted.lock().retain(|other, it| (*other, it.at) != (key, at));
     });

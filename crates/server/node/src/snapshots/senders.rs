@@ -2,8 +2,8 @@
 
 use super::{
     entries,
-    lanes::{Kind, Lane},
-    outbox::Order,
+    lanes::Lane,
+    outbox::{Kind, Order},
     send::send_snapshot,
 };
 use crate::Node;

@@ -1,0 +1,7 @@
+//! The coordinator's thread, and the other threads' handle on it.
+
+mod driver;
+mod handle;
+
+pub(crate) use driver::Driver;
+pub(crate) use handle::{Control, Mailbox, Report};

@@ -1,0 +1,55 @@
+//! The figures that are read only when somebody asks.
+
+use crate::{Node, admin::status::groups_moving};
+use quillmark_coordinator::Health;
+use quillmark_scheduler::BusyTime;
+use std::sync::Arc;
+
+pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
+    let telemetry = &node.metrics.telemetry;
+    let watch = |name: &str, help: &str, read: fn(&Node) -> u64| {
+        let node = node.clone();
+        telemetry.gauge_with(name, help, move || read(&node));
+    };
+    watch("workers", "Threads that run consensus", |node| node.settings.workers as u64);
+    watch("memory_limit_bytes", "What --memory allows", |node| node.settings.memory);
+    watch("disk_bytes", "Size of the data's file system", |node| node.state.room().total_bytes);
+    watch("disk_free_bytes", "Free space on it", |node| node.state.room().free_bytes);
+    watch("disk_spare_bytes", "Free space until writes are refused", |node| {
+        node.state.room().spare_bytes()
+    });
+    watch("disk_full", "Whether writes that add data are refused", |node| {
+        node.state.room().is_full.into()
+    });
+    watch("spool_bytes", "Disk used for members that lag", |node| node.spool.disk_bytes());
+    watch("spool_limit_bytes", "The bound on that", |node| node.spool.limit_bytes());
+    watch("spool_lost_bytes_total", "Entries dropped that such a member lacked", |node| {
+        node.spool.lost_bytes()
+    });
+    watch("cleanups_pending", "Removed replicas whose data is still on disk", |node| {
+        node.state.cleanups_pending() as u64
+    });
+    watch("entry_bytes", "Memory held by log entries", |node| node.budget.entry_bytes() as u64);
+    watch("groups_moving", "Groups being moved, in the whole cluster", |node| {
+        node.view.load().as_ref().map_or(0, |view| groups_moving(view.map()))
+    });
+    watch("peers_down", "Peers that this node does not hear", |node| {
+        let Some(view) = node.view.load_full() else { return 0 };
+        view.map().nodes().keys().filter(|&&peer| view.health(peer) == Health::Down).count() as u64
+    });
+    watch("waiting", "Reasons why some groups here cannot serve", |node| {
+        node.control.report().waiting.len() as u64
+    });
+    watch("notes_sent_total", "Heartbeats and other control messages", |node| {
+        node.control.report().counts.notes_sent
+    });
+    watch("metadata_writes_total", "Attempts to edit the map", |node| {
+        node.control.report().counts.metadata_writes
+    });
+    watch("reviews_total", "Groups visited by sweeps", |node| node.control.report().counts.reviews);
+    telemetry.gauge_with(
+        "worker_busy_micros_total",
+        "Time that workers spent on turns",
+        move || busy.total().as_micros() as u64,
+    );
+}

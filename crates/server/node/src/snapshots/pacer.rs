@@ -1,0 +1,79 @@
+//! Holds transfers to a bandwidth.
+
+use parking_lot::Mutex;
+use std::{mem, time::Duration};
+use tokio::time::Instant;
+
+/// Makes a flood of tiny snapshots count for the work that installing each one causes.
+const BYTES_PER_SNAPSHOT: usize = 96_000;
+/// A group is down until its urgent snapshot arrives, so those have a larger allowance of their own.
+const URGENT_BYTES_PER_SECOND: f64 = 200_000_000.0;
+
+pub(super) struct Pacers {
+    pub(super) ordinary: Pacer,
+    pub(super) urgent: Pacer,
+}
+
+impl Pacers {
+    pub(super) fn new(bytes_per_second: f64) -> Pacers {
+        Pacers {
+            ordinary: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
+            urgent: Pacer::new(URGENT_BYTES_PER_SECOND, BYTES_PER_SNAPSHOT / 4),
+        }
+    }
+
+    pub(super) fn of(&self, is_urgent: bool) -> &Pacer {
+        if is_urgent { &self.urgent } else { &self.ordinary }
+    }
+}
+
+pub(super) struct Pacer {
+    pace: Mutex<Pace>,
+    bytes_per_snapshot: usize,
+}
+
+struct Pace {
+    bytes_per_second: f64,
+    share: f64,
+    booked_until: Instant,
+    was_used: bool,
+}
+
+impl Pacer {
+    /// The timer is coarse, so a little unused time can be made up for.
+    const SLACK: Duration = Duration::from_millis(4);
+
+    pub(super) fn new(bytes_per_second: f64, bytes_per_snapshot: usize) -> Pacer {
+        let pace =
+            Pace { bytes_per_second, share: 1.0, booked_until: Instant::now(), was_used: false };
+        Pacer { pace: Mutex::new(pace), bytes_per_snapshot }
+    }
+
+    pub(super) fn set_share(&self, share: f64) {
+        self.pace.lock().share = share;
+    }
+
+    /// Whether it has been used since this was last asked.
+    pub(super) fn was_used(&self) -> bool {
+        mem::take(&mut self.pace.lock().was_used)
+    }
+
+    pub(super) async fn begin(&self) {
+        self.spend(self.bytes_per_snapshot).await;
+    }
+
+    pub(super) async fn spend(&self, bytes: usize) {
+        let now = Instant::now();
+        let until = {
+            let mut pace = self.pace.lock();
+            pace.was_used = true;
+            let length =
+                Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
+            pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
+            pace.booked_until
+        };
+        if until > now {
+            tokio::time::sleep_until(until).await;
+        }
+    }
+}
