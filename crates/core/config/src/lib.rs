@@ -2,17 +2,14 @@
 
 mod address;
 mod error;
+mod limits;
 
 pub use address::is_loopback;
 pub use error::{Error, Invalid};
+pub use limits::{FEWEST_NODES, NODE_ID_LIMIT};
 
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, path::Path};
-
-/// The fewest nodes that can hold a group's three replicas.
-pub const FEWEST_NODES: usize = 3;
-/// Every node id is below this.
-pub const NODE_ID_LIMIT: u32 = 1 << 20;
 
 /// The contents of a `cluster.toml`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

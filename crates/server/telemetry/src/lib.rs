@@ -84,11 +84,6 @@ impl Telemetry {
             .collect()
     }
 
-    /// Everything, in Prometheus's text format.
-    pub fn prometheus(&self) -> String {
-        prometheus::exposition(self)
-    }
-
     fn histogram(&self, stage: Stage, hot: bool) -> &Histogram {
         &self.waits[stage as usize][usize::from(hot)]
     }

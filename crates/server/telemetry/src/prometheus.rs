@@ -20,28 +20,34 @@ const EXPORTED_MICROS: [u64; 14] = [
     5_000_000,
 ];
 
-pub(crate) fn exposition(telemetry: &Telemetry) -> String {
-    let mut families = BTreeMap::new();
-    for (series, metric) in telemetry.metrics() {
-        let (name, divisor) = exported_name(&series.name);
-        let value = metric.source.read() as f64 / divisor;
-        let mut sample = labelled(series.label.iter().map(|(key, value)| (*key, value.as_str())));
-        let kind = if name.ends_with("_total") {
-            let mut counter = proto::Counter::default();
-            counter.set_value(value);
-            sample.set_counter(counter);
-            MetricType::COUNTER
-        } else {
-            let mut gauge = proto::Gauge::default();
-            gauge.set_value(value);
-            sample.set_gauge(gauge);
-            MetricType::GAUGE
-        };
-        let entry = families.entry(name.clone());
-        entry.or_insert_with(|| family(name, metric.help, kind)).mut_metric().push(sample);
+impl Telemetry {
+    /// Everything, in Prometheus's text format.
+    pub fn prometheus(&self) -> String {
+        let mut families = BTreeMap::new();
+        for (series, metric) in self.metrics() {
+            let (name, divisor) = exported_name(&series.name);
+            let value = metric.source.read() as f64 / divisor;
+            let mut sample =
+                labelled(series.label.iter().map(|(key, value)| (*key, value.as_str())));
+            let kind = if name.ends_with("_total") {
+                let mut counter = proto::Counter::default();
+                counter.set_value(value);
+                sample.set_counter(counter);
+                MetricType::COUNTER
+            } else {
+                let mut gauge = proto::Gauge::default();
+                gauge.set_value(value);
+                sample.set_gauge(gauge);
+                MetricType::GAUGE
+            };
+            let entry = families.entry(name.clone());
+            entry.or_insert_with(|| family(name, metric.help, kind)).mut_metric().push(sample);
+        }
+        let families: Vec<_> = families.into_values().chain([stage_waits(self)]).collect();
+        TextEncoder::new()
+            .encode_to_string(&families)
+            .expect("every family has a name and a sample")
     }
-    let families: Vec<_> = families.into_values().chain([stage_waits(telemetry)]).collect();
-    TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample")
 }
 
 /// Also returns what a recorded value must be divided by.

@@ -1,8 +1,9 @@
 //! Makes certificates.
 
 use crate::{
-    AUTHORITY, Error, Holder, REVOKED, Role, SERVER_NAME, certificate_path, holder::fingerprint,
-    identity::read_pem, key_path, read,
+    Error, Holder, Role, SERVER_NAME,
+    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_pem},
+    holder::fingerprint,
 };
 use quillmark_model::NodeId;
 use rcgen::{

@@ -1,13 +1,15 @@
 //! One role's certificate and key, as settings for either end of a connection.
 
 use crate::{
-    AUTHORITY, Error, Holder, REVOKED, Role, SERVER_NAME, certificate_path, expiry::expiry,
-    key_path, read, role_of,
+    Error, Holder, Role, SERVER_NAME,
+    expiry::expiry,
+    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_pem},
+    role_of,
 };
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer},
     server::WebPkiClientVerifier,
 };
 use std::{
@@ -173,13 +175,5 @@ fn read_revoked(path: &Path) -> Result<HashSet<String>, Error> {
 impl fmt::Debug for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("Identity").field(&self.role).finish()
-    }
-}
-
-pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<(String, T), Error> {
-    let text = read(path)?;
-    match T::from_pem_slice(text.as_bytes()) {
-        Ok(object) => Ok((text, object)),
-        Err(source) => Err(Error::Pem { path: path.to_owned(), source }),
     }
 }

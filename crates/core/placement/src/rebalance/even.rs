@@ -3,7 +3,7 @@
 //! Only a node outside the band around the mean causes a transfer, and a transfer never leaves the
 //! taker with more than the giver. The sum of squares therefore falls each time, so this ends.
 
-use super::{Step, pool::Pool};
+use super::{pool::Pool, step::Step};
 use crate::{
     REPLICAS, Span,
     layout::Trio,

@@ -1,6 +1,6 @@
 //! Moving replicas that cannot stay where they are.
 
-use super::{Step, pool::take_groups};
+use super::{pool::take_groups, step::Step};
 use crate::{
     NodeState, REPLICAS, Span,
     quorum::has_majority,

@@ -6,16 +6,13 @@
 mod even;
 mod evict;
 mod pool;
+mod step;
 
-use crate::{
-    Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, NodeState, Span, draft::Draft, survey::Survey,
-};
+use crate::{Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, NodeState, Span, draft::Draft};
 use even::Measure;
 use evict::Reason;
 use quillmark_model::NodeId;
-
-/// Bounds the time that one step takes to plan.
-const MAX_CHOICES: usize = 64;
+use step::Step;
 
 /// The next step, if there is one now. Call it again whenever the map or the conditions change.
 pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
@@ -32,7 +29,7 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
     {
         return draft.into_delta();
     }
-    let edits = Step::new(&draft).plan();
+    let edits = plan(Step::new(&draft));
     let idle = edits.is_empty();
     draft.overwrite(edits);
     draft.finish_departures();
@@ -53,59 +50,20 @@ fn is_at_rest(draft: &Draft) -> bool {
         })
 }
 
-/// One step in the making.
-struct Step<'a> {
-    survey: Survey<'a>,
-    edits: Vec<Span>,
-    /// Whether there is a move to make as soon as its target has room.
-    waiting: bool,
-    choices_left: usize,
-}
-
-impl<'a> Step<'a> {
-    fn new(draft: &'a Draft<'a>) -> Step<'a> {
-        Step {
-            survey: Survey::of(draft),
-            edits: Vec::new(),
-            waiting: false,
-            choices_left: MAX_CHOICES,
+/// Works on the most urgent task that has anything to do, so edits never overlap.
+fn plan(mut step: Step<'_>) -> Vec<Span> {
+    let tasks: [fn(&mut Step<'_>); 5] = [
+        |step| step.evict(Reason::Repair),
+        |step| step.evict(Reason::Retiring),
+        |step| step.evict(Reason::SharedZone),
+        |step| step.even_out(Measure::Replicas),
+        |step| step.even_out(Measure::Leaders),
+    ];
+    let allowed = if step.survey.draft.map.rebalancer.paused { 1 } else { tasks.len() };
+    for task in &tasks[..allowed] {
+        if !step.is_busy() {
+            task(&mut step);
         }
     }
-
-    /// Works on the most urgent chore that has anything to do, so edits never overlap.
-    fn plan(mut self) -> Vec<Span> {
-        let chores: [fn(&mut Step<'a>); 5] = [
-            |step| step.evict(Reason::Repair),
-            |step| step.evict(Reason::Retiring),
-            |step| step.evict(Reason::SharedZone),
-            |step| step.even_out(Measure::Replicas),
-            |step| step.even_out(Measure::Leaders),
-        ];
-        let allowed = if self.survey.draft.map.rebalancer.paused { 1 } else { chores.len() };
-        for chore in &chores[..allowed] {
-            if !self.is_busy() {
-                chore(&mut self);
-            }
-        }
-        self.edits
-    }
-
-    fn is_busy(&self) -> bool {
-        self.waiting || !self.edits.is_empty()
-    }
-
-    /// Whether `count` more groups may set out for `node`. If not, the step waits for it rather
-    /// than settle for a worse place.
-    fn has_room(&mut self, node: NodeId, count: u64) -> bool {
-        let room = self.survey.nodes[&node].arriving + count <= MAX_ARRIVING;
-        self.waiting |= !room;
-        room
-    }
-
-    /// The same, for a choice that will be carried out if there is room.
-    fn claim_room(&mut self, node: NodeId, count: u64) -> bool {
-        let room = self.has_room(node, count);
-        self.choices_left -= usize::from(room);
-        room
-    }
+    step.edits
 }

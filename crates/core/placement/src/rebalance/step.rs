@@ -1,0 +1,45 @@
+//! One step of the rebalancer, in the making.
+
+use crate::{MAX_ARRIVING, Span, draft::Draft, survey::Survey};
+use quillmark_model::NodeId;
+
+/// Bounds the time that one step takes to plan.
+const MAX_CHOICES: usize = 64;
+
+pub(super) struct Step<'a> {
+    pub(super) survey: Survey<'a>,
+    pub(super) edits: Vec<Span>,
+    /// Whether there is a move to make as soon as its target has room.
+    pub(super) waiting: bool,
+    pub(super) choices_left: usize,
+}
+
+impl<'a> Step<'a> {
+    pub(super) fn new(draft: &'a Draft<'a>) -> Step<'a> {
+        Step {
+            survey: Survey::of(draft),
+            edits: Vec::new(),
+            waiting: false,
+            choices_left: MAX_CHOICES,
+        }
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.waiting || !self.edits.is_empty()
+    }
+
+    /// Whether `count` more groups may set out for `node`. If not, the step waits for it rather
+    /// than settle for a worse place.
+    pub(super) fn has_room(&mut self, node: NodeId, count: u64) -> bool {
+        let room = self.survey.nodes[&node].arriving + count <= MAX_ARRIVING;
+        self.waiting |= !room;
+        room
+    }
+
+    /// The same, for a choice that will be carried out if there is room.
+    pub(super) fn claim_room(&mut self, node: NodeId, count: u64) -> bool {
+        let room = self.has_room(node, count);
+        self.choices_left -= usize::from(room);
+        room
+    }
+}

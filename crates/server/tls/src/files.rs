@@ -1,0 +1,28 @@
+//! The files of a certificate directory.
+
+use crate::Error;
+use rustls::pki_types::pem::PemObject;
+use std::path::{Path, PathBuf};
+
+pub(crate) const AUTHORITY: &str = "authority";
+pub(crate) const REVOKED: &str = "revoked";
+
+pub(crate) fn certificate_path(directory: &Path, name: impl std::fmt::Display) -> PathBuf {
+    directory.join(format!("{name}.crt"))
+}
+
+pub(crate) fn key_path(directory: &Path, name: impl std::fmt::Display) -> PathBuf {
+    directory.join(format!("{name}.key"))
+}
+
+pub(crate) fn read(path: &Path) -> Result<String, Error> {
+    std::fs::read_to_string(path).map_err(Error::file(path))
+}
+
+pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<(String, T), Error> {
+    let text = read(path)?;
+    match T::from_pem_slice(text.as_bytes()) {
+        Ok(object) => Ok((text, object)),
+        Err(source) => Err(Error::Pem { path: path.to_owned(), source }),
+    }
+}
