@@ -5,36 +5,11 @@
 use crate::{
     disk::Disk,
     event_queue::{MILLISECOND, Micros, SECOND},
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Absence, Event},
 };
 use quillmark_model::{self as model, DiskId, NodeId};
 use std::mem;
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum Absence {
-    Down(NodeId),
-    Paused(NodeId),
-    /// These links are cut, each from its first node to its second.
-    Cut(Vec<(NodeId, NodeId)>),
-    /// The node runs on another directory, while this disk waits on the shelf.
-    Unmounted(NodeId, DiskId),
-}
-
-impl Absence {
-    /// The links between `side` and the rest of `nodes`, both ways.
-    pub(crate) fn partition(side: &[NodeId], nodes: impl Iterator<Item = NodeId>) -> Absence {
-        let others = nodes.filter(|other| !side.contains(other));
-        let links = |other| side.iter().flat_map(move |&node| [(node, other), (other, node)]);
-        Absence::Cut(others.flat_map(links).collect())
-    }
-
-    fn node(&self) -> Option<NodeId> {
-        match *self {
-            Absence::Down(node) | Absence::Paused(node) | Absence::Unmounted(node, _) => Some(node),
-            Absence::Cut(_) => None,
-        }
-    }
-}
 
 impl Simulation {
     pub(crate) fn is_absent(&self, node: NodeId) -> bool {

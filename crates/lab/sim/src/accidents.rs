@@ -6,14 +6,11 @@
 use crate::{
     disk::Disk,
     event_queue::MILLISECOND,
-    faults::Fault,
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Event, Fault},
 };
 use quillmark_model::{self as model, GroupId, NodeId, ReplicaId, World};
-use std::collections::{BTreeMap, BTreeSet};
-
-/// The one disk that is at fault, in each group that has yet to get over it.
-pub(crate) type Accidents = BTreeMap<GroupId, model::Disk>;
+use std::collections::BTreeSet;
 
 impl Simulation {
     pub(crate) fn back_up(&mut self, node: NodeId) {

@@ -2,25 +2,14 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
-    node::EPOCH,
-    oracle::{AttemptId, Deposit, Operation},
-    simulation::{Event, Simulation},
+    oracle::{AttemptId, Deposit, Operation, OperationId},
+    simulation::Simulation,
+    world::{EPOCH, Event},
 };
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Reply, refusal::Reason, reply::Outcome};
-use std::collections::BTreeMap;
-
-pub(crate) use crate::oracle::OperationId;
 
 const MAX_ATTEMPTS: u8 = 6;
-
-#[derive(Default)]
-pub(crate) struct Clients {
-    /// The node that last answered for each group.
-    leaders: BTreeMap<GroupId, NodeId>,
-    attempts: BTreeMap<OperationId, u8>,
-    pub(crate) clock_error: i64,
-}
 
 impl Simulation {
     pub(crate) fn next_operation(&mut self) {

@@ -1,34 +1,8 @@
 //! Copies that go bad, or that the scrubber condemns.
 
-use crate::{faults::Fault, scenario::Scenario, simulation::Simulation};
-use quillmark_model::{Data, NodeId};
+use crate::{scenario::VICTIM, simulation::Simulation};
+use quillmark_model::Data;
 use quillmark_wiring::snapshots::condemn;
-
-/// This seed and all later ones have copies that go bad.
-pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
-/// The one node whose copies do.
-const VICTIM: NodeId = 1;
-
-impl Scenario {
-    /// A bad copy is its group's one fault, so no disk is lost or stays away as well. Some entries
-    /// might then be left in that copy alone, and the group would rightly stop.
-    pub(crate) fn add_bad_copies(&mut self) {
-        use Fault::*;
-        let lasting = [
-            LongAbsence,
-            FailedMount,
-            FailedMounts,
-            Wipe,
-            Death,
-            Rollback,
-            PartialRollback,
-            ForgetSync,
-            Clone,
-        ];
-        self.faults.retain(|fault| !lasting.contains(fault));
-        self.faults.extend([BadCopy, BadCopy, BadCopy, Crash, Starve]);
-    }
-}
 
 impl Simulation {
     pub(crate) fn damage_some_copy(&mut self) {

@@ -8,14 +8,10 @@ use quillmark_health::Survey;
 use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::REPLICAS;
 use quillmark_replica::Replica;
-use std::collections::VecDeque;
 
 const INTERVAL: Micros = SECOND / 4;
 /// No entry that was committed longer ago than this may be passed off as in flight.
 const MAX_FLIGHT: Micros = 2 * SECOND;
-
-/// When each recent survey was, and how far each group had committed by then.
-pub(crate) type Surveys = VecDeque<(Micros, Vec<(GroupId, u64)>)>;
 
 impl Simulation {
     /// Asks every node that could answer. It disturbs nothing.
@@ -76,7 +72,7 @@ impl Simulation {
         &self,
         node: NodeId,
         group: GroupId,
-    ) -> Option<&Replica<crate::node::Waiter>> {
+    ) -> Option<&Replica<crate::world::Waiter>> {
         let seat = self.running(node)?.replicas.get(&group)?;
         seat.has_had_turn.then_some(&seat.replica)
     }

@@ -45,7 +45,8 @@ mod simulation;
 mod staged;
 mod twins;
 mod waits;
+mod world;
 
 pub use counts::Counts;
-pub use damage::FIRST_SEED_WITH_BAD_COPIES;
 pub use runner::{Failure, Report, replay, run, run_all};
+pub use scenario::FIRST_SEED_WITH_BAD_COPIES;

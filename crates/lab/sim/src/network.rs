@@ -1,93 +1,15 @@
 //! Links that lose, delay, repeat and reorder, or are cut in one direction or both.
 
 use crate::{
-    event_queue::{MILLISECOND, Micros, SECOND},
-    node::Transfer,
-    rng::Rng,
-    scenario::MAX_NODES,
-    simulation::{Event, Simulation},
+    event_queue::{MILLISECOND, Micros},
+    simulation::Simulation,
+    world::{Event, Packet},
 };
-use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_coordinator::Event as Control;
-use quillmark_model::{Body, BootId, Envelope, METADATA_GROUP, NodeId, Urgency};
+use quillmark_model::{Body, Envelope, METADATA_GROUP, NodeId, Urgency};
 use quillmark_placement::DiskState;
 use quillmark_wiring as wiring;
-
-const NODES: usize = MAX_NODES as usize + 1;
-
-#[derive(Clone)]
-pub(crate) enum Packet {
-    ControlMessage(Bytes),
-    Message(BootId, Envelope),
-    Spooled(BootId, Envelope),
-    Snapshot(Box<Transfer>),
-    /// The connection has closed.
-    Reset,
-}
-
-/// Chances in a hundred, for each packet.
-#[derive(Debug, Default, Clone, Copy)]
-pub(crate) struct Weather {
-    pub(crate) loss: u64,
-    pub(crate) duplication: u64,
-    pub(crate) straggling: u64,
-    /// Heartbeats then keep every node looking healthy, while replicas lose their messages.
-    pub(crate) spares_notes: bool,
-    pub(crate) until: Micros,
-}
-
-/// Whether to withhold a packet, given its sender and its receiver.
-pub(crate) type Filter = Box<dyn Fn(NodeId, NodeId, &Packet) -> bool>;
-
-#[derive(Default)]
-pub(crate) struct Network {
-    /// Only staged tests have any.
-    pub(crate) filters: Vec<Filter>,
-    pub(crate) withheld: Vec<(NodeId, NodeId, Packet)>,
-    pub(crate) weather: Weather,
-    pub(crate) starved_until: [Micros; NODES],
-    /// By sender, and then receiver.
-    cut_until: [[Micros; NODES]; NODES],
-}
-
-impl Network {
-    pub(crate) fn cut(&mut self, from: NodeId, to: NodeId, until: Micros) {
-        let cut_until = &mut self.cut_until[from as usize][to as usize];
-        *cut_until = until.max(*cut_until);
-    }
-
-    /// How long each copy of `packet` that arrives takes to.
-    fn journeys(
-        &self,
-        (from, to): (NodeId, NodeId),
-        packet: &Packet,
-        now: Micros,
-        rng: &mut Rng,
-    ) -> [Option<Micros>; 2] {
-        let weather = self.weather;
-        let cut_until = self.cut_until[from as usize][to as usize];
-        if cut_until > now {
-            // A connection that outlives the cut delivers what it had buffered.
-            return [rng.percent(5).then(|| cut_until - now + rng.duration(100..SECOND)), None];
-        }
-        let is_append =
-            matches!(packet, Packet::Message(_, it) if matches!(it.body, Body::Append { .. }));
-        if is_append && self.starved_until[to as usize] > now {
-            return [None, None];
-        }
-        if weather.until <= now
-            || (weather.spares_notes && matches!(packet, Packet::ControlMessage(_)))
-        {
-            return [Some(rng.within(100..MILLISECOND)), None];
-        }
-        let repeats = !matches!(packet, Packet::Snapshot(_)) && rng.percent(weather.duplication);
-        [!rng.percent(weather.loss), repeats].map(|arrives| {
-            let longest = if rng.percent(weather.straggling) { 4 * SECOND } else { MILLISECOND };
-            arrives.then(|| rng.duration(100..longest))
-        })
-    }
-}
 
 impl Simulation {
     fn address_of(&self, node: NodeId) -> String {

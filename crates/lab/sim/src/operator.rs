@@ -2,9 +2,9 @@
 
 use crate::{
     event_queue::SECOND,
-    node::{Ticket, Waiter},
     scenario::MAX_NODES,
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Event, Ticket, Waiter},
 };
 use bytes::Bytes;
 use quillmark_coordinator::Event as Control;

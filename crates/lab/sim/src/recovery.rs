@@ -2,10 +2,10 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
-    node::{Process, Ticket},
     oracle::Deposit,
     rescue::Stranded,
     simulation::Simulation,
+    world::{Process, Ticket},
 };
 use quillmark_health::Verdict;
 use quillmark_model::{Data, GroupId, METADATA_GROUP, NodeId, ReplicaId};

@@ -2,26 +2,16 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros},
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Call, Event},
 };
 use quillmark_coordinator::{
     CommandError, Committed, Event as Control, RemovalReport, RemovalWatch,
 };
-use quillmark_model::{BootId, GroupId, NodeId};
+use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::{Command, Outcome};
 
 const POLL: Micros = 50 * MILLISECOND;
-
-/// A call, which lasts as long as the process that took it.
-pub(crate) struct Call {
-    command: Command,
-    from: NodeId,
-    node: NodeId,
-    boot: BootId,
-    token: u64,
-    /// Present once the metadata group has recorded the move.
-    watch: Option<RemovalWatch>,
-}
 
 impl Simulation {
     pub(crate) fn call_move(&mut self, groups: Vec<GroupId>, from: NodeId, to: NodeId) {

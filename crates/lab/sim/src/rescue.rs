@@ -12,13 +12,6 @@ const REACTION_TIME: Micros = 6 * SECOND;
 /// How often disks are swapped for a group that has two of them at fault.
 const MAX_SWAPS: u32 = 6;
 
-#[derive(Default)]
-pub(crate) struct Rescue {
-    next_action: Option<Micros>,
-    swaps: u32,
-    pub(crate) has_acted: bool,
-}
-
 /// A group needs two disks that share a machine, and neither may be declared destroyed, since
 /// another of its disks is at fault. Nothing is lost, but no service is promised.
 pub(crate) struct Stranded;

@@ -5,8 +5,8 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
-    faults::Fault,
     rng::Rng,
+    world::Fault,
 };
 use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
@@ -40,7 +40,31 @@ pub(crate) struct Scenario {
     pub(crate) sync: Micros,
 }
 
+/// This seed and all later ones have copies that go bad.
+pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
+/// The one node whose copies do.
+pub(crate) const VICTIM: NodeId = 1;
+
 impl Scenario {
+    /// A bad copy is its group's one fault, so no disk is lost or stays away as well. Some entries
+    /// might then be left in that copy alone, and the group would rightly stop.
+    pub(crate) fn add_bad_copies(&mut self) {
+        use Fault::*;
+        let lasting = [
+            LongAbsence,
+            FailedMount,
+            FailedMounts,
+            Wipe,
+            Death,
+            Rollback,
+            PartialRollback,
+            ForgetSync,
+            Clone,
+        ];
+        self.faults.retain(|fault| !lasting.contains(fault));
+        self.faults.extend([BadCopy, BadCopy, BadCopy, Crash, Starve]);
+    }
+
     pub(crate) fn draw(rng: &mut Rng) -> Scenario {
         let faults_begin = rng.pick(&[0, SECOND, SECOND, SECOND]);
         let repair_after = rng.within(2 * SECOND..6 * SECOND);

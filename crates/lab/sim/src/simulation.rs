@@ -2,51 +2,19 @@
 
 use crate::{
     Counts,
-    absences::Absence,
-    accidents::Accidents,
-    clients::{Clients, OperationId},
-    damage::FIRST_SEED_WITH_BAD_COPIES,
-    disk::Disk,
     event_queue::{EventQueue, Micros},
-    faults::Fault,
-    health::Surveys,
-    network::{Network, Packet},
-    node::{Machine, Process, Step},
     oracle::Oracle,
-    removals::Call,
-    rescue::Rescue,
     rng::Rng,
-    scenario::Scenario,
-    twins::Twin,
+    scenario::{FIRST_SEED_WITH_BAD_COPIES, Scenario},
+    world::{
+        Absence, Accidents, Call, Clients, Event, Machine, Network, Process, Rescue, Surveys, Twin,
+    },
 };
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::NodeId;
 use std::collections::BTreeSet;
 
 /// Far more than any seed needs. Reaching it means that something spins.
 const MAX_EVENTS: u64 = 5_000_000;
-
-pub(crate) enum Event {
-    /// One of a process's threads gets to run, if that process still exists.
-    Step(NodeId, BootId, Step),
-    Arrival {
-        from: NodeId,
-        to: NodeId,
-        packet: Packet,
-    },
-    Start(NodeId),
-    Init,
-    NextOperation,
-    Attempt(OperationId, NodeId),
-    NextCommand,
-    FollowMove(u64),
-    NextFault,
-    Fault(Fault, NodeId),
-    RollBack(NodeId, Box<Disk>),
-    Return(Absence),
-    CorrectClocks,
-    /// The twins change places.
-    Alternate,
-}
 
 pub(crate) struct Simulation {
     pub(crate) scenario: Scenario,

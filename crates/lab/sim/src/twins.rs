@@ -6,26 +6,11 @@
 use crate::{
     disk::Disk,
     event_queue::{MILLISECOND, SECOND},
-    node::Process,
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Event, Twin},
 };
-use quillmark_model::{self as model, BootId, NodeId};
+use quillmark_model::NodeId;
 use std::mem;
-
-/// The one of the two that is paused.
-pub(crate) struct Twin {
-    pub(crate) identity: model::Disk,
-    disk: Disk,
-    process: Option<Process>,
-    /// What its threads would have done meanwhile.
-    pub(crate) held: Vec<Event>,
-}
-
-impl Twin {
-    pub(crate) fn runs(&self, boot: BootId) -> bool {
-        self.process.as_ref().is_some_and(|process| process.boot == boot)
-    }
-}
 
 impl Simulation {
     /// Clones `node` from its disk as it is or from a backup, and lets the two take turns.

@@ -1,17 +1,15 @@
 //! Each group's applier, which runs behind its replica by any amount.
 
-use super::{Step, Waiter, io::Host};
-use crate::{event_queue::MILLISECOND, simulation::Simulation};
+use super::io::Host;
+use crate::{
+    event_queue::MILLISECOND,
+    simulation::Simulation,
+    world::{Step, Waiter},
+};
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_replica::{Applier, Task};
 use quillmark_wiring as wiring;
-use std::{collections::VecDeque, mem};
-
-#[derive(Default)]
-pub(super) struct Seat {
-    applier: Applier,
-    tasks: VecDeque<Task<Waiter>>,
-}
+use std::mem;
 
 impl Host<'_> {
     /// Now and then the data is not in memory.

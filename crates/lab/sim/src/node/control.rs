@@ -1,11 +1,11 @@
 //! The thread that runs the coordinator.
 
-use super::{Step, Ticket, io::Host};
+use super::io::Host;
 use crate::{
     disk::Disk,
     event_queue::{MILLISECOND, Micros, SECOND},
-    network::Packet,
-    simulation::{Event as Happening, Simulation},
+    simulation::Simulation,
+    world::{Event as Happening, Packet, Step, Ticket},
 };
 use bytes::Bytes;
 use quillmark_coordinator::{Action, CommandError, Committed, Event, StopReason, View, Word};

@@ -1,7 +1,11 @@
 //! The wiring's I/O, done in virtual time.
 
-use super::{Step, Ticket, Waiter};
-use crate::{event_queue::MILLISECOND, oracle::AttemptId, simulation::Simulation};
+use crate::{
+    event_queue::MILLISECOND,
+    oracle::AttemptId,
+    simulation::Simulation,
+    world::{Step, Ticket, Waiter},
+};
 use quillmark_coordinator::{Event, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;

@@ -1,40 +1,15 @@
 //! The log's group commit, and the state store's flushes.
 
-use super::Step;
 use crate::{
     disk::is_mark,
-    event_queue::{MILLISECOND, Micros, SECOND},
+    event_queue::{MILLISECOND, SECOND},
     simulation::Simulation,
+    world::{Job, RECENT_SYNCS, Step},
 };
 use quillmark_coordinator::DiskReport;
-use quillmark_model::{EntryKind, GroupId, LogRecord, NodeId, Urgency};
+use quillmark_model::{EntryKind, LogRecord, NodeId, Urgency};
 use quillmark_wiring::{self as wiring, AfterSync, Write};
 use std::{mem, time::Duration};
-
-const RECENT_SYNCS: usize = 9;
-
-struct Job {
-    write: Write,
-    urgency: Urgency,
-    then: AfterSync,
-    submitted: Micros,
-}
-
-#[derive(Default)]
-pub(super) struct Log {
-    waiting: Vec<Job>,
-    /// The sync under way.
-    syncing: Vec<Job>,
-    began: Micros,
-    /// How long the last few took.
-    recent: [Micros; RECENT_SYNCS],
-}
-
-impl Job {
-    fn owner(&self) -> Option<GroupId> {
-        if let Write::Record(group, _) = self.write { Some(group) } else { None }
-    }
-}
 
 impl Simulation {
     pub(super) fn write(&mut self, node: NodeId, job: wiring::Job) {

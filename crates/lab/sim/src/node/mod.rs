@@ -10,96 +10,16 @@ mod snapshots;
 mod spool;
 mod workers;
 
-pub(crate) use snapshots::Transfer;
-pub(crate) use workers::{Ticket, Waiter};
-
 use crate::{
-    disk::Disk,
     event_queue::{MILLISECOND, Micros, SECOND},
-    network::Packet,
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{EPOCH, Event, Log, Machine, Packet, Process, Spool, Step},
 };
-use quillmark_config::ClusterFile;
-use quillmark_coordinator::{
-    Coordinator, Gate, Settings, StartError, StopReason, View, Word, next_boot,
-};
-use quillmark_ledger::MemoryData;
-use quillmark_model::{BootId, DiskId, GroupId, Moment, NodeId, ReplicaId, Stored};
-use quillmark_replica::{Budget, Delivery, Effects, EntriesOrder, SnapshotOrder};
+use quillmark_coordinator::{Coordinator, Settings, StartError, StopReason, next_boot};
+use quillmark_model::{DiskId, Moment, NodeId};
+use quillmark_replica::Budget;
 use quillmark_wiring::spool::ended;
-use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
-
-/// The true wall clock when a simulation begins.
-pub(crate) const EPOCH: Micros = 1_800_000_000 * SECOND;
-
-#[derive(Default)]
-pub(crate) struct Machine {
-    pub(crate) disk: Disk,
-    /// Its other disks, which are sound but not mounted.
-    pub(crate) shelf: Vec<Disk>,
-    pub(crate) backups: Vec<Disk>,
-    /// Whether it will forget the next sync that a replica waits for.
-    pub(crate) is_doomed: bool,
-    pub(crate) is_dead: bool,
-    /// What its process has missed during a long pause.
-    pub(crate) held: Vec<Event>,
-    pub(crate) process: Option<Process>,
-    pub(crate) latest_boot: Option<BootId>,
-    pub(crate) clock_error: i64,
-    /// How long a sync takes, and until when.
-    pub(crate) slowness: (Micros, Micros),
-    pub(crate) stalled_until: Micros,
-    pub(crate) retired: bool,
-    pub(crate) file: Option<ClusterFile>,
-    /// How often its address has changed.
-    pub(crate) relocations: u32,
-}
-
-pub(crate) struct Process {
-    pub(crate) boot: BootId,
-    started_at: Micros,
-    pub(crate) paused_until: Micros,
-    pub(crate) coordinator: Coordinator,
-    tick_at: Option<Micros>,
-    pub(crate) gate: Arc<Gate>,
-    pub(crate) addresses: BTreeMap<NodeId, String>,
-    pub(crate) words: BTreeMap<NodeId, Word>,
-    pub(crate) view: Option<Arc<View>>,
-    pub(crate) budget: Rc<Budget>,
-    pub(crate) data: MemoryData,
-    unloaded: BTreeMap<GroupId, Stored>,
-    /// The groups that were owed a first turn when the first view came.
-    loading: Vec<GroupId>,
-    pub(crate) replicas: BTreeMap<GroupId, workers::Seat>,
-    appliers: BTreeMap<GroupId, appliers::Seat>,
-    log: log::Log,
-    pub(crate) spool: spool::Spool,
-    /// Whether spooled entries have arrived since the last report on the disk.
-    pub(crate) is_catching_up: bool,
-    /// What has yet to be answered, and since when.
-    pub(crate) unanswered: BTreeMap<Ticket, Micros>,
-    pub(crate) leaving: bool,
-}
-
-pub(crate) enum Step {
-    Tick,
-    Control(quillmark_coordinator::Event),
-    Timer(GroupId),
-    Turn(GroupId),
-    EndTurn(GroupId, Box<Effects<Waiter>>),
-    Measure(NodeId, Vec<GroupId>),
-    Apply(GroupId),
-    BeginSync,
-    EndSync,
-    Flush,
-    SendEntries(GroupId, EntriesOrder),
-    EndEntries(GroupId, ReplicaId, Delivery),
-    SendSnapshot(GroupId, SnapshotOrder),
-    StageSnapshot(Box<Transfer>),
-    EndSnapshot(GroupId, ReplicaId),
-    /// After SIGTERM: exit if nothing is led here any more, or if this time has come.
-    Leave(Micros),
-}
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 impl Simulation {
     pub(crate) fn add_machine(&mut self) {
@@ -153,8 +73,8 @@ impl Simulation {
             loading: Vec::new(),
             replicas: BTreeMap::new(),
             appliers: BTreeMap::new(),
-            log: log::Log::default(),
-            spool: spool::Spool::default(),
+            log: Log::default(),
+            spool: Spool::default(),
             is_catching_up: false,
             unanswered: BTreeMap::new(),
             leaving: false,

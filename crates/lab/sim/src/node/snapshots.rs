@@ -1,22 +1,13 @@
 //! Copies of groups on their way between nodes.
 
-use super::Step;
 use crate::{
     event_queue::{MILLISECOND, Micros},
-    network::Packet,
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Event, Packet, Step, Transfer},
 };
-use bytes::Bytes;
 use quillmark_model::{CopyId, Data, GroupId, NodeId, ReplicaId};
 use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
-use std::collections::BTreeMap;
-
-#[derive(Clone)]
-pub(crate) struct Transfer {
-    pub(crate) header: Header,
-    contents: BTreeMap<Vec<u8>, Bytes>,
-}
 
 impl Simulation {
     pub(super) fn send_snapshot(&mut self, node: NodeId, group: GroupId, order: SnapshotOrder) {

@@ -1,26 +1,13 @@
 //! The entries that a node keeps for members that lag, and their way to those members.
 
-use super::Step;
-use crate::{event_queue::MILLISECOND, network::Packet, simulation::Simulation};
-use quillmark_model::{Excerpt, GroupId, NodeId};
+use crate::{
+    event_queue::MILLISECOND,
+    simulation::Simulation,
+    world::{Packet, Step},
+};
+use quillmark_model::{GroupId, NodeId};
 use quillmark_replica::{Delivery, EntriesOrder, SpoolTask};
 use quillmark_wiring::spool::{appends, may_send};
-use std::collections::VecDeque;
-
-/// Oldest first. Like the real one, it is lost with the process.
-#[derive(Default)]
-pub(crate) struct Spool(VecDeque<(GroupId, Excerpt)>);
-
-impl Spool {
-    pub(crate) fn bytes(&self) -> usize {
-        self.0.iter().map(|(_, excerpt)| excerpt.cost()).sum()
-    }
-
-    fn read(&self, group: GroupId, after: u64) -> Vec<Excerpt> {
-        let own = self.0.iter().filter(|(owner, _)| *owner == group).map(|(_, excerpt)| excerpt);
-        own.skip_while(|excerpt| excerpt.last().index < after).cloned().collect()
-    }
-}
 
 impl Simulation {
     pub(super) fn hand_to_spool(&mut self, node: NodeId, group: GroupId, task: SpoolTask) {

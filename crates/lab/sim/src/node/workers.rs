@@ -1,37 +1,16 @@
 //! Each group's mailbox, and the turns that empty it.
 
-use super::Step;
 use crate::{
-    event_queue::{MILLISECOND, Micros},
+    event_queue::MILLISECOND,
     oracle::AttemptId,
     simulation::Simulation,
+    world::{Seat, Step, Ticket, Waiter},
 };
 use quillmark_model::{GroupId, NodeId, Stored};
 use quillmark_proto::Request;
 use quillmark_replica::{Effects, Input, Replica, Role};
 use quillmark_wiring::{self as wiring, loading};
 use std::{collections::VecDeque, mem};
-
-pub(crate) type Waiter = wiring::Waiter<AttemptId>;
-
-/// Names an answer that a node owes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Ticket {
-    Client(AttemptId),
-    Coordinator(u64),
-    Operator(u64),
-}
-
-pub(crate) struct Seat {
-    pub(crate) replica: Replica<Waiter>,
-    mailbox: VecDeque<Input<Waiter>>,
-    pub(crate) timer: Option<Micros>,
-    /// Whether a turn is due or under way.
-    scheduled: bool,
-    /// Whether it has been woken since its last turn began.
-    woken: bool,
-    pub(crate) has_had_turn: bool,
-}
 
 impl Simulation {
     pub(crate) fn submit(

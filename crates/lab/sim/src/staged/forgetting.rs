@@ -2,10 +2,10 @@
 
 use super::SEEDS;
 use crate::{
-    absences::Absence,
     event_queue::{MILLISECOND, SECOND},
     lulls::MARK_TIMEOUT,
     simulation::Simulation,
+    world::Absence,
 };
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 

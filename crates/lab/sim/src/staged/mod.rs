@@ -10,10 +10,10 @@ mod twins;
 use crate::{
     disk::Disk,
     event_queue::{MILLISECOND, Micros, SECOND},
-    network::Packet,
     oracle::{Deposit, OperationId},
     scenario::Scenario,
     simulation::Simulation,
+    world::Packet,
 };
 use quillmark_model::{Body, EntryKind, Envelope, GroupId, Membership, NodeId, World};
 use quillmark_placement::{Map, NodeRecord};

@@ -4,10 +4,9 @@
 
 use super::SEEDS;
 use crate::{
-    absences::Absence,
     event_queue::{MILLISECOND, SECOND},
-    network::Packet,
-    simulation::{Event, Simulation},
+    simulation::Simulation,
+    world::{Absence, Event, Packet},
 };
 use quillmark_model::{Body, GroupId, METADATA_GROUP, Membership, NodeId, World};
 use quillmark_placement::{Change, Command};

@@ -2,11 +2,11 @@
 
 use super::SEEDS;
 use crate::{
-    absences::Absence,
     event_queue::{Micros, SECOND},
     lulls::{MARK_TIMEOUT, RESTART_TIMEOUT, Stop},
     oracle::Deposit,
     simulation::Simulation,
+    world::Absence,
 };
 use quillmark_placement::{Change, Command};
 use quillmark_replica::Limits;

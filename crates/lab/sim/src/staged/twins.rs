@@ -2,9 +2,9 @@
 
 use super::SEEDS;
 use crate::{
-    absences::Absence,
     event_queue::{MILLISECOND, SECOND},
     simulation::Simulation,
+    world::Absence,
 };
 use quillmark_model::{BootId, NodeId};
 

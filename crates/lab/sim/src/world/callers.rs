@@ -1,0 +1,33 @@
+//! What clients and the operator remember.
+
+use crate::{event_queue::Micros, oracle::OperationId};
+use quillmark_coordinator::RemovalWatch;
+use quillmark_model::{BootId, GroupId, NodeId};
+use quillmark_placement::Command;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    /// The node that last answered for each group.
+    pub(crate) leaders: BTreeMap<GroupId, NodeId>,
+    pub(crate) attempts: BTreeMap<OperationId, u8>,
+    pub(crate) clock_error: i64,
+}
+
+/// A call, which lasts as long as the process that took it.
+pub(crate) struct Call {
+    pub(crate) command: Command,
+    pub(crate) from: NodeId,
+    pub(crate) node: NodeId,
+    pub(crate) boot: BootId,
+    pub(crate) token: u64,
+    /// Present once the metadata group has recorded the move.
+    pub(crate) watch: Option<RemovalWatch>,
+}
+
+#[derive(Default)]
+pub(crate) struct Rescue {
+    pub(crate) next_action: Option<Micros>,
+    pub(crate) swaps: u32,
+    pub(crate) has_acted: bool,
+}

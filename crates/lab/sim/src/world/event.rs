@@ -1,0 +1,49 @@
+//! Everything that can be due.
+
+use super::{Absence, Fault, Packet, Transfer, Waiter};
+use crate::{disk::Disk, event_queue::Micros, oracle::OperationId};
+use quillmark_model::{BootId, GroupId, NodeId, ReplicaId};
+use quillmark_replica::{Delivery, Effects, EntriesOrder, SnapshotOrder};
+
+pub(crate) enum Event {
+    /// One of a process's threads gets to run, if that process still exists.
+    Step(NodeId, BootId, Step),
+    Arrival {
+        from: NodeId,
+        to: NodeId,
+        packet: Packet,
+    },
+    Start(NodeId),
+    Init,
+    NextOperation,
+    Attempt(OperationId, NodeId),
+    NextCommand,
+    FollowMove(u64),
+    NextFault,
+    Fault(Fault, NodeId),
+    RollBack(NodeId, Box<Disk>),
+    Return(Absence),
+    CorrectClocks,
+    /// The twins change places.
+    Alternate,
+}
+
+pub(crate) enum Step {
+    Tick,
+    Control(quillmark_coordinator::Event),
+    Timer(GroupId),
+    Turn(GroupId),
+    EndTurn(GroupId, Box<Effects<Waiter>>),
+    Measure(NodeId, Vec<GroupId>),
+    Apply(GroupId),
+    BeginSync,
+    EndSync,
+    Flush,
+    SendEntries(GroupId, EntriesOrder),
+    EndEntries(GroupId, ReplicaId, Delivery),
+    SendSnapshot(GroupId, SnapshotOrder),
+    StageSnapshot(Box<Transfer>),
+    EndSnapshot(GroupId, ReplicaId),
+    /// After SIGTERM: exit if nothing is led here any more, or if this time has come.
+    Leave(Micros),
+}

@@ -1,0 +1,80 @@
+//! A machine, and the process that runs on it.
+
+use super::{ApplierSeat, Event, Log, Seat, Spool, Ticket};
+use crate::{
+    disk::Disk,
+    event_queue::{Micros, SECOND},
+};
+use quillmark_config::ClusterFile;
+use quillmark_coordinator::{Coordinator, Gate, View, Word};
+use quillmark_ledger::MemoryData;
+use quillmark_model::{self as model, BootId, GroupId, NodeId, Stored};
+use quillmark_replica::Budget;
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+
+/// The true wall clock when a simulation begins.
+pub(crate) const EPOCH: Micros = 1_800_000_000 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Machine {
+    pub(crate) disk: Disk,
+    /// Its other disks, which are sound but not mounted.
+    pub(crate) shelf: Vec<Disk>,
+    pub(crate) backups: Vec<Disk>,
+    /// Whether it will forget the next sync that a replica waits for.
+    pub(crate) is_doomed: bool,
+    pub(crate) is_dead: bool,
+    /// What its process has missed during a long pause.
+    pub(crate) held: Vec<Event>,
+    pub(crate) process: Option<Process>,
+    pub(crate) latest_boot: Option<BootId>,
+    pub(crate) clock_error: i64,
+    /// How long a sync takes, and until when.
+    pub(crate) slowness: (Micros, Micros),
+    pub(crate) stalled_until: Micros,
+    pub(crate) retired: bool,
+    pub(crate) file: Option<ClusterFile>,
+    /// How often its address has changed.
+    pub(crate) relocations: u32,
+}
+
+pub(crate) struct Process {
+    pub(crate) boot: BootId,
+    pub(crate) started_at: Micros,
+    pub(crate) paused_until: Micros,
+    pub(crate) coordinator: Coordinator,
+    pub(crate) tick_at: Option<Micros>,
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) addresses: BTreeMap<NodeId, String>,
+    pub(crate) words: BTreeMap<NodeId, Word>,
+    pub(crate) view: Option<Arc<View>>,
+    pub(crate) budget: Rc<Budget>,
+    pub(crate) data: MemoryData,
+    pub(crate) unloaded: BTreeMap<GroupId, Stored>,
+    /// The groups that were owed a first turn when the first view came.
+    pub(crate) loading: Vec<GroupId>,
+    pub(crate) replicas: BTreeMap<GroupId, Seat>,
+    pub(crate) appliers: BTreeMap<GroupId, ApplierSeat>,
+    pub(crate) log: Log,
+    pub(crate) spool: Spool,
+    /// Whether spooled entries have arrived since the last report on the disk.
+    pub(crate) is_catching_up: bool,
+    /// What has yet to be answered, and since when.
+    pub(crate) unanswered: BTreeMap<Ticket, Micros>,
+    pub(crate) leaving: bool,
+}
+
+/// The one of the two that is paused.
+pub(crate) struct Twin {
+    pub(crate) identity: model::Disk,
+    pub(crate) disk: Disk,
+    pub(crate) process: Option<Process>,
+    /// What its threads would have done meanwhile.
+    pub(crate) held: Vec<Event>,
+}
+
+impl Twin {
+    pub(crate) fn runs(&self, boot: BootId) -> bool {
+        self.process.as_ref().is_some_and(|process| process.boot == boot)
+    }
+}

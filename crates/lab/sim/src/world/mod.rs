@@ -1,0 +1,27 @@
+//! What there is in a simulation. The files outside this folder say what happens to it.
+
+mod absence;
+mod callers;
+mod event;
+mod fault;
+mod machine;
+mod network;
+mod queues;
+
+pub(crate) use absence::Absence;
+pub(crate) use callers::{Call, Clients, Rescue};
+pub(crate) use event::{Event, Step};
+pub(crate) use fault::Fault;
+pub(crate) use machine::{EPOCH, Machine, Process, Twin};
+pub(crate) use network::{Network, Packet, Transfer, Weather};
+pub(crate) use queues::{ApplierSeat, Job, Log, RECENT_SYNCS, Seat, Spool, Ticket, Waiter};
+
+use crate::event_queue::Micros;
+use quillmark_model::{self as model, GroupId};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The one disk that is at fault, in each group that has yet to get over it.
+pub(crate) type Accidents = BTreeMap<GroupId, model::Disk>;
+
+/// When each recent survey was, and how far each group had committed by then.
+pub(crate) type Surveys = VecDeque<(Micros, Vec<(GroupId, u64)>)>;

@@ -1,0 +1,74 @@
+//! What waits inside a process: mail, tasks, the log's jobs and the spool.
+
+use crate::{event_queue::Micros, oracle::AttemptId};
+use quillmark_model::{Excerpt, GroupId, Urgency};
+use quillmark_replica::{Applier, Input, Replica, Task};
+use quillmark_wiring::{self as wiring, AfterSync, Write};
+use std::collections::VecDeque;
+
+pub(crate) type Waiter = wiring::Waiter<AttemptId>;
+
+/// Names an answer that a node owes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Ticket {
+    Client(AttemptId),
+    Coordinator(u64),
+    Operator(u64),
+}
+
+pub(crate) struct Seat {
+    pub(crate) replica: Replica<Waiter>,
+    pub(crate) mailbox: VecDeque<Input<Waiter>>,
+    pub(crate) timer: Option<Micros>,
+    /// Whether a turn is due or under way.
+    pub(crate) scheduled: bool,
+    /// Whether it has been woken since its last turn began.
+    pub(crate) woken: bool,
+    pub(crate) has_had_turn: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct ApplierSeat {
+    pub(crate) applier: Applier,
+    pub(crate) tasks: VecDeque<Task<Waiter>>,
+}
+
+pub(crate) const RECENT_SYNCS: usize = 9;
+
+pub(crate) struct Job {
+    pub(crate) write: Write,
+    pub(crate) urgency: Urgency,
+    pub(crate) then: AfterSync,
+    pub(crate) submitted: Micros,
+}
+
+#[derive(Default)]
+pub(crate) struct Log {
+    pub(crate) waiting: Vec<Job>,
+    /// The sync under way.
+    pub(crate) syncing: Vec<Job>,
+    pub(crate) began: Micros,
+    /// How long the last few took.
+    pub(crate) recent: [Micros; RECENT_SYNCS],
+}
+
+impl Job {
+    pub(crate) fn owner(&self) -> Option<GroupId> {
+        if let Write::Record(group, _) = self.write { Some(group) } else { None }
+    }
+}
+
+/// Oldest first. Like the real one, it is lost with the process.
+#[derive(Default)]
+pub(crate) struct Spool(pub(crate) VecDeque<(GroupId, Excerpt)>);
+
+impl Spool {
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.iter().map(|(_, excerpt)| excerpt.cost()).sum()
+    }
+
+    pub(crate) fn read(&self, group: GroupId, after: u64) -> Vec<Excerpt> {
+        let own = self.0.iter().filter(|(owner, _)| *owner == group).map(|(_, excerpt)| excerpt);
+        own.skip_while(|excerpt| excerpt.last().index < after).cloned().collect()
+    }
+}
