@@ -36,3 +36,8 @@ pub(crate) fn name(disk: usize) -> char {
 pub(crate) fn names(set: Set) -> String {
     each(set).map(name).collect()
 }
+
+/// Every two different disks of `set`, in both orders.
+pub(crate) fn pairs(set: Set) -> impl Iterator<Item = (usize, usize)> {
+    each(set).flat_map(move |one| each(set & !bit(one)).map(move |other| (one, other)))
+}

@@ -5,7 +5,6 @@ use crate::{
     membership::Membership,
     metadata::Map,
     state::{Member, State},
-    steps::Step,
 };
 
 /// No bound.
@@ -16,9 +15,6 @@ pub(crate) struct Model {
     /// The highest term, the bootstrap term being 1. One more election is tried, but not followed.
     pub(crate) terms: u8,
     pub(crate) first_leader: usize,
-    /// Steps that are taken before the search begins, so that it reaches further. The leader syncs
-    /// after each.
-    pub(crate) opening: &'static [Step],
     /// The most writes in a log, beside its changes of membership.
     pub(crate) writes: u8,
     /// The voters that each move in turn wants.

@@ -4,11 +4,11 @@
 //! waits are allowed, and the operator's word that the absent disk is destroyed must end them.
 
 use crate::{
-    disks::{INITIAL, Set, bit, each, has, name},
+    disks::{INITIAL, Set, bit, each, has, name, pairs},
     membership::Membership,
     model::{Model, Variant::NoWaits},
     state::{Member, State},
-    steps::{Election, Fence, Move, Raft, Recovery, Step, pairs, valid_mark},
+    steps::{Election, Fence, Move, Raft, Recovery, Step, valid_mark},
 };
 use rustc_hash::FxHashSet;
 

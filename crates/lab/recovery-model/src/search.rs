@@ -32,6 +32,7 @@ struct Counterexample {
 
 struct Search<'a> {
     model: &'a Model,
+    start: State,
     steps: Vec<Step>,
     sought: Option<Failure>,
     /// From the fingerprint of each state to that of the state it was first reached from.
@@ -40,10 +41,9 @@ struct Search<'a> {
 }
 
 /// Looks for `sought`, or for any failure.
-pub(crate) fn search(model: &Model, sought: Option<Failure>) -> Outcome {
+pub(crate) fn search(model: &Model, start: State, sought: Option<Failure>) -> Outcome {
     let (parents, found) = Default::default();
-    let search = Search { model, steps: Step::all(model), sought, parents, found };
-    let start = State::initial(model);
+    let search = Search { model, start, steps: Step::all(model), sought, parents, found };
     search.parents.insert(start.fingerprint(), start.fingerprint());
     let mut level = vec![vec![start]];
     while !level.is_empty() {
@@ -104,7 +104,7 @@ impl Search<'_> {
     fn trace(&self, found: &Counterexample) -> Vec<String> {
         let parent = |key: &u64| self.parents.get(key).map(|it| *it).filter(|it| it != key);
         let keys: Vec<_> = iter::successors(Some(found.state), parent).collect();
-        let (mut state, mut lines) = (State::initial(self.model), Vec::new());
+        let (mut state, mut lines) = (self.start, Vec::new());
         for &key in keys.iter().rev().skip(1) {
             let leads_there = |step: &Step| {
                 let mut next = state;

@@ -4,7 +4,6 @@ use crate::{
     disks::{DISKS, INITIAL, Set, each, has},
     log::{Log, Position},
     metadata::{Map, Metadata},
-    model::Model,
 };
 use zerocopy::{Immutable, IntoBytes};
 
@@ -152,19 +151,14 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// The state in which the group is bootstrapped, and then the model's opening is played.
-    pub(crate) fn initial(model: &Model) -> State {
+    /// The state in which the group is bootstrapped.
+    pub(crate) fn bootstrapped(first_leader: usize) -> State {
         let mut state = State { metadata: Metadata::bootstrapped(), ..State::default() };
         for member in each(INITIAL) {
             let disk = Disk { has_replica: true, term: BOOTSTRAP_TERM, ..Disk::default() };
             state.members[member] = Member { disk, term: BOOTSTRAP_TERM, ..Member::default() };
         }
-        state.members[model.first_leader].leads = true;
-        for step in model.opening {
-            assert!(step.is_explored(model, &state), "the opening has a step that is not enabled");
-            step.take(model, &mut state).expect("the opening is sound");
-            state.members[model.first_leader].unsynced = 0;
-        }
+        state.members[first_leader].leads = true;
         state
     }
 

@@ -12,20 +12,25 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 const MAX_STEPS: usize = 120;
 
 /// Looks for `sought`, or for any failure, on `walks` walks. They are the same on every run.
-pub(crate) fn walk(model: &Model, sought: Option<Failure>, walks: u64) -> Outcome {
+pub(crate) fn walk(model: &Model, start: State, sought: Option<Failure>, walks: u64) -> Outcome {
     let (steps, states) = (Step::all(model), AtomicUsize::new(0));
     let found = (0..walks).into_par_iter().find_map_any(|seed| {
-        let (path, failure) = walk_once(model, &steps, seed);
+        let (path, failure) = walk_once(model, start, &steps, seed);
         states.fetch_add(path.len(), Relaxed);
         failure.filter(|&failure| sought.is_none_or(|it| it == failure)).zip(Some(path))
     });
     let (failure, path) = found.unzip();
-    let mut state = State::initial(model);
+    let mut state = start;
     let trace = path.into_iter().flatten().map(|step| step.narrate(model, &mut state)).collect();
     Outcome { states: states.into_inner(), failure, trace }
 }
 
-fn walk_once(model: &Model, steps: &[Step], seed: u64) -> (Vec<Step>, Option<Failure>) {
+fn walk_once(
+    model: &Model,
+    start: State,
+    steps: &[Step],
+    seed: u64,
+) -> (Vec<Step>, Option<Failure>) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let weigh = |&step: &Step| {
         // Elections and faults soon use up their bounds, so they are the rarer.
@@ -34,7 +39,7 @@ fn walk_once(model: &Model, steps: &[Step], seed: u64) -> (Vec<Step>, Option<Fai
         (step, 1u32 << rng.random_range(doublings))
     };
     let weighted: Vec<_> = steps.iter().map(weigh).collect();
-    let (mut state, mut path, mut choices) = (State::initial(model), Vec::new(), Vec::new());
+    let (mut state, mut path, mut choices) = (start, Vec::new(), Vec::new());
     while path.len() < MAX_STEPS {
         choices.clear();
         for &(step, weight) in weighted.iter().filter(|it| it.0.is_explored(model, &state)) {

@@ -63,10 +63,9 @@ fn moves() -> Vec<Vec<Check>> {
             Model { is_metadata: true, restarts: 1, ..progress },
             &[],
         ),
-        check(
-            "move, a write, two terms",
-            Model { opening: UP_TO_LEAVE, ..strict },
-            &[(OnlyVotersSetFloors, Lost)],
+        after(
+            UP_TO_LEAVE,
+            check("move, a write, two terms", strict, &[(OnlyVotersSetFloors, Lost)]),
         ),
         check(
             "move, a write, the leaver restarts",
@@ -83,19 +82,21 @@ fn moves() -> Vec<Vec<Check>> {
             Model { restarts: 1, restartable: ONLY_A, unsynced_leaders: true, ..by_leaver },
             &[(JointSendsEarly, Lost)],
         ),
-        check(
-            "move, led by the newcomer",
-            Model {
-                opening: NEWCOMER_LEADS,
-                terms: 2,
-                writes: 1,
-                unsynced_leaders: true,
-                restarts: 1,
-                restartable: ONLY_D,
-                rollbacks: &[ONLY_B],
-                ..MOVE
-            },
-            &[(JointSendsEarly, Lost)],
+        after(
+            NEWCOMER_LEADS,
+            check(
+                "move, led by the newcomer",
+                Model {
+                    terms: 2,
+                    writes: 1,
+                    unsynced_leaders: true,
+                    restarts: 1,
+                    restartable: ONLY_D,
+                    rollbacks: &[ONLY_B],
+                    ..MOVE
+                },
+                &[(JointSendsEarly, Lost)],
+            ),
         ),
         check("move, two faults in turn", Model { rollbacks: &[ONLY_B, ONLY_C], ..MOVE }, &[]),
     ]

@@ -14,6 +14,8 @@ use crate::{
     disks::{A, ALL, B, C, D, E, Set, bit},
     model::{Model, Variant},
     search::search,
+    state::State,
+    steps::Step,
     walk::walk,
 };
 
@@ -31,7 +33,6 @@ const CDE: Set = bit(C) | bit(D) | bit(E);
 const LEAST: Model = Model {
     terms: 1,
     first_leader: A,
-    opening: &[],
     writes: 1,
     moves: &[],
     restarts: 0,
@@ -60,6 +61,9 @@ pub struct Check {
     /// `None` unless it is a control.
     pub expected: Option<Failure>,
     model: Model,
+    /// Steps that are taken before the search begins, so that it reaches further. The leader syncs
+    /// after each.
+    opening: &'static [Step],
     /// How many random walks to take, in place of a full search.
     walks: Option<u64>,
 }
@@ -68,10 +72,25 @@ impl Check {
     /// Explores the model on all threads of the current `rayon` pool.
     pub fn run(&self) -> Outcome {
         match self.walks {
-            None => search(&self.model, self.expected),
-            Some(walks) => walk(&self.model, self.expected, walks),
+            None => search(&self.model, self.start(), self.expected),
+            Some(walks) => walk(&self.model, self.start(), self.expected, walks),
         }
     }
+
+    fn start(&self) -> State {
+        let (model, mut state) = (&self.model, State::bootstrapped(self.model.first_leader));
+        for step in self.opening {
+            assert!(step.is_explored(model, &state), "the opening has a step that is not enabled");
+            step.take(model, &mut state).expect("the opening is sound");
+            state.members[model.first_leader].unsynced = 0;
+        }
+        state
+    }
+}
+
+/// The same checks, begun where `opening` ends.
+fn after(opening: &'static [Step], checks: Vec<Check>) -> Vec<Check> {
+    checks.into_iter().map(|check| Check { opening, ..check }).collect()
 }
 
 /// A check of `model`, followed by its controls.
@@ -80,8 +99,9 @@ fn check(name: &str, model: Model, controls: &[(Variant, Failure)]) -> Vec<Check
         name: format!("{name}: {variant:?}"),
         expected: Some(failure),
         model: Model { checks_progress: failure == Failure::Stranded, ..model.with(variant) },
+        opening: &[],
         walks: None,
     };
-    let check = Check { name: name.into(), expected: None, model, walks: None };
+    let check = Check { name: name.into(), expected: None, model, opening: &[], walks: None };
     [check].into_iter().chain(controls.iter().map(control)).collect()
 }

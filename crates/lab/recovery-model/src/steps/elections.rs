@@ -1,10 +1,10 @@
 //! Elections. A member never votes in a term that it has already reached, so it needs no record of
 //! whom it voted for. A candidate counts votes by the membership that it has applied.
 
-use super::{pairs, raft};
+use super::raft;
 use crate::{
     Failure,
-    disks::{ALL, Set, bit, each, has, name, names},
+    disks::{ALL, Set, bit, each, has, name, names, pairs},
     model::{Model, Variant::CatchUpFirst},
     state::State,
 };

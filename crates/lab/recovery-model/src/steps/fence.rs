@@ -4,9 +4,9 @@
 //! everything queued for its log. In a later boot the mark stands for the absent disk's answer,
 //! once the metadata group has confirmed that the same fence still stands.
 
-use super::{moves, pairs, recovery, verdict};
+use super::{moves, recovery, verdict};
 use crate::{
-    disks::{ALL, Set, bit, each, has, name, names},
+    disks::{ALL, Set, bit, each, has, name, names, pairs},
     metadata::Map,
     model::{Model, Variant::*},
     state::{Answer, Mark, State},

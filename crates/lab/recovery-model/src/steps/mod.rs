@@ -18,7 +18,7 @@ pub(crate) use recovery::Recovery;
 
 use crate::{
     Failure,
-    disks::{Set, bit, each},
+    disks::{Set, each},
     model::Model,
     state::State,
 };
@@ -110,9 +110,4 @@ impl Step {
             Step::Fault(step) => step.describe(state),
         }
     }
-}
-
-/// Every two different disks of `set`, in both orders.
-pub(crate) fn pairs(set: Set) -> impl Iterator<Item = (usize, usize)> {
-    each(set).flat_map(move |one| each(set & !bit(one)).map(move |other| (one, other)))
 }

@@ -3,9 +3,9 @@
 //! A change of membership takes effect on each member when that member applies it, which is some
 //! time after it has been committed. That is how raft-rs works, and not how the Raft paper does.
 
-use super::{pairs, raft};
+use super::raft;
 use crate::{
-    disks::{INITIAL, Set, bit, each, has, name, names},
+    disks::{INITIAL, Set, bit, each, has, name, names, pairs},
     log::Kind,
     membership::Membership,
     metadata::Map,
@@ -111,7 +111,7 @@ impl Move {
                 let kind = next_change(model, s, leader).expect("the step is enabled");
                 raft::propose(model, s, leader, s.map(leader).epoch, kind);
             }
-            Move::Apply(disk) => apply_change(model, s, disk),
+            Move::Apply(disk) => raft::apply_change(model, s, disk),
             Move::Snapshot { leader, newcomer, len } => {
                 let Member { term, applied, disk: Disk { log, .. }, .. } = s.members[leader];
                 adopt_map(model, s, newcomer, s.metadata.arrival(newcomer));
@@ -169,19 +169,6 @@ fn next_change(model: &Model, s: &State, leader: usize) -> Option<Kind> {
         Kind::Leave => has(membership.voters, leader) || !model.leaver_hands_over,
         _ => true,
     })
-}
-
-/// A candidate gives up when its membership changes, and a leader when it has lost its vote.
-pub(super) fn apply_change(model: &Model, s: &mut State, disk: usize) {
-    let me = &mut s.members[disk];
-    (me.applied, me.votes) = (me.disk.log.last_change(), 0);
-    let membership = model.membership(me);
-    for gone in each(model.disks() & !membership.members()) {
-        me.matched[gone] = 0;
-    }
-    if me.leads && !membership.votes(disk) {
-        raft::follow(model, s, disk, s.members[disk].term);
-    }
 }
 
 /// A follower may forget at any time that its last change is committed, as a restart would make it.

@@ -4,10 +4,9 @@
 //! and a late append is a shorter prefix. A leader's `matched` outlives its follower's restart, so
 //! it may count an acknowledgement that has been forgotten.
 
-use super::{moves, pairs};
 use crate::{
     Failure,
-    disks::{DISKS, Set, bit, each, has, name, those},
+    disks::{DISKS, Set, bit, each, has, name, pairs, those},
     log::{Entry, Kind, Log},
     membership::Membership,
     model::{Model, Variant::*},
@@ -208,11 +207,24 @@ pub(super) fn commit(model: &Model, s: &mut State, disk: usize) -> Result<(), Fa
         return Err(Failure::Lost);
     }
     if (me.applied + 1..=prefix.len().min(me.synced())).contains(&log.last_change()) {
-        moves::apply_change(model, s, disk);
+        apply_change(model, s, disk);
         if !s.members[disk].leads {
             s.members[disk].disk.last_commit = prefix.position();
         }
         return commit(model, s, disk);
     }
     Ok(())
+}
+
+/// A candidate gives up when its membership changes, and a leader when it has lost its vote.
+pub(super) fn apply_change(model: &Model, s: &mut State, disk: usize) {
+    let me = &mut s.members[disk];
+    (me.applied, me.votes) = (me.disk.log.last_change(), 0);
+    let membership = model.membership(me);
+    for gone in each(model.disks() & !membership.members()) {
+        me.matched[gone] = 0;
+    }
+    if me.leads && !membership.votes(disk) {
+        follow(model, s, disk, s.members[disk].term);
+    }
 }

@@ -1,9 +1,9 @@
 //! What a restarted member learns from the others, from the metadata group and from the operator.
 //! `verdict.rs` decides when that is enough.
 
-use super::{moves, pairs};
+use super::moves;
 use crate::{
-    disks::{A, D, Set, bit, each, has, name},
+    disks::{A, D, Set, bit, each, has, name, pairs},
     log::Position,
     membership::Membership,
     model::{Model, Variant::*},
