@@ -1,7 +1,7 @@
 //! Compares the entries that exist in the end with what clients were told.
 
 use super::requests::{first_unrefused, invocation, too_late};
-use super::{Invocation, Setting, Verdict};
+use super::terms::{Invocation, Setting, Verdict};
 use crate::Violation;
 use crate::account::ACCOUNTS_PER_GROUP;
 use crate::history::{Attempt, Found, Record};

@@ -8,75 +8,24 @@
 mod audit;
 mod requests;
 mod search;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod values;
 mod versions;
 
-use crate::account::{ACCOUNTS_PER_GROUP, Action};
-use crate::history::{Found, History, Micros, Record, SHARDS};
-use crate::removals::RemovalsByGroup;
-use crate::{Findings, Violation};
+pub(crate) use terms::Setting;
+
+use crate::{
+    Findings, Violation,
+    account::ACCOUNTS_PER_GROUP,
+    history::{History, Record, SHARDS},
+};
 use anyhow::Result;
-use std::fmt::Display;
+use terms::Verdict;
 
 /// Each holds a whole shard in memory.
 const THREADS: u64 = 4;
-
-/// What the checks must know besides the records.
-#[derive(Debug, Default)]
-pub(crate) struct Setting {
-    /// How far the nodes' clocks may be from the clients'.
-    pub(crate) clock_error: Micros,
-    pub(crate) removals: RemovalsByGroup,
-}
-
-/// A request that was answered: a write once however often it was sent, a read once per answer.
-#[derive(Debug, Clone, Copy)]
-struct Event {
-    call: Invocation,
-    returned: Micros,
-    version: u64,
-    found: Found,
-}
-
-/// A request that may have run.
-#[derive(Debug, Clone, Copy)]
-struct Invocation {
-    number: u64,
-    slot: u8,
-    action: Action,
-    deadline: Micros,
-    /// When the first copy that may have run was sent.
-    sent: Micros,
-}
-
-impl Event {
-    fn wrote(&self) -> bool {
-        self.call.action.writes() && matches!(self.found, Found::Done(_))
-    }
-
-    /// The version of the state that it found.
-    fn version_found(&self) -> u64 {
-        self.version.saturating_sub(self.wrote().into())
-    }
-}
-
-/// The findings, while one group is checked.
-struct Verdict<'findings> {
-    group: u64,
-    findings: &'findings mut Findings,
-}
-
-impl Verdict<'_> {
-    fn report(&mut self, kind: Violation, detail: impl Display) {
-        self.findings.report(kind, Some(self.group), detail);
-    }
-
-    fn count(&mut self, name: &'static str, amount: usize) {
-        self.findings.count(name, amount);
-    }
-}
 
 pub(crate) fn check_history(history: &History, setting: &Setting) -> Result<Findings> {
     let check_share = |first: u64| -> Result<Findings> {

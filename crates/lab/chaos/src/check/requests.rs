@@ -1,6 +1,6 @@
 //! What can be said of one request from its own attempts.
 
-use super::{Event, Invocation, Setting, Verdict};
+use super::terms::{Event, Invocation, Setting, Verdict};
 use crate::Violation;
 use crate::history::{Attempt, Call, Found, Micros, Outcome, Record, Refused};
 

@@ -1,6 +1,6 @@
 //! Searches for an order that explains an account's answers, without looking at any version.
 
-use super::{Event, Invocation, Verdict};
+use super::terms::{Event, Invocation, Verdict};
 use crate::history::{Found, Micros};
 use crate::{Violation, account::State};
 use porcupine_rs::{CheckResult, Model, Operation};

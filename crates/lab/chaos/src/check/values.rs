@@ -1,6 +1,9 @@
 //! Replays an account in the order of its versions, and compares each answer with the model's.
 
-use super::{Event, Invocation, Verdict, versions::Gaps};
+use super::{
+    terms::{Event, Invocation, Verdict},
+    versions::Gaps,
+};
 use crate::{Violation, account::State, history::Found};
 use std::collections::HashMap;
 

@@ -2,7 +2,7 @@
 //!
 //! Every function takes the events in the order that their versions claim.
 
-use super::{Event, Invocation, Setting, Verdict};
+use super::terms::{Event, Invocation, Setting, Verdict};
 use crate::{Violation, history::Micros};
 
 /// The time that a leader may take between reading its clock and proposing.

@@ -73,9 +73,16 @@ pub(crate) struct Nemesis {
     rebuilding: bool,
     /// When the episode that is under way began.
     hurt_since: Option<Instant>,
-    loss: Option<operator::Loss>,
+    loss: Option<Loss>,
     /// When each node was last started again after a fault.
     restarts: BTreeMap<u32, Instant>,
+}
+
+/// Disks that will never return, and that the cluster may not have replaced yet.
+#[derive(Clone)]
+struct Loss {
+    nodes: Vec<u32>,
+    at: Instant,
 }
 
 impl Nemesis {

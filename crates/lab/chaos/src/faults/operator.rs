@@ -3,7 +3,7 @@
 //! A node that restarts before a lost disk has been replaced cannot tell that from a failed mount,
 //! so it may wait for that disk until `quillmark cluster destroyed` says that it is gone.
 
-use super::Nemesis;
+use super::{Loss, Nemesis};
 use crate::Violation;
 use anyhow::Result;
 use std::time::Duration;
@@ -11,13 +11,6 @@ use tokio::time::Instant;
 
 /// A node that restarted this recently may still have been waiting for the disk's answer.
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
-
-/// Disks that will never return, and that the cluster may not have replaced yet.
-#[derive(Clone)]
-pub(super) struct Loss {
-    nodes: Vec<u32>,
-    at: Instant,
-}
 
 impl Nemesis {
     pub(super) fn note_loss(&mut self, nodes: &[u32]) {

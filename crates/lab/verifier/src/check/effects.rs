@@ -1,6 +1,6 @@
 //! Compares what each posting was told with what the account holds in the end.
 
-use super::{History, Promise, Report};
+use super::{Promise, Report, history::History};
 use crate::record::{
     Attempt, Audit, Call, FULL_GROUP_BYTES, Outcome, Posting, Token, Work, digest, entry_value,
 };

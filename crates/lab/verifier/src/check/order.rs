@@ -1,7 +1,7 @@
 //! Linearizability. Versions order a group's answers, and an account's count orders its own. Each
 //! posting also names the one before it, so the order is not taken on the version's word alone.
 
-use super::{History, Promise::Linearizable, Report};
+use super::{Promise::Linearizable, Report, history::History};
 use crate::record::{Call, Outcome, Posting, State, Token, Work};
 use std::collections::{BTreeMap, HashMap, HashSet};
 

@@ -1,7 +1,7 @@
 //! A removed replica never answers or takes a role again. Its node may be given a new replica of
 //! the group at any time, so that excuses an answer, but only once the node may have had it.
 
-use super::{Groups, Promise::RemovalsAreFinal, Report};
+use super::{Promise::RemovalsAreFinal, Report, history::Groups};
 use crate::record::{Event, Removal, Roles};
 use std::{collections::HashMap, ops::Range};
 

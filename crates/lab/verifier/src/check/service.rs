@@ -1,6 +1,9 @@
 //! The service that is promised during and after faults, and what the commands said of it.
 
-use super::{Groups, History, Promise, Report};
+use super::{
+    Promise, Report,
+    history::{Groups, History},
+};
 use crate::record::{Command, Event, Outcome, SECOND};
 
 /// `status` may not succeed throughout this long, while a group answers nobody.
