@@ -37,9 +37,17 @@ pub(crate) struct Director<'a> {
 /// What earlier events noted for later ones.
 #[derive(Default)]
 pub(crate) struct Memory {
-    before_wave: wave::Space,
+    before_wave: Space,
     /// What the stressed node held when it went away.
     before_absence: Volume,
+}
+
+/// The stressed node just before a wave.
+#[derive(Debug, Clone, Copy, Default)]
+struct Space {
+    disk_bytes: u64,
+    staying_bytes: u64,
+    leaving_bytes: u64,
 }
 
 impl Director<'_> {

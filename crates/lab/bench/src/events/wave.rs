@@ -1,6 +1,6 @@
 //! Moves the wave's replicas away and back, and watches for their space to be given back.
 
-use super::{Director, until};
+use super::{Director, Space, until};
 use crate::{
     machine::disk_usage,
     monitor::status,
@@ -21,14 +21,6 @@ const SHARE_GIVEN_BACK: f64 = 0.8;
 
 /// Groups to move, by the node they leave and the node they go to. 0 leaves that to the cluster.
 type Moves = BTreeMap<(u32, u32), Vec<u64>>;
-
-/// The stressed node just before a wave.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Space {
-    disk_bytes: u64,
-    staying_bytes: u64,
-    leaving_bytes: u64,
-}
 
 impl Director<'_> {
     pub(super) async fn run_wave(&mut self) -> Result<Transfer> {

@@ -1,7 +1,7 @@
 //! The probe's load, paced and timed as the benchmark's own is.
 
 use super::{
-    Latencies, WARM_UP,
+    latencies::{Latencies, WARM_UP},
     link::{Kind, Link},
 };
 use crate::pacing::{self, COARSE_INTERVAL, QUIET_INTERVAL, Timer};

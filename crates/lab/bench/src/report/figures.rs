@@ -281,3 +281,12 @@ pub(super) fn pieces(span: &Range<u64>, length_ms: u64) -> impl Iterator<Item = 
 pub(super) fn seconds(span: &Range<u64>) -> f64 {
     (span.end - span.start) as f64 / 1e3
 }
+
+pub(super) fn number(value: Option<f64>) -> String {
+    match value {
+        None => "-".into(),
+        Some(value) if value.fract() == 0.0 || value >= 1_000.0 => format!("{value:.0}"),
+        Some(value) if value < 1.0 => format!("{value:.3}"),
+        Some(value) => format!("{value:.2}"),
+    }
+}

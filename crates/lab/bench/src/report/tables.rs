@@ -1,6 +1,10 @@
 //! The report's tables, as cells that the text and the HTML both lay out.
 
-use super::{Judged, JudgedThreshold, Report, figures};
+use super::{
+    Report,
+    figures::{self, number},
+    judged::{Judged, JudgedThreshold},
+};
 use crate::scenario::QUIET;
 use std::cmp::Reverse;
 
@@ -178,13 +182,4 @@ fn row(window: &Judged, who: &str, whats: &[&str]) -> Option<Vec<String>> {
     let values = whats.iter().map(|what| window.figure(&format!("{who}.{what}")));
     let values: Vec<_> = values.map(|value| value.map(Some).map(number)).collect::<Option<_>>()?;
     Some([vec![window.name.clone(), who.into()], values].concat())
-}
-
-pub(super) fn number(value: Option<f64>) -> String {
-    match value {
-        None => "-".into(),
-        Some(value) if value.fract() == 0.0 || value >= 1_000.0 => format!("{value:.0}"),
-        Some(value) if value < 1.0 => format!("{value:.3}"),
-        Some(value) => format!("{value:.2}"),
-    }
 }

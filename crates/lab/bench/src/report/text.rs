@@ -1,9 +1,6 @@
 //! The report for a terminal: a summary of about twenty lines, and on request every table.
 
-use super::{
-    Judged, Report, figures,
-    tables::{Table, number},
-};
+use super::{Judged, Report, figures, figures::number, tables::Table};
 use crate::scenario::QUIET;
 use std::{
     fmt::{self, Display, Formatter},

@@ -1,6 +1,9 @@
 //! The one conclusion of a run, which the answers and the promises decide. Aims play no part.
 
-use super::{Judged, JudgedThreshold, tables::number};
+use super::{
+    figures::number,
+    judged::{Judged, JudgedThreshold},
+};
 use crate::record::Record;
 use serde::Serialize;
 use std::fmt::{self, Display, Formatter};
