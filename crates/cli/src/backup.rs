@@ -64,7 +64,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     }
     let unchanged = tally.counts().unchanged_groups;
     Ok(output::line(format_args!(
-        "Backup {id} is complete: {done}; {unchanged} groups were unchanged."
+        "Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged."
     ))?)
 }
 

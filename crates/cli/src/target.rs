@@ -1,5 +1,6 @@
 //! The flags that say which cluster a command talks to.
 
+use crate::missing_map::explain_missing_map;
 use anyhow::{Context, Result, anyhow};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
@@ -65,14 +66,18 @@ impl Target {
             Ok(client) => return Ok(client),
             Err(error) => error,
         };
-        Err(crate::missing_map::explain_missing_map(&seeds, options.tls.as_ref())
-            .await
-            .unwrap_or_else(|| {
-                anyhow!(
-                    "{error}\nStart a cluster with `quillmark up`, or name one with --address or \
-                 --cluster. One that uses TLS needs --tls."
-                )
-            }))
+        let advice = match options.tls {
+            Some(_) => {
+                "If those nodes are up, they may have refused this certificate. Their audit logs \
+                 say why."
+            }
+            None => {
+                "Start a cluster with `quillmark up`, or name one with --address or --cluster. \
+                 One that uses TLS needs --tls."
+            }
+        };
+        let explanation = explain_missing_map(&seeds, options.tls.as_ref()).await;
+        Err(explanation.unwrap_or_else(|| anyhow!("{error}\n{advice}")))
     }
 
     /// Connects, to read whole groups.
