@@ -1,6 +1,6 @@
 //! What can be wrong with a `cluster.toml`.
 
-use crate::{FEWEST_NODES, NODE_ID_LIMIT};
+use crate::{MIN_NODES, NODE_ID_LIMIT};
 use std::path::PathBuf;
 
 /// Why a file could not be loaded.
@@ -21,7 +21,7 @@ pub enum Invalid {
     Syntax(String),
     #[error("`groups` must be at least 1")]
     NoGroups,
-    #[error("a cluster needs at least {FEWEST_NODES} nodes, not {0}")]
+    #[error("a cluster needs at least {MIN_NODES} nodes, not {0}")]
     TooFewNodes(usize),
     #[error("node id {0} is out of range: ids start at 1 and stay below {NODE_ID_LIMIT}")]
     IdOutOfRange(u32),

@@ -6,7 +6,7 @@ mod limits;
 
 pub use address::is_loopback;
 pub use error::{Error, Invalid};
-pub use limits::{FEWEST_NODES, NODE_ID_LIMIT};
+pub use limits::{MIN_NODES, NODE_ID_LIMIT};
 
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, path::Path};
@@ -68,7 +68,7 @@ impl ClusterFile {
         if self.groups == 0 {
             return Err(Invalid::NoGroups);
         }
-        if self.nodes.len() < FEWEST_NODES {
+        if self.nodes.len() < MIN_NODES {
             return Err(Invalid::TooFewNodes(self.nodes.len()));
         }
         let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());

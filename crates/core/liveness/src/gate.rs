@@ -1,4 +1,4 @@
-//! The door through which every frame from a peer must pass.
+//! The check that every frame from a peer must pass.
 
 use parking_lot::RwLock;
 use quillmark_model::{BootId, NodeId};

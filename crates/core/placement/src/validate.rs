@@ -11,11 +11,11 @@ const NODE_ID_LIMIT: NodeId = 1 << 20;
 const VERSION_LIMIT: MapVersion = 1 << 43;
 /// Keeps all arithmetic on counts of replicas far from overflow.
 pub(crate) const MAX_GROUPS: u64 = 1 << 48;
-const LONGEST_NAME: usize = 300;
+const MAX_NAME_BYTES: usize = 300;
 
 pub(crate) fn is_admissible(node: NodeId, location: &Location) -> bool {
     let mut names = [&location.client, &location.peer].into_iter().chain(&location.zone);
-    (1..NODE_ID_LIMIT).contains(&node) && names.all(|name| name.len() <= LONGEST_NAME)
+    (1..NODE_ID_LIMIT).contains(&node) && names.all(|name| name.len() <= MAX_NAME_BYTES)
 }
 
 impl Map {

@@ -11,7 +11,7 @@ use tokio::net::TcpSocket;
 /// Holds the first and last port that the kernel hands to outgoing connections.
 const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 const USUAL_CANDIDATES: Range<u16> = 10_000..32_768;
-const FEWEST_CANDIDATES: u16 = 2_000;
+const MIN_CANDIDATES: u16 = 2_000;
 /// From a node's client port to its peer port, unless the cluster is too large for that.
 const PEER_OFFSET: u32 = 100;
 
@@ -67,7 +67,7 @@ fn candidates(outgoing: &str) -> Range<u16> {
     let Range { start, end } = USUAL_CANDIDATES;
     let first = outgoing.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
     match first {
-        Some(first) if first >= start + FEWEST_CANDIDATES => start..first.min(end),
+        Some(first) if first >= start + MIN_CANDIDATES => start..first.min(end),
         _ => USUAL_CANDIDATES,
     }
 }

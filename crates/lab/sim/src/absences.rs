@@ -1,6 +1,6 @@
 //! Faults that last: past the repair time, through a lull, and often through the next storm too.
 //!
-//! The rng alone decide when each ends. No disk loses anything by them.
+//! Chance alone decides when each ends. No disk loses anything by them.
 
 use crate::{
     disk::Disk,

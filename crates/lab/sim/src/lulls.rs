@@ -9,7 +9,7 @@ use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_placement::{Change, NodeState, REPLICAS};
 use std::collections::BTreeMap;
 
-/// Long enough for the last stragglers of a storm, and for the errands that they made time out.
+/// Long enough for the last stragglers of a storm, and for the requests that they made time out.
 const SERVICE_TIMEOUT: Micros = 30 * SECOND;
 /// How soon after a node is ready its groups must be back.
 pub(crate) const RESTART_TIMEOUT: Micros = 5 * SECOND;

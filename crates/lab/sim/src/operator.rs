@@ -66,7 +66,7 @@ impl Simulation {
         token
     }
 
-    /// Sends a removed replica all that it would once have answered, past the door and the gate.
+    /// Sends a removed replica all that it would once have answered, past the ingress and the gate.
     pub(crate) fn probe(&mut self, group: GroupId, replica: ReplicaId) {
         let node = replica.node();
         let has_no_view = self.running(node).is_none_or(|process| process.view.is_none());

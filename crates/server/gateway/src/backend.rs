@@ -61,7 +61,7 @@ pub trait Backend: Send + Sync + 'static {
         Census::default()
     }
 
-    /// Says which cluster the node belongs to, and begins to found one if asked.
+    /// Says which cluster the node belongs to, and begins to bootstrap one if asked.
     fn init(&self, request: InitRequest) -> Result<InitReply, Status>;
 
     /// Records a move. It must go on if the stream is dropped.

@@ -17,7 +17,7 @@ pub struct Options {
     /// Further `Pipeline` calls are refused as busy.
     pub pipelines: usize,
     /// For a handshake, a connection's first request, a request's headers, or the answer to a ping.
-    pub patience: Duration,
+    pub stall_timeout: Duration,
     /// Connections are dealt out to these. If there are none, they share the listener's runtime.
     pub runtimes: Vec<Handle>,
     /// The runtime of the thread that runs quiet groups. Light streams of requests are served there.
@@ -31,7 +31,7 @@ impl Default for Options {
             credits: Credits::default(),
             connections: 4_096,
             pipelines: 4_096,
-            patience: Duration::from_secs(20),
+            stall_timeout: Duration::from_secs(20),
             runtimes: Vec::new(),
             poller: None,
         }

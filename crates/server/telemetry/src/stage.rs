@@ -3,9 +3,9 @@
 /// One part of a request's way through a node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
-    /// From its batch's arrival until the request's own turn at the door.
+    /// From its batch's arrival until the request's own turn at admission.
     Connection,
-    /// At the door, until it is in its group's mailbox.
+    /// From admission until it is in its group's mailbox.
     Admission,
     /// Until a worker takes the group.
     RunQueue,

@@ -14,7 +14,7 @@ pub struct Bulk {
     stream: Stream,
     framer: Framer,
     deframer: Deframer,
-    patience: Duration,
+    stall_timeout: Duration,
     bytes_received: Counter,
     /// An incoming stream counts against the node's limit for as long as it lives.
     _slot: Option<OwnedSemaphorePermit>,
@@ -26,12 +26,19 @@ impl Bulk {
 
     pub(crate) fn new(
         stream: Stream,
-        patience: Duration,
+        stall_timeout: Duration,
         bytes_received: Counter,
         slot: Option<OwnedSemaphorePermit>,
     ) -> Bulk {
         let deframer = Deframer::new(Bulk::FRAME_LIMIT);
-        Bulk { stream, framer: Framer::default(), deframer, patience, bytes_received, _slot: slot }
+        Bulk {
+            stream,
+            framer: Framer::default(),
+            deframer,
+            stall_timeout,
+            bytes_received,
+            _slot: slot,
+        }
     }
 
     /// Sends one frame, waiting for as long as the other end keeps reading.
@@ -42,11 +49,11 @@ impl Bulk {
         let header = self.framer.header(&frame);
         let mut unsent = Buf::chain(&header[..], frame);
         while unsent.has_remaining() {
-            if timeout(self.patience, self.stream.write_buf(&mut unsent)).await?? == 0 {
+            if timeout(self.stall_timeout, self.stream.write_buf(&mut unsent)).await?? == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
         }
-        timeout(self.patience, self.stream.flush()).await?
+        timeout(self.stall_timeout, self.stream.flush()).await?
     }
 
     /// The next frame. Fails with `UnexpectedEof` once the other end has dropped the stream, and
@@ -56,7 +63,7 @@ impl Bulk {
             if let Some(frame) = self.deframer.pop()? {
                 return Ok(frame.freeze());
             }
-            let count = read_more(&mut self.stream, &mut self.deframer, self.patience).await?;
+            let count = read_more(&mut self.stream, &mut self.deframer, self.stall_timeout).await?;
             self.bytes_received.add(count as u64);
         }
     }

@@ -141,9 +141,9 @@ async fn hear(stream: &mut Stream) -> io::Result<Hello> {
 pub(crate) async fn read_more(
     stream: &mut (impl AsyncRead + Unpin),
     deframer: &mut Deframer,
-    patience: Duration,
+    idle_timeout: Duration,
 ) -> io::Result<usize> {
-    match timeout(patience, stream.read_buf(deframer.room())).await?? {
+    match timeout(idle_timeout, stream.read_buf(deframer.room())).await?? {
         0 => Err(io::ErrorKind::UnexpectedEof.into()),
         count => Ok(count),
     }

@@ -17,7 +17,7 @@ use std::{
 const MAX_CLAIMS: usize = 1024;
 /// How many nodes that have just moved are introduced to each other at a time.
 const MAX_INTRODUCED: usize = 64;
-const LONGEST_ADDRESS: usize = 300;
+const MAX_ADDRESS_BYTES: usize = 300;
 /// A claim must be renewed, since it may have been a late note from an address that is now empty.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often claims are expired, and how long a node that has just moved tries its file or its map.
@@ -90,7 +90,7 @@ impl Addresses {
             Some(mapped) => *mapped != address,
             None => moved || !self.listed.contains_key(&node),
         };
-        if !is_news || address.len() > LONGEST_ADDRESS {
+        if !is_news || address.len() > MAX_ADDRESS_BYTES {
             if self.claims.remove(&node).or(self.hearsay.remove(&node)).is_some() {
                 self.update(outbox);
             }
@@ -114,7 +114,7 @@ impl Addresses {
         outbox: &mut Actions,
     ) {
         for (node, address) in claims {
-            if address.len() <= LONGEST_ADDRESS
+            if address.len() <= MAX_ADDRESS_BYTES
                 && self.mapped(node).is_some_and(|it| *it != address)
             {
                 self.hearsay.insert(node, (address, now));

@@ -167,7 +167,7 @@ impl PlacementDriver {
         let version = map.version();
         if self.leads {
             let metadata_requests = self.waiting.len().min(MAX_PER_ROUND);
-            let work = self.agenda(map, metadata_requests, &desk);
+            let work = self.next_work(map, metadata_requests, &desk);
             self.compute(
                 Step::Plan { version, metadata_requests, is_routine: routine },
                 work,
@@ -180,7 +180,7 @@ impl PlacementDriver {
     }
 
     /// What to plan: the rebalancer's step if it is due, or else the first `metadata_requests`.
-    fn agenda(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &Desk) -> Work {
+    fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &Desk) -> Work {
         let missed_here = desk.monitor.absent_for(Duration::ZERO);
         let conditions = Conditions {
             down: self.findings.down.iter().copied().chain(missed_here).collect(),

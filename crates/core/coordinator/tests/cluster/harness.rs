@@ -43,7 +43,7 @@ pub(crate) struct Cluster {
     /// The chance that a note is lost or comes again much later, or that a reply is unknown.
     pub(crate) unreliability: f64,
     pub(crate) metadata_requests: u64,
-    agenda: BTreeMap<(Moment, u64), (NodeId, Happening)>,
+    events: BTreeMap<(Moment, u64), (NodeId, Happening)>,
     counter: u64,
     pub(crate) metadata: MemoryData,
     answers: BTreeMap<u64, Result<Committed, CommandError>>,
@@ -66,7 +66,7 @@ impl Cluster {
             delays: BTreeMap::new(),
             unreliability: 0.0,
             metadata_requests: 0,
-            agenda: BTreeMap::new(),
+            events: BTreeMap::new(),
             counter: 0,
             metadata: MemoryData::default(),
             answers: BTreeMap::new(),
@@ -172,7 +172,7 @@ impl Cluster {
 
     pub(crate) fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
-        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) {
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), (node, happening)) = next.remove_entry();
             self.now = at;
             self.happen(node, happening);
@@ -231,7 +231,7 @@ impl Cluster {
 
     fn schedule(&mut self, delay: Duration, node: NodeId, happening: Happening) {
         self.counter += 1;
-        self.agenda.insert((self.now + delay, self.counter), (node, happening));
+        self.events.insert((self.now + delay, self.counter), (node, happening));
     }
 
     fn happen(&mut self, node: NodeId, happening: Happening) {

@@ -8,5 +8,5 @@ mod fences;
 mod floors;
 mod harness;
 mod host;
+mod placement_driver;
 mod removals;
-mod stewardship;

@@ -25,7 +25,7 @@ impl<T> Member<T> {
             Body::RequestVote { pre_vote: true, last, .. } if self.consensus.is_ahead_of(*last) => {
                 self.lasting.election.outrank(from, &self.consensus, turn);
             }
-            // A member below its floor still canvasses, since that is what prompts a better log to.
+            // A member below its floor still asks for votes, since that is what prompts a better log to.
             Body::RequestVote { last, .. } if is_below_floor(*last, turn) => return,
             Body::Vote { granted: true, .. } | Body::TimeoutNow
                 if is_below_floor(self.consensus.last(), turn) =>

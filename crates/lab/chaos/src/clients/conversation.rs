@@ -13,7 +13,7 @@ use std::time::Duration;
 const TIMEOUT: Duration = Duration::from_millis(400);
 /// How long after the deadline a reply is still awaited.
 const GRACE: Micros = 2_000_000;
-const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
+const MAX_BACKOFF: Duration = Duration::from_millis(400);
 
 /// A request, and how to go about sending it.
 #[derive(Debug, Clone, Copy)]
@@ -89,7 +89,7 @@ impl Conversation<'_> {
             }
             if flying.is_empty() {
                 tokio::time::sleep(backoff).await;
-                backoff = LONGEST_BACKOFF.min(backoff * 3);
+                backoff = MAX_BACKOFF.min(backoff * 3);
             }
             if self.run.now() >= self.deadline {
                 break;

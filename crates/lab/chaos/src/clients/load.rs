@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::{task::JoinSet, time::Instant};
 
 /// No request under load has a later deadline.
-pub(crate) const LONGEST_LIFETIME: Micros = 5_000_000;
+pub(crate) const MAX_LIFETIME: Micros = 5_000_000;
 const TICK: Duration = Duration::from_millis(2);
 /// Half of the hot groups' load comes in bursts, to reach the limits on admission.
 const BURST_INTERVAL: Duration = Duration::from_secs(2);
@@ -78,6 +78,6 @@ fn lifetime(random: &mut SmallRng) -> Micros {
     match random.random_range(0..50) {
         0 => -(1 << random.random_range(7..23)),
         1..4 => 1 << random.random_range(6..17),
-        _ => random.random_range(LONGEST_LIFETIME / 10..=LONGEST_LIFETIME),
+        _ => random.random_range(MAX_LIFETIME / 10..=MAX_LIFETIME),
     }
 }

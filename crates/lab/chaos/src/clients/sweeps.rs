@@ -1,6 +1,6 @@
 //! Visits to every group, before the faults and after them.
 
-use super::{Plan, converse, load::LONGEST_LIFETIME};
+use super::{Plan, converse, load::MAX_LIFETIME};
 use crate::account::{ACCOUNTS_PER_GROUP, Account, Action};
 use crate::history::{Answer, Attempt, Micros, Outcome};
 use crate::run::Run;
@@ -63,7 +63,7 @@ async fn list(run: &Run, account: Account, limit: Micros) -> Option<()> {
 async fn insist(run: &Run, account: Account, action: Action, limit: Micros) -> Option<Answer> {
     let malformed = |attempt: &Attempt| matches!(attempt.outcome, Outcome::Malformed(_));
     while run.now() < limit {
-        let record = converse(run, Plan::plain(account, action, LONGEST_LIFETIME)).await;
+        let record = converse(run, Plan::plain(account, action, MAX_LIFETIME)).await;
         if let Some(answer) = record.attempts.iter().find_map(Attempt::answer) {
             return Some(answer.clone());
         }

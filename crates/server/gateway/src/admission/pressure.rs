@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 const INTERVAL: Duration = Duration::from_millis(25);
 /// One stall makes an interval or two slow. Overload makes them all slow.
 const SLOW_INTERVALS_TOLERATED: u32 = 2;
-const FEWEST_SAMPLES: u64 = 8;
+const MIN_SAMPLES: u64 = 8;
 const SHRINK: f64 = 0.75;
 const GROW: f64 = 1.1;
 const MIN_ALLOWANCE: f64 = 0.0625;
@@ -39,7 +39,7 @@ impl Pressure {
         if intervals < 1.0 {
             return;
         }
-        if self.samples >= FEWEST_SAMPLES && self.slow_samples * 2 > self.samples {
+        if self.samples >= MIN_SAMPLES && self.slow_samples * 2 > self.samples {
             self.slow_intervals = self.slow_intervals.saturating_add(1);
             if self.slow_intervals > SLOW_INTERVALS_TOLERATED {
                 self.allowance = (self.allowance * SHRINK).max(MIN_ALLOWANCE);

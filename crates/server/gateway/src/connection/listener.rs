@@ -58,7 +58,7 @@ pub(crate) async fn accept(
     let open = telemetry.gauge("client_connections", "Connections to the client port");
     let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
     let tls = options.tls.clone();
-    let server = Server { routes, tls, patience: options.patience, closing };
+    let server = Server { routes, tls, stall_timeout: options.stall_timeout, closing };
     let mut connections = JoinSet::new();
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
     let poller = options.poller.clone().map(Poller::new).map(Arc::new);
@@ -101,7 +101,7 @@ pub(crate) async fn accept(
 struct Server {
     routes: Router,
     tls: Option<Identity>,
-    patience: Duration,
+    stall_timeout: Duration,
     closing: CancellationToken,
 }
 
@@ -116,7 +116,7 @@ impl Server {
         let socket = Socket::new(socket, seat.clone())?;
         let Some(identity) = &self.tls else { return self.converse(socket, caller, seat).await };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
-        let stream = timeout(self.patience, tls.accept(socket)).await?;
+        let stream = timeout(self.stall_timeout, tls.accept(socket)).await?;
         let stream = stream.inspect_err(|error| audit::handshake_failure("client", from, error))?;
         let holder = identity.admit(stream.get_ref().1.peer_certificates());
         let holder = Arc::new(holder.inspect_err(|why| audit::refusal("client", from, why))?);
@@ -149,12 +149,12 @@ impl Server {
         });
         // Neither protocol's own timeouts run until the first bytes have told the two apart.
         let never_used = async {
-            sleep(self.patience).await;
+            sleep(self.stall_timeout).await;
             if used.load(Relaxed) {
                 pending().await
             }
         };
-        let protocols = protocols(self.patience, seat.clone());
+        let protocols = protocols(self.stall_timeout, seat.clone());
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             ended = connection.as_mut() => return ended,
@@ -166,9 +166,9 @@ impl Server {
     }
 }
 
-fn protocols(patience: Duration, seat: Seat) -> Builder<Seat> {
+fn protocols(stall_timeout: Duration, seat: Seat) -> Builder<Seat> {
     let mut builder = Builder::new(seat);
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(patience);
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(stall_timeout);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -178,6 +178,6 @@ fn protocols(patience: Duration, seat: Seat) -> Builder<Seat> {
         // After a pause, every call that timed out meanwhile arrives already cancelled.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
         .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(patience);
+        .keep_alive_timeout(stall_timeout);
     builder
 }

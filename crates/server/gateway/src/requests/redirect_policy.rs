@@ -5,7 +5,7 @@ use std::time::Duration;
 
 /// Hints are usually right, so the first few are followed at once.
 const PROMPT_ATTEMPTS: u32 = 2;
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Step {
@@ -60,7 +60,7 @@ impl RedirectPolicy {
         if refusal.leader != 0 && self.attempts <= PROMPT_ATTEMPTS {
             return Duration::ZERO;
         }
-        Duration::from_millis(1 << self.attempts.min(10)).min(LONGEST_PAUSE)
+        Duration::from_millis(1 << self.attempts.min(10)).min(MAX_PAUSE)
     }
 }
 

@@ -191,8 +191,8 @@ async fn streams_and_connections_are_bounded() {
 
 #[tokio::test]
 async fn a_connection_that_never_asks_is_closed_and_one_in_use_is_not() {
-    let patience = std::time::Duration::from_secs(1);
-    let mut port = Port::with(Options { patience, ..Options::default() }).await;
+    let stall_timeout = std::time::Duration::from_secs(1);
+    let mut port = Port::with(Options { stall_timeout, ..Options::default() }).await;
     let mut pipeline = port.pipeline().await;
     for opening in ["", "PRI * HTTP/2", "GET / HT"] {
         let mut socket = TcpStream::connect(port.address).await.unwrap();
