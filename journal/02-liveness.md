@@ -30,7 +30,7 @@ These were weighed by arithmetic. Only the last was built here.
   must be reviewed afterwards. Leaving out one clause of the comparison fails 20 of 21 cluster tests.
 - Groups owed a review are a set of ranges, with a hand that only moves forwards. Flapping adds no work beyond the set,
   and cannot starve the high groups. The pace is 25,000 a second, and 4,000 for groups that start a move.
-- A starting node holds its first sweep until its neighbours are present, for 2 s at most. Otherwise a founder that is
+- A starting node holds its first sweep until its neighbours are present, for 2 s at most. Otherwise a neighbour that is
   a few milliseconds late would be voted out of its groups.
 - Missing neighbours are reported to the metadata group only while there are any. A node is given up on by most of its live
   neighbours, never by one.

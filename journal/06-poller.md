@@ -12,7 +12,7 @@ waking. When cores are short, each of those hand-offs also waits for one.
 
 The first worker is the *poller*. It is the main future of a single-threaded Tokio runtime, on which the peer links run as ordinary tasks. A
 *round* lets those tasks read, runs the quiet groups, flushes the log and the links, and lets the tasks write. So TLS, timeouts and dialing
-needed no change, and the links lost their leader transfer of the socket between callers and tasks.
+needed no change, and the links no longer pass the socket between callers and tasks.
 
 Mail wakes no other worker unless more than 12 quiet groups wait. Hot groups never run on the poller, unless it is the only worker.
 Polling is not passed from worker to worker: passing on the surplus work does the same, and leaves the sockets in one cache.
@@ -38,7 +38,7 @@ The calm's median is no better, at 3.5 ms, and its tail hardly. `peak` served 97
 ## How much the poller keeps for itself
 
 I expected a larger batch to do better, since it hands less to other threads. It does worse: the stressed node's poller is nearly always busy, and a burst then waits for it alone.
-Runs of `hot` changed the batch every 2 s. Each cell is the median of those intervals' quiet p99, in ms.
+Runs of `hot` changed the batch every 2 s. Each cell is the median of those intervals' quiet p99, in ms ([data](../docs/data/poller-batch.csv)).
 
 | Batch | 2 | 6 | **12** | 24 | 128 |
 |---|---|---|---|---|---|

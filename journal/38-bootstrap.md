@@ -1,4 +1,4 @@
-# A crowd at the bootstrapping node's door
+# Bootstrapping a cluster of many nodes
 
 **Status:** in use. A cluster is created only by `quillmark init`, as the last part describes. The first part is how it was before.
 

@@ -14,7 +14,7 @@ A trace of the block layer (`perf record -e block:block_rq_issue -e block:block_
 
 ## Options
 
-Fifteen threads each wrote 8 KiB and synced, once a millisecond, beside five threads of background work. These are single runs of 4 s.
+Fifteen threads each wrote 8 KiB and synced, once a millisecond, beside five threads of background work. These are single runs of 4 s ([data](../docs/data/disk-requests.csv)), by a small program that was not kept.
 
 | Background work | MB/s | Sync p99, ms | p99.9 |
 |---|---|---|---|

@@ -10,7 +10,7 @@ Such a thread wakes on the core that it last used, even if that is busy and othe
 
 ## Options
 
-One run of `hot` on 16 cores, load generator included, changed its threads' settings every 2 s. Each row has four or five such intervals. The figure is the p99 of all quiet writes.
+One run of `hot` on 16 cores, load generator included, changed its threads' settings every 2 s. Each row has four or five such intervals. The figure is the p99 of all quiet writes ([data](../docs/data/thread-priorities.csv); the single intervals were not kept).
 
 | Senders | Poller and log | Workers, apply and upkeep | Median, ms | Range | Hot writes/s |
 |---|---|---|---|---|---|

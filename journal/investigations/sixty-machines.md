@@ -10,7 +10,7 @@ node (d530415, [the entry on first runs at scale](first-runs-at-scale.md)). Four
 - **Refusing costs packets.** The hot load offers 125,000 writes/s whatever is refused. That is 45 MB/s into the stressed machine's tunnel,
   up to 85% of it only to be answered `BUSY`. On 15 machines that node's p99 in the wave and in cleanup was 30.2 and 16.9 ms, of which it saw
   9 and 8 itself. With 35,000 offered, on the same machines, it served nearly twice as many, and p99 was 10.9 and 8.8. Admission cannot
-  help with what happens before the door; a client that holds back after `BUSY` could. The benchmark was left as it is.
+  help with what happens before admission; a client that holds back after `BUSY` could. The benchmark was left as it is.
 - **The governor sees only the node.** It leaves 3 ms for the way to the client and back, and that round trip's p99 was 5 to 18 ms. After
   cleanup it let the hot groups back up from 18,000 to 46,000 writes/s, and the stressed node's p99 went from 13.4 to 23.8 ms.
   A lower `--hot-bandwidth` should help on such a network, but was not tried.
