@@ -43,8 +43,10 @@ nodes are kept by the edits, so finding a node's neighbours or choosing a move's
 **Nothing long on the control thread.** Planning, which may still read every span, is an `Action::Compute`.
 A change of liveness is matched against the map 32,768 spans at a time (`coordinator/scan.rs`).
 
-**Clients** may give `GetMap` a `start` and `max_spans`. An empty request still returns everything, which
-exceeds gRPC's default limit of 4 MiB once there are about 250,000 spans. The Rust client asks for pages, and the
+**Clients** may give `GetMap` a `start` and `max_spans`. The whole map
+exceeds gRPC's default limit of 4 MiB once there are about 250,000 spans, which at this rate is the third day. A client that knew nothing of pages could then not start.
+Compression would not help, since the limit applies afterwards. So an empty request is now answered with a map that fits, in which short spans have joined their
+longer neighbours, and which says that it is approximate (`gateway/coarse_map.rs`). A map is only a hint, and any node redirects. The Rust client asks for pages, and the
 larger the map is the longer it waits between refreshes. Its test fetches 4.8 million spans from a scripted node.
 
 ## The year

@@ -125,7 +125,13 @@ impl Subject {
         let client = Client::connect(&seeds, setup.client.clone()).await?;
         let known = client.map();
         let (nodes, spans) = (known.nodes().to_vec(), known.spans().to_vec());
-        let map = ClusterMap { version: known.version(), groups: known.groups(), nodes, spans };
+        let map = ClusterMap {
+            version: known.version(),
+            groups: known.groups(),
+            nodes,
+            spans,
+            approximate: false,
+        };
         let local = local.map(|cluster| Box::new(Mutex::new(cluster)));
         let address = Address::Quillmark { seeds, options: Box::new(setup.client.clone()) };
         Ok(Subject::new(System::Quillmark { client, local }, address, map))
@@ -180,7 +186,8 @@ impl Subject {
     }
 
     pub(crate) async fn current_map(&self, node: u32) -> Result<ClusterMap> {
-        Ok(self.node(node).await?.cluster().get_map(GetMapRequest::default()).await?.into_inner())
+        let exact = GetMapRequest { start: 0, max_spans: u32::MAX };
+        Ok(self.node(node).await?.cluster().get_map(exact).await?.into_inner())
     }
 
     pub(crate) fn local(&self) -> Result<&Mutex<LocalCluster>> {

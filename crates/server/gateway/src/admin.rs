@@ -1,8 +1,9 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Removals, connection::caller::Caller, monitoring::latency_history::LatencyHistory,
-    monitoring::process, monitoring::surveyor::Surveyor, shared::Shared,
+    Backend, Removals, coarse_map, connection::caller::Caller,
+    monitoring::latency_history::LatencyHistory, monitoring::process,
+    monitoring::surveyor::Surveyor, shared::Shared,
 };
 use futures::StreamExt;
 use quillmark_proto::{
@@ -109,7 +110,9 @@ impl<B: Backend> Cluster for AdminService<B> {
     type MoveStream = Removals;
 
     async fn get_map(&self, call: Request<GetMapRequest>) -> Outcome<ClusterMap> {
-        let map = self.describe(|backend, _| backend.map(call.into_inner())).await?;
+        let request = call.into_inner();
+        let fit = move |map| if request.max_spans == 0 { coarse_map::fit(map) } else { map };
+        let map = self.describe(move |backend, _| backend.map(request).map(fit)).await?;
         map.map(Response::new).ok_or_else(|| Status::unavailable("this node has no map yet"))
     }
 

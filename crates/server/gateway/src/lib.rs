@@ -13,6 +13,7 @@ mod admin;
 mod admission;
 mod archive;
 mod backend;
+mod coarse_map;
 mod connection;
 mod monitoring;
 mod options;

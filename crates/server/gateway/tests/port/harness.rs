@@ -31,6 +31,7 @@ pub(crate) struct FakeNode {
     /// The addresses of nodes 1, 2 and so on.
     pub(crate) peers: Mutex<Vec<SocketAddr>>,
     pub(crate) ready: AtomicBool,
+    pub(crate) spans: Mutex<Vec<quillmark_proto::Span>>,
 }
 
 impl Backend for FakeNode {
@@ -50,7 +51,11 @@ impl Backend for FakeNode {
     }
 
     fn map(&self, _: quillmark_proto::GetMapRequest) -> Option<ClusterMap> {
-        Some(ClusterMap { groups: GROUPS, ..ClusterMap::default() })
+        Some(ClusterMap {
+            groups: GROUPS,
+            spans: self.spans.lock().clone(),
+            ..ClusterMap::default()
+        })
     }
 
     fn status(&self, _: &[u64]) -> NodeStatus {
@@ -98,7 +103,12 @@ impl Port {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (sender, submitted) = mpsc::unbounded_channel();
-        let node = FakeNode { submitted: sender, peers: Mutex::default(), ready: true.into() };
+        let node = FakeNode {
+            submitted: sender,
+            peers: Mutex::default(),
+            spans: Mutex::default(),
+            ready: true.into(),
+        };
         let (node, telemetry) = (Arc::new(node), Arc::new(Telemetry::new()));
         let (running, stopped) = oneshot::channel();
         let stop = async { _ = stopped.await };

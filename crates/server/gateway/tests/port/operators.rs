@@ -207,3 +207,24 @@ async fn a_leader_that_falls_silent_in_the_handshake_is_dialled_again() {
     let _silent = soon(leader.accept()).await.unwrap();
     soon(leader.accept()).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_have_moved() {
+    let port = Port::open().await;
+    // One group in every four has moved.
+    let spans = (0..GROUPS).step_by(4).flat_map(|start| {
+        let stayed =
+            Span { start, end: start + 3, nodes: vec![1, 2, 3 + (start * 2 / GROUPS) as u32] };
+        [stayed, Span { start: start + 3, end: start + 4, nodes: vec![5, 2, 3] }]
+    });
+    *port.node.spans.lock() = spans.collect();
+    let mut cluster = ClusterClient::new(port.channel());
+    let map = cluster.get_map(GetMapRequest::default()).await.unwrap().into_inner();
+    let half = |start, last| Span { start, end: start + GROUPS / 2, nodes: vec![1, 2, last] };
+    assert_eq!(map.spans, [half(0, 3), half(GROUPS / 2, 4)]);
+    assert!(map.approximate);
+
+    let request = GetMapRequest { start: 0, max_spans: u32::MAX };
+    let exact = cluster.max_decoding_message_size(usize::MAX).get_map(request).await.unwrap();
+    assert!(!exact.get_ref().approximate && exact.get_ref().spans == *port.node.spans.lock());
+}

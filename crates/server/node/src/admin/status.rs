@@ -92,7 +92,13 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
             _ => spans.push(proto::Span { start, end: span.groups.end, nodes }),
         }
     }
-    Some(ClusterMap { version: map.version(), groups: map.groups(), nodes, spans })
+    Some(ClusterMap {
+        version: map.version(),
+        groups: map.groups(),
+        nodes,
+        spans,
+        approximate: false,
+    })
 }
 
 pub(crate) fn inspection(node: &Node) -> Inspection {
