@@ -37,6 +37,14 @@ would have had the only sound one destroyed.
 
 Two independent copies can outvote the third. Any other difference is a dispute: an alert fires, nothing is replaced, and an operator decides with `quillmark cluster keep-copy`.
 
+Two moves within one pass can still leave three copies of the same damage, which then agree. No cure for that is both cheap and sound, and none was built.
+
+| Option | Why not |
+|---|---|
+| Compare a group just after each move | It only alerts sooner. The second move may already be under way, and an alert does not stop it. |
+| Let no move remove a copy until the group has been compared since the last | It is sound, but a move reads four copies where it read one, and a wave on full groups already misses 10 ms. A dispute or an absent node would also hold up a drain. |
+| Have the replica that is leaving send the snapshot | It is sound for planned moves and reads nothing more, since each copy is replaced by its own offspring. But only a leader may send one today, so it changes the links' format, the simulator and the model of recovery. It is the one to build. |
+
 ## How to repair
 
 | Option | Why not, or why |
