@@ -37,6 +37,10 @@ says where they are. The price is that an old part lives for as long as one bloc
 | Nodes read their shares, and write them as clients | It grows with the cluster | A node that was paused and given up on could wake after the restore, and overwrite new balances with old ones. That needs a lease. |
 | **The command writes everything, as a client** | Nothing outlives the command, any shape works, and admission paces it | One process bounds the rate. It gave 50 to 80 MB/s onto five nodes, verifying included; what limits it on many nodes is not known. |
 
+At first an interrupted restore had to begin again on an emptied cluster. Its progress is now kept in an account of the cluster, since a file beside the command can be lost, or be
+used with the wrong cluster. Resuming brings back the danger of the second option, as the first command may only have been paused. So each write expects its first key to be missing, and a
+late copy aborts. That costs one read in 16 KiB. It relies on a backup always being divided into the same writes, so only the same version may resume.
+
 Request ids are not in a backup, since an outcome holds a version that means nothing afterwards. A resent write could then run twice. Always waiting out the longest
 deadline would cost 60 s, so the summary keeps the latest deadline that a group has seen, and `restore` waits only for that.
 

@@ -3,12 +3,13 @@
 use crate::backup::{check, describe, follow};
 use crate::{output, target::Target};
 use anyhow::{Context, Result};
-use quillmark_backup::{Backup, Repository, Tally, ensure_empty, restore};
+use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "The cluster may have any number of nodes and groups. Keep clients away from it \
-    until this has succeeded. The whole backup is checked before anything is written."
+    until this has succeeded. The whole backup is checked before anything is written. If it is \
+    interrupted, run it again, and it goes on."
 )]
 pub(crate) struct Arguments {
     /// A directory, or s3://BUCKET/PREFIX
@@ -27,12 +28,15 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { location, id, no_wait, target }: Arguments) -> Result<()> {
     let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
     let (name, reader, tally) = (describe(&backup), target.reader().await?, Tally::default());
-    ensure_empty(&reader).await?;
-    let (verified, _) = check(backup).await.context("nothing was restored")?;
+    let bookmark = Bookmark::find(&reader, &backup.id).await?;
+    if bookmark.is_resumed() {
+        eprintln!("Going on with an unfinished restore of this backup.");
+    }
+    let (verified, _) = check(backup).await.context("nothing was written")?;
     let (restored, done) =
-        follow("Restoring", &tally, restore(&reader, &verified, &tally))
-            .await
-            .context("the cluster holds only some of the backup, so start again with a new one")?;
+        follow("Restoring", &tally, restore(&reader, &verified, bookmark, &tally)).await.context(
+            "the cluster holds only some of the backup; the same command goes on from there",
+        )?;
     let window = restored.resend_window();
     if !no_wait && !window.is_zero() {
         let seconds = window.as_secs_f64();

@@ -16,7 +16,7 @@ use std::{
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    process::Command,
+    process::{Child, Command},
 };
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/samples/backup-1");
@@ -178,6 +178,51 @@ async fn a_damaged_or_partial_backup_is_refused_by_name_and_can_be_resumed() {
     assert_eq!(export(&cluster).await, "");
 }
 
+/// Backs up twice, and kills a restore of the first backup halfway. Returns that backup's id and export.
+async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
+    let (cluster, path) = (Cluster::start(3).await, path.display());
+    populate(&cluster).await;
+    Filling::write(&cluster, 1, 12).await;
+    let said = cluster.shell(&format!("backup {path}")).await.succeeds();
+    let (id, expected) = (said.split(' ').nth(1).unwrap().to_owned(), export(&cluster).await);
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    drop(cluster);
+
+    // The filling then takes seconds.
+    let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
+    let mut restore = cluster.command(&format!("restore --no-wait --id {id} {path}"));
+    let mut restore = restore.spawn().unwrap();
+    until("some of the filling is in", async || export(&cluster).await.contains("filling")).await;
+    restore.kill().await.unwrap();
+    assert!(export(&cluster).await.len() < expected.len(), "it was over too soon");
+    (cluster, id, expected)
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_goes_on_from_the_same_backup_and_from_no_other() {
+    let directory = scratch();
+    let (cluster, id, expected) = interrupted_restore(directory.path()).await;
+    let latest = format!("restore --no-wait {}", directory.path().display());
+    let same = format!("{latest} --id {id}");
+    cluster.shell(&latest).await.fails_with(&format!("holds some of backup {id}"));
+    cluster.shell(&same).await.succeeds();
+    assert!(export(&cluster).await == expected);
+    cluster.shell(&same).await.fails_with("the cluster is not empty");
+}
+
+#[tokio::test]
+async fn a_restore_that_goes_on_does_not_undo_a_write_made_meanwhile() {
+    let directory = scratch();
+    let (cluster, id, expected) = interrupted_restore(directory.path()).await;
+    let first = expected.lines().find(|line| line.contains("filling")).unwrap();
+    let record: BTreeMap<String, String> = serde_json::from_str(first).unwrap();
+    let (account, key) = (&record["account"], &record["key"]);
+    cluster.client.put(account.clone(), key.clone(), "newer").await.unwrap();
+    let again = format!("restore --no-wait --id {id} {}", directory.path().display());
+    cluster.shell(&again).await.fails_with("something else has written to it");
+    assert_eq!(cluster.client.get(account.clone(), key.clone()).await.unwrap().unwrap(), "newer");
+}
+
 #[tokio::test]
 async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
     let (cluster, directory) = (Cluster::start(3).await, scratch());
@@ -191,17 +236,54 @@ async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
     assert_eq!(cluster.client.get("shop", "balance").await.unwrap().unwrap(), "5");
 }
 
+/// An S3 server, which ends when this is dropped.
+struct S3 {
+    endpoint: String,
+    _server: Child,
+}
+
+impl S3 {
+    /// Given a directory, it serves HTTPS, and leaves `authority.pem` there.
+    async fn start(directory: Option<&Path>) -> S3 {
+        let mut server = python("crates/cli/tests/black_box/s3_server.py");
+        server.args(directory).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut server = server.spawn().unwrap();
+        let mut lines = BufReader::new(server.stdout.take().unwrap()).lines();
+        let endpoint = lines.next_line().await.unwrap().expect("run scripts/setup --tests first");
+        S3 { endpoint, _server: server }
+    }
+
+    fn command(&self, cluster: &Cluster, line: &str) -> Command {
+        let mut command = cluster.command(&format!("{line} s3://ledger/nightly"));
+        command.env("AWS_ENDPOINT_URL", &self.endpoint).env("AWS_ACCESS_KEY_ID", "operator");
+        command.env("AWS_SECRET_ACCESS_KEY", "hush-hush");
+        command
+    }
+}
+
+#[tokio::test]
+async fn s3_is_used_over_https_only_if_its_certificate_is_trusted() {
+    let directory = scratch();
+    let s3 = S3::start(Some(directory.path())).await;
+    assert!(s3.endpoint.starts_with("https://"));
+    let trust = [("SSL_CERT_FILE".into(), directory.path().join("authority.pem").into())];
+    let cluster = Cluster::launch(3, |options| options.node_environment = trust.to_vec()).await;
+    populate(&cluster).await;
+    run(&mut s3.command(&cluster, "backup")).await.fails_with("UnknownIssuer");
+
+    let output = run(s3.command(&cluster, "backup").envs(trust.clone())).await;
+    assert!(!format!("{output:?}").contains("by way of this command"), "{output:?}");
+    output.succeeds();
+    let expected = export(&cluster).await;
+    let cluster = replace(cluster, 3, GROUPS).await;
+    run(s3.command(&cluster, "restore --no-wait").envs(trust)).await.succeeds();
+    assert!(export(&cluster).await == expected);
+}
+
 #[tokio::test]
 async fn nodes_back_up_straight_to_s3_and_log_no_secret() {
-    let mut server = python("crates/cli/tests/black_box/s3_server.py");
-    let mut server = server.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(server.stdout.take().unwrap()).lines();
-    let endpoint = lines.next_line().await.unwrap().expect("run scripts/setup --tests first");
-    let shell = async |cluster: &Cluster, line: &str| {
-        let mut command = cluster.command(&format!("{line} s3://ledger/nightly"));
-        command.env("AWS_ENDPOINT_URL", &endpoint).env("AWS_ACCESS_KEY_ID", "operator");
-        run(command.env("AWS_SECRET_ACCESS_KEY", "hush-hush")).await
-    };
+    let s3 = S3::start(None).await;
+    let shell = async |cluster: &Cluster, line: &str| run(&mut s3.command(cluster, line)).await;
     let cluster = Cluster::start_with(3, &[UNTHROTTLED]).await;
     populate(&cluster).await;
     Filling::write(&cluster, 1, 10).await;

@@ -1,18 +1,40 @@
-"""Serves S3 on a free port, with the bucket `ledger`. Prints its URL, and ends when its input does."""
+"""Serves S3 on a free port, with the bucket `ledger`. Prints its URL, and ends when its input does.
 
-import contextlib
+Given a directory, it serves HTTPS, and leaves there the certificate to trust, as authority.pem.
+"""
+
 import logging
+import ssl
+import subprocess
 import sys
+import threading
 import urllib.request
 
-from moto.server import ThreadedMotoServer
+from moto.server import DomainDispatcherApplication, create_backend_app
+from werkzeug.serving import make_server
+
+
+def certify(directory, name, *details):
+    files = f"{directory}/{name}.pem", f"{directory}/{name}.key"
+    request = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name}"
+    subprocess.run([*request.split(), "-out", files[0], "-keyout", files[1], *details], check=True, capture_output=True)
+    return files
+
+
+identity = trust = None
+if len(sys.argv) > 1:
+    authority, key = certify(sys.argv[1], "authority")
+    leaf = "-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+    identity = certify(sys.argv[1], "s3", "-CA", authority, "-CAkey", key, *leaf.split())
+    trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trust.load_verify_locations(authority)
 
 logging.getLogger("werkzeug").setLevel(logging.ERROR)
-server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
-with contextlib.redirect_stdout(sys.stderr):
-    server.start()
-url = "http://%s:%d" % server.get_host_and_port()
-direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+application = DomainDispatcherApplication(create_backend_app)
+server = make_server("127.0.0.1", 0, application, threaded=True, ssl_context=identity)
+threading.Thread(target=server.serve_forever, daemon=True).start()
+url = f"{'https' if identity else 'http'}://127.0.0.1:{server.port}"
+direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
 direct.open(urllib.request.Request(f"{url}/ledger", method="PUT"))
 print(url, flush=True)
 sys.stdin.read()

@@ -116,6 +116,7 @@ impl LocalCluster {
             .arg("--data")
             .arg(data)
             .args(&self.options.node_arguments)
+            .envs(self.options.node_environment.iter().cloned())
             .stdout(open_log().map_err(failed_to("open a node's log"))?)
             .stderr(open_log().map_err(failed_to("open a node's log"))?);
         let run = failed_to(format!("run {}", self.options.binary.display()));

@@ -1,7 +1,7 @@
 //! The shape of a local cluster.
 
 use crate::PowerSwitch;
-use std::path::PathBuf;
+use std::{ffi::OsString, path::PathBuf};
 use tonic::transport::ClientTlsConfig;
 
 /// What to start, and where.
@@ -19,6 +19,8 @@ pub struct Options {
     pub base_port: Option<u16>,
     /// Appended to every node's command line.
     pub node_arguments: Vec<String>,
+    /// Added to every node's environment.
+    pub node_environment: Vec<(OsString, OsString)>,
     /// Whether nodes reach each other through a [`Network`](crate::Network) that can be cut.
     pub proxied: bool,
     /// Whether that goes for forwarded requests too. Nodes then name the proxies in their maps,
@@ -45,6 +47,7 @@ impl Options {
             groups,
             base_port: None,
             node_arguments: Vec::new(),
+            node_environment: Vec::new(),
             proxied: false,
             forwarding_proxied: true,
             tls: None,

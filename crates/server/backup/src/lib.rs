@@ -7,12 +7,13 @@
 //!
 //! ```text
 //! listing, export, save -> walk -> reader (barriers) -> any replica's server -> pack -> repository
-//! restore <- verify <- repository
+//! bookmark <- restore <- verify <- repository
 //! ```
 //!
 //! `archive.proto` describes the calls and the format.
 
 mod block;
+mod bookmark;
 mod export;
 mod listing;
 mod pack;
@@ -25,11 +26,12 @@ mod tally;
 mod verify;
 mod walk;
 
+pub use bookmark::Bookmark;
 pub use export::export;
 pub use listing::list_accounts;
 pub use reader::Reader;
 pub use repository::Repository;
-pub use restore::{Restored, ensure_empty, restore};
+pub use restore::{Restored, restore};
 pub use save::{Mode, back_up};
 pub use server::{Server, Source};
 pub use tally::{Counts, Tally};

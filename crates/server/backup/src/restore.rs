@@ -1,23 +1,24 @@
 //! Loading a backup, by ordinary writes. So the cluster may have any number of nodes and groups,
 //! and paces the work as it would any other.
 
-use crate::{Reader, Tally, Verified, block::Record, list_accounts};
+use crate::{Bookmark, Reader, Tally, Verified, block::Record};
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
-use quillmark_client::Op;
+use quillmark_client::{Error, Op};
 use quillmark_proto::{
     limits::{DEADLINE_AHEAD_MICROS, OPERATIONS},
     unix_micros,
 };
 use rand::seq::SliceRandom;
-use std::time::Duration;
+use std::{iter, time::Duration};
 
 const SLICES_PER_NODE: usize = 4;
 /// Each holds a part in memory.
 const MAX_SLICES_AT_ONCE: usize = 128;
 /// A write ends once it passes this size.
 const WRITE_BYTES: usize = 16 << 10;
+/// One operation is its guard.
+const MAX_KEYS_PER_WRITE: usize = OPERATIONS - 1;
 /// For each slice, whose writes mostly go to one group.
 const IN_FLIGHT_BYTES: usize = 64 << 10;
 /// What a write counts as at least.
@@ -38,57 +39,50 @@ impl Restored {
     }
 }
 
-/// Fails if the cluster has an account.
-pub async fn ensure_empty(reader: &Reader) -> Result<()> {
-    let mut next = Some(0);
-    while let Some(first_hash) = next {
-        let accounts;
-        (accounts, next) = list_accounts(reader, first_hash, 1).await?;
-        if let Some(account) = accounts.first() {
-            bail!(
-                "the cluster is not empty: it has the account `{}`. Restore into a new cluster",
-                account.escape_ascii()
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Writes everything in the backup. Call [`ensure_empty`] first.
-pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Result<Restored> {
+/// Writes all of the backup that the cluster lacks.
+pub async fn restore(
+    reader: &Reader,
+    verified: &Verified,
+    bookmark: Bookmark,
+    tally: &Tally,
+) -> Result<Restored> {
     let Verified { ref backup, resendable_until_unix_micros } = *verified;
-    tally.update(|counts| counts.slices = backup.slices.len() as u64);
-    // Neighbouring slices mostly have one leader.
+    bookmark.begin(reader).await?;
     let mut slices = backup.slices.clone();
+    slices.retain(|&(first_hash, _)| !bookmark.has(first_hash));
+    tally.update(|counts| counts.slices = slices.len() as u64);
+    // Neighbouring slices mostly have one leader.
     slices.shuffle(&mut rand::rng());
     let at_once = (reader.client.map().nodes().len() * SLICES_PER_NODE).min(MAX_SLICES_AT_ONCE);
-    let load = async |slice| {
-        backup
-            .read_slice(slice, tally, async |records| write(reader, records).await)
-            .await
-            .map(drop)
+    let load = async |slice @ (first_hash, _)| {
+        backup.read_slice(slice, tally, async |records| write(reader, records).await).await?;
+        bookmark.add(reader, first_hash).await
     };
     stream::iter(slices).map(Ok).try_for_each_concurrent(at_once, load).await?;
+    bookmark.delete(reader).await?;
     Ok(Restored { resendable_until_unix_micros })
 }
 
 async fn write(reader: &Reader, records: Vec<Record>) -> Result<()> {
-    let send = async |account: Bytes, ops: Vec<Op>, bytes: usize| {
-        let written = reader.execute(account.clone(), &ops).await;
-        written.map(|_| bytes).with_context(|| format!("cannot write `{}`", account.escape_ascii()))
+    let send = async |records: Vec<Record>, bytes: usize| {
+        let account = &records[0].account;
+        let written = write_once(reader, &records).await;
+        written
+            .map(|()| bytes)
+            .with_context(|| format!("cannot write `{}`", account.escape_ascii()))
     };
     let (mut writes, mut in_flight) = (FuturesUnordered::new(), 0);
     let mut records = records.into_iter().peekable();
     while let Some(account) = records.peek().map(|record| record.account.clone()) {
-        let (mut ops, mut bytes) = (Vec::new(), MIN_WRITE_BYTES);
-        while ops.len() < OPERATIONS
+        let (mut run, mut bytes) = (Vec::new(), MIN_WRITE_BYTES);
+        while run.len() < MAX_KEYS_PER_WRITE
             && bytes < WRITE_BYTES
-            && let Some(Record { key, value, .. }) = records.next_if(|it| it.account == account)
+            && let Some(record) = records.next_if(|it| it.account == account)
         {
-            bytes += key.len() + value.len();
-            ops.push(Op::put(key, value));
+            bytes += record.key.len() + record.value.len();
+            run.push(record);
         }
-        writes.push(send(account, ops, bytes));
+        writes.push(send(run, bytes));
         in_flight += bytes;
         while in_flight >= IN_FLIGHT_BYTES
             && let Some(bytes) = writes.try_next().await?
@@ -97,4 +91,19 @@ async fn write(reader: &Reader, records: Vec<Record>) -> Result<()> {
         }
     }
     writes.try_for_each(async |_| Ok(())).await
+}
+
+/// Writes keys of one account, unless the first is there already. A backup is always divided into the
+/// same writes, so a late copy of one, or a command that was only paused, overwrites nothing.
+async fn write_once(reader: &Reader, records: &[Record]) -> Result<()> {
+    let Record { account, key, value } = &records[0];
+    let puts = records.iter().map(|it| Op::put(it.key.clone(), it.value.clone()));
+    let ops: Vec<Op> = iter::once(Op::expect_missing(key.clone())).chain(puts).collect();
+    match reader.execute(account.clone(), &ops).await {
+        Err(Error::Aborted { current, .. }) if current.as_ref() == Some(value) => Ok(()),
+        Err(Error::Aborted { .. }) => {
+            bail!("something else has written to it, so start again with a new cluster")
+        }
+        written => Ok(written.map(drop)?),
+    }
 }
