@@ -1,6 +1,9 @@
 //! One request, from its submission to its answer.
 
-use crate::wire::{self, Tagged};
+use crate::{
+    majority::Majority,
+    wire::{self, Tagged},
+};
 use bytes::Bytes;
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use std::time::Duration;
@@ -58,6 +61,7 @@ pub(crate) struct Call {
     pub(crate) hops: u8,
     /// Whether the latest refusal was BUSY.
     pub(crate) found_busy: bool,
+    pub(crate) majority: Majority,
     copies: u16,
     /// Copies that were sent and not definitely refused. Any of them may take effect.
     copies_in_doubt: u32,
@@ -86,6 +90,7 @@ impl Call {
             is_held: false,
             hops: 0,
             found_busy: false,
+            majority: Majority::default(),
             copies: 0,
             copies_in_doubt: 0,
             backoff: FIRST_BACKOFF,

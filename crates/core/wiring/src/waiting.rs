@@ -1,5 +1,6 @@
 //! What is handed to a queue, and who waits for it.
 
+use crate::Addressed;
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
 
@@ -30,6 +31,11 @@ pub enum Write {
 /// Who waits for a write to the log.
 #[allow(missing_docs)]
 pub enum AfterSync {
-    Replica { group: GroupId, then_send: Vec<Envelope>, urgency: Urgency },
+    Replica {
+        group: GroupId,
+        then_send: Vec<Envelope>,
+        then_notify: Vec<Addressed>,
+        urgency: Urgency,
+    },
     Coordinator(u64),
 }

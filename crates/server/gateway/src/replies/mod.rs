@@ -1,5 +1,6 @@
 //! A reply's way out.
 
 pub(crate) mod answer;
+pub(crate) mod listeners;
 pub(crate) mod queue;
 pub(crate) mod ticket;
