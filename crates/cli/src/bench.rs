@@ -3,8 +3,8 @@
 use crate::target::credentials;
 use anyhow::{Context, Result, ensure};
 use quillmark_bench::{Against, Overrides, Record, Report, Scenario, Setup, Share, Verdict};
-use quillmark_client::{COMPLETED_EARLY, Options};
-use std::{env, fs, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
+use quillmark_client::Options;
+use std::{env, fs, path::PathBuf, time::Duration};
 
 /// Enough for the proxies of the `cut-off` scenario. The load has threads of its own.
 const RUNTIME_THREADS: usize = 4;
@@ -103,9 +103,6 @@ struct System {
     /// Begin the warm-up then. Leave time for writing to every group first
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: Option<u64>,
-    /// Complete writes in three hops. The nodes of a running cluster need this flag too
-    #[arg(long)]
-    three_hops: bool,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
@@ -134,7 +131,6 @@ fn judge(Arguments { merge, scenario, output, size, system }: Arguments) -> Resu
     let mut overrides = size.into_overrides()?;
     if system.cluster.is_empty() {
         overrides.scale.get_or_insert_with(quillmark_bench::fitting_scale);
-        overrides.node_args.extend(system.three_hops.then(|| "--three-hops".into()));
         if let Some(directory) = &system.tls {
             quillmark_tls::generate(directory, 1..=overrides.nodes.unwrap_or(0) + SPARE_NODES)?;
             overrides.node_args.push(format!("--tls={}", directory.display()));
@@ -143,11 +139,7 @@ fn judge(Arguments { merge, scenario, output, size, system }: Arguments) -> Resu
     scenario.adjust(&overrides);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(RUNTIME_THREADS).enable_all().build()?;
-    let record = runtime.block_on(quillmark_bench::run(scenario, &system.into_setup()?))?;
-    if let early @ 1.. = COMPLETED_EARLY.load(Relaxed) {
-        eprintln!("{early} writes completed in three hops");
-    }
-    output.publish(record)
+    output.publish(runtime.block_on(quillmark_bench::run(scenario, &system.into_setup()?))?)
 }
 
 fn scenario_help() -> String {
@@ -176,7 +168,7 @@ impl System {
             against,
             data: self.data.unwrap_or_else(env::temp_dir),
             keep_data: self.keep_data,
-            client: Options { tls, three_hops: self.three_hops, ..Options::default() },
+            client: Options { tls, ..Options::default() },
             share: self.share.unwrap_or(Share::WHOLE),
             start_at: self.start_at,
         })

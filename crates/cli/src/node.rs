@@ -63,9 +63,6 @@ pub(crate) struct Flags {
     /// For testing: let admins slow or fail this node's syncs, and damage its copies
     #[arg(long)]
     allow_fault_injection: bool,
-    /// An experiment, not known to be safe under faults: let clients count a write's majority themselves
-    #[arg(long)]
-    three_hops: bool,
 }
 
 pub(crate) fn run(arguments: Arguments) -> ! {
@@ -90,7 +87,6 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
         sync_delay: flags.inject_fsync_delay,
         delete_delay: flags.inject_delete_delay,
         allow_fault_injection: flags.allow_fault_injection,
-        three_hops: flags.three_hops,
     })?;
     Ok(())
 }

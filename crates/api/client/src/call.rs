@@ -1,9 +1,6 @@
 //! One request, from its submission to its answer.
 
-use crate::{
-    majority::Majority,
-    wire::{self, Tagged},
-};
+use crate::wire::{self, Tagged};
 use bytes::Bytes;
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use std::time::Duration;
@@ -61,7 +58,6 @@ pub(crate) struct Call {
     pub(crate) hops: u8,
     /// Whether the latest refusal was BUSY.
     pub(crate) found_busy: bool,
-    pub(crate) majority: Majority,
     copies: u16,
     /// Copies that were sent and not definitely refused. Any of them may take effect.
     copies_in_doubt: u32,
@@ -90,7 +86,6 @@ impl Call {
             is_held: false,
             hops: 0,
             found_busy: false,
-            majority: Majority::default(),
             copies: 0,
             copies_in_doubt: 0,
             backoff: FIRST_BACKOFF,

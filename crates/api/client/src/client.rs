@@ -21,8 +21,6 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
 #[derive(Clone)]
 pub struct Client {
     lanes: Arc<[mpsc::UnboundedSender<Call>]>,
-    /// One for each lane, and 0 without three hops.
-    listeners: Arc<[u64]>,
     in_flight: Arc<Semaphore>,
     map: SharedMap,
     options: Arc<Options>,
@@ -39,12 +37,9 @@ impl Client {
         let seeds = seeds.into_iter().map(|seed| seed.to_string()).collect();
         let map = SharedMap::connect(seeds, &options).await?;
         let options = Arc::new(options);
-        let listener = |_| if options.three_hops { rand::random() } else { 0 };
-        let listeners: Arc<[u64]> = (0..options.connections_per_node).map(listener).collect();
-        let lane = |&listener| lane::spawn(map.clone(), options.clone(), listener);
+        let lane = |_| lane::spawn(map.clone(), options.clone());
         Ok(Client {
-            lanes: listeners.iter().map(lane).collect(),
-            listeners,
+            lanes: (0..options.connections_per_node).map(lane).collect(),
             in_flight: Arc::new(Semaphore::new(options.max_in_flight)),
             map,
             options,
@@ -203,9 +198,7 @@ impl Client {
             });
         }
         let group = self.map.load().group_of(&request.account);
-        let lane = (group % self.lanes.len() as u64) as usize;
-        request.listener = if request.writes() { self.listeners[lane] } else { 0 };
-        let lane = &self.lanes[lane];
+        let lane = &self.lanes[(group % self.lanes.len() as u64) as usize];
         if let Err(unsent) = lane.send(Call::new(request, group, time_left, permit, Box::new(done)))
         {
             unsent.0.give_up();

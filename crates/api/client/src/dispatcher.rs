@@ -1,7 +1,7 @@
 //! Where each call goes next, and when.
 
 use crate::{
-    COMPLETED_EARLY, Options,
+    Options,
     call::{Call, Flight, Tag},
     hints::Hints,
     link::{Closure, Event},
@@ -9,15 +9,9 @@ use crate::{
     refresh::SharedMap,
     windows::{Key, Windows},
 };
-use quillmark_proto::{Notice, Refusal, Reply, ReplyBatch, refusal::Reason, reply::Outcome};
+use quillmark_proto::{Refusal, Reply, ReplyBatch, refusal::Reason, reply::Outcome};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
-    mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// One pass over the open calls stands in for a timer on each.
@@ -88,13 +82,12 @@ impl Dispatcher {
     pub(crate) fn handle_event(&mut self, node: u32, event: Event, now: Instant) {
         match event {
             Event::Alive => self.links.heard_from(node),
-            Event::Replies(ReplyBatch { replies, windows, notices }) => {
+            Event::Replies(ReplyBatch { replies, windows }) => {
                 self.links.heard_from(node);
                 if self.options.follow_windows {
                     windows.iter().for_each(|&window| self.windows.set(node, window, now));
                 }
                 replies.into_iter().for_each(|reply| self.handle_reply(node, reply, now));
-                notices.into_iter().for_each(|notice| self.handle_notice(notice));
                 windows.iter().for_each(|window| self.send_held((node, window.group), now));
             }
             Event::Closed(closure) => self.handle_closure(node, &closure, now),
@@ -135,17 +128,6 @@ impl Dispatcher {
             self.handle_refusal(node, id, call, refusal, now);
         } else {
             self.calls.insert(id, call);
-        }
-    }
-
-    fn handle_notice(&mut self, notice: Notice) {
-        let id = Tag::from(notice.tag).call;
-        if let Some(reply) = self.calls.get_mut(&id).and_then(|call| call.majority.hear(notice))
-            && let Some(mut call) = self.calls.remove(&id)
-        {
-            COMPLETED_EARLY.fetch_add(1, Relaxed);
-            self.return_credit(&mut call);
-            call.answer(reply);
         }
     }
 
@@ -286,10 +268,6 @@ impl Dispatcher {
     fn choose(&mut self, group: u64, route: Route, now: Instant) -> Option<u32> {
         let map = self.map.load();
         let nodes = map.nodes_of(group);
-        if self.options.three_hops {
-            // Followers can only tell a client that has connected to them.
-            nodes.iter().for_each(|&node| _ = self.links.usable(node, &map, now));
-        }
         let (hint, skipped) = match route {
             Route::Leader => (self.hints.get(group), 0),
             Route::After(node) => {

@@ -60,14 +60,13 @@ impl Link {
         node: u32,
         address: String,
         options: Arc<Options>,
-        listener: u64,
         events: mpsc::Sender<(u32, Event)>,
     ) -> Link {
         let (requests, queued) = mpsc::channel(options.max_in_flight);
         let (probes, wanted) = mpsc::channel(1);
         tokio::spawn(async move {
             let reporter = Reporter { node, events };
-            let Err(closure) = run(&address, &options, listener, queued, wanted, &reporter).await;
+            let Err(closure) = run(&address, &options, queued, wanted, &reporter).await;
             reporter.report(Event::Closed(closure)).await;
         });
         Link { requests, probes }
@@ -99,14 +98,13 @@ impl Reporter {
 async fn run(
     address: &str,
     options: &Options,
-    listener: u64,
     queued: mpsc::Receiver<Tagged>,
     mut probes: mpsc::Receiver<()>,
     reporter: &Reporter,
 ) -> Result<std::convert::Infallible, Closure> {
     let node = NodeConnection::open(address, options.tls.as_ref()).await;
     let node = node.map_err(|_| Closure::Unreachable)?;
-    let opened = time::timeout(TIMEOUT, node.pipeline(listener, batches(queued))).await?;
+    let opened = time::timeout(TIMEOUT, node.pipeline(batches(queued))).await?;
     let mut replies = opened.map_err(refused)?;
     reporter.report(Event::Alive).await;
 

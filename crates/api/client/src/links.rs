@@ -29,17 +29,12 @@ enum State {
 pub(crate) struct Links {
     nodes: FxHashMap<u32, State>,
     options: Arc<Options>,
-    listener: u64,
     events: mpsc::Sender<(u32, Event)>,
 }
 
 impl Links {
-    pub(crate) fn new(
-        options: Arc<Options>,
-        listener: u64,
-        events: mpsc::Sender<(u32, Event)>,
-    ) -> Links {
-        Links { nodes: FxHashMap::default(), options, listener, events }
+    pub(crate) fn new(options: Arc<Options>, events: mpsc::Sender<(u32, Event)>) -> Links {
+        Links { nodes: FxHashMap::default(), options, events }
     }
 
     /// Whether `node` should get requests now. Asking is what connects to it, and reconnects.
@@ -51,13 +46,7 @@ impl Links {
             None => true,
         };
         let Some(address) = map.address_of(node) else { return false };
-        let link = Link::open(
-            node,
-            address.to_owned(),
-            self.options.clone(),
-            self.listener,
-            self.events.clone(),
-        );
+        let link = Link::open(node, address.to_owned(), self.options.clone(), self.events.clone());
         let state = match first_use {
             true => State::Trusted { link, unanswered_sweeps: 0 },
             false => State::Doubted(link),

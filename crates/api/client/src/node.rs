@@ -3,7 +3,7 @@
 use crate::wire::Batch;
 use futures::Stream;
 use quillmark_proto::{
-    LISTENER_HEADER, ReplyBatch, accounts_client::AccountsClient, admin_client::AdminClient,
+    ReplyBatch, accounts_client::AccountsClient, admin_client::AdminClient,
     archive_client::ArchiveClient, cluster_client::ClusterClient, ledger_client::LedgerClient,
 };
 use std::{error::Error, iter, time::Duration};
@@ -74,17 +74,12 @@ impl NodeConnection {
     /// `Pipeline`, for requests that are already encoded.
     pub(crate) async fn pipeline(
         &self,
-        listener: u64,
         batches: impl Stream<Item = Batch> + Send + 'static,
     ) -> Result<Streaming<ReplyBatch>, Status> {
         let mut grpc = Grpc::new(self.channel.clone());
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let path = PathAndQuery::from_static("/quillmark.v1.Ledger/Pipeline");
-        let mut request = tonic::Request::new(batches);
-        if listener != 0 {
-            request.metadata_mut().insert(LISTENER_HEADER, listener.into());
-        }
-        let call = grpc.streaming(request, path, ProstCodec::default());
+        let call = grpc.streaming(tonic::Request::new(batches), path, ProstCodec::default());
         Ok(call.await?.into_inner())
     }
 

@@ -17,8 +17,6 @@ pub struct Options {
     /// Whether to keep to the windows that nodes give for busy groups. Requests beyond one wait
     /// here, or without `retry_busy` are refused here. Turn it off only to test a node.
     pub follow_windows: bool,
-    /// An experiment: complete a write as soon as a majority of its replicas say that they have synced it.
-    pub three_hops: bool,
     /// Credentials for mutual TLS. Without them, connections are plain.
     pub tls: Option<ClientTlsConfig>,
 }
@@ -31,7 +29,6 @@ impl Default for Options {
             max_in_flight: 65_536,
             retry_busy: true,
             follow_windows: true,
-            three_hops: false,
             tls: None,
         }
     }

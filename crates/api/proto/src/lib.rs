@@ -28,6 +28,3 @@ pub fn group_of(account: &[u8], groups: u64) -> u64 {
 pub fn unix_micros() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
-
-/// The header in which a `Pipeline` stream names its listener.
-pub const LISTENER_HEADER: &str = "quillmark-listener";

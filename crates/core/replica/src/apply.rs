@@ -127,27 +127,6 @@ impl Applier {
         }
     }
 
-    /// What `batch` would return as the entry at `index`, or nothing unless that is the next entry and
-    /// needs only memory. It changes nothing.
-    pub fn rehearse(
-        &self,
-        group: GroupId,
-        index: u64,
-        batch: &Batch,
-        data: &dyn Data,
-    ) -> Vec<Reply> {
-        let (mut replies, mut cache) = (Vec::new(), Cache::default());
-        let is_next =
-            |applied: &&Applied| applied.position.index + 1 == index && !self.is_condemned;
-        if let Some(applied) = self.applied.as_deref().filter(is_next) {
-            let mut ledger = open(group, applied, data, &mut cache);
-            if ledger.prefetch(&batch.requests) {
-                ledger.apply(batch, |reply| replies.push(reply));
-            }
-        }
-        if data.is_unreadable(group) { Vec::new() } else { replies }
-    }
-
     /// Runs `task` if it is an entry or reads that need only memory, and otherwise gives it back.
     pub fn run_if_cached<T>(
         &mut self,

@@ -25,4 +25,4 @@ pub use replica::{Replica, redirect};
 pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};
 pub use status::{Role, Status};
-pub use turn::{Effects, Input, LogWrite, Proposed, Revival, Turn};
+pub use turn::{Effects, Input, LogWrite, Revival, Turn};

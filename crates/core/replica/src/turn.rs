@@ -1,10 +1,9 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{Budget, Delivery, Snapshot, SpoolTask, Task};
-use quillmark_ledger::Batch;
 use quillmark_model::{
-    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, Position, ReplicaId, Replicas,
-    Urgency, World,
+    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
+    World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 
@@ -54,15 +53,6 @@ pub struct LogWrite {
     pub then_send: Vec<Envelope>,
 }
 
-/// An entry that a listener awaits, and that follows only committed ones.
-#[allow(missing_docs)]
-pub struct Proposed {
-    pub group: GroupId,
-    pub position: Position,
-    pub batch: Batch,
-    pub voters: Replicas,
-}
-
 /// What turns ask for. The caller empties it when it likes.
 pub struct Effects<T> {
     /// To send now.
@@ -73,8 +63,6 @@ pub struct Effects<T> {
     pub tasks: Vec<(GroupId, Task<T>)>,
     /// For the spool, in order.
     pub spool_tasks: Vec<(GroupId, SpoolTask)>,
-    /// Entries whose results may be foretold.
-    pub proposed: Vec<Proposed>,
     /// Requests that end here.
     pub replies: Vec<(T, Reply)>,
     /// Moves that are done, by the map version that wanted them.
@@ -98,7 +86,6 @@ impl<T> Default for Effects<T> {
             writes: Vec::new(),
             tasks: Vec::new(),
             spool_tasks: Vec::new(),
-            proposed: Vec::new(),
             replies: Vec::new(),
             sealed: Vec::new(),
             obstructed: Vec::new(),

@@ -7,7 +7,7 @@ use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Input, Outcome, Task};
 
 /// A task that costs more is never run by a worker, where it would hold up the rest of the batch.
-pub(crate) const MAX_SMALL_TASK_COST: usize = 2 << 10;
+const MAX_SMALL_TASK_COST: usize = 2 << 10;
 
 /// Runs a group's tasks, and waits whenever `data` does. Returns the bytes that its replies cost.
 pub fn apply<I: Io>(

@@ -1,6 +1,6 @@
 //! What the wiring needs from the process that runs it.
 
-use crate::{Addressed, Job, Waiter};
+use crate::{Job, Waiter};
 use quillmark_coordinator::{Event, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
@@ -34,14 +34,6 @@ pub trait Io {
 
     /// Answers clients.
     fn reply(&self, replies: impl IntoIterator<Item = (Self::Ticket, Reply)>);
-
-    /// Whether clients may count majorities themselves.
-    fn has_three_hops(&self) -> bool {
-        false
-    }
-
-    /// Sends notices to clients, where they may be lost.
-    fn notify(&self, _notices: Vec<Addressed>) {}
 
     /// Puts inputs in replicas' mailboxes. Returns how many were shed.
     fn post(&self, mail: impl IntoIterator<Item = Mail<Input<Waiter<Self::Ticket>>>>) -> u64;

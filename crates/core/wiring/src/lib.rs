@@ -25,7 +25,6 @@ mod peers;
 mod replicas;
 pub mod snapshots;
 pub mod spool;
-mod three_hops;
 mod waiting;
 
 pub use appliers::apply;
@@ -35,5 +34,4 @@ pub use io::{Handling, Io, Mail};
 pub use log::synced;
 pub use peers::receive;
 pub use replicas::{flush, take_turn};
-pub use three_hops::Addressed;
 pub use waiting::{AfterSync, Job, Waiter, Write};

@@ -6,10 +6,10 @@ use quillmark_model::{Body, Envelope, GroupId, Urgency};
 use quillmark_replica::Input;
 
 /// These jobs are durable. Those of one group, and all values, must come in the order written.
-pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
+pub fn synced(io: &impl Io, done: Vec<AfterSync>) {
     // Before any message goes, so that no answer to one can overtake this.
     io.post(done.iter().filter_map(|waiting| match waiting {
-        AfterSync::Replica { group, then_send, urgency, .. } => {
+        AfterSync::Replica { group, then_send, urgency } => {
             Some(persisted(*group, then_send, *urgency))
         }
         AfterSync::Coordinator(_) => None,
@@ -18,18 +18,6 @@ pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
         if let AfterSync::Coordinator(token) = waiting {
             io.tell(Event::Stored(*token));
         }
-    }
-    if let Some(view) = io.view().filter(|_| io.has_three_hops()) {
-        let mut notices = Vec::new();
-        for waiting in &mut done {
-            // What may not be acknowledged to a fenced leader may not be to its client either.
-            if let AfterSync::Replica { then_send, then_notify, .. } = waiting
-                && !then_send.iter().any(|envelope| view.is_out_of_bounds(envelope.to))
-            {
-                notices.append(then_notify);
-            }
-        }
-        io.notify(notices);
     }
     let messages = done.into_iter().filter_map(|waiting| match waiting {
         AfterSync::Replica { then_send, urgency, .. } => {

@@ -2,7 +2,6 @@
 
 use crate::{
     AfterSync, Io, Job, Waiter, Write, appliers::run_small_tasks, clients::reply, peers::send,
-    three_hops,
 };
 use quillmark_coordinator::Event;
 use quillmark_model::{GroupId, Moment};
@@ -28,7 +27,7 @@ pub fn take_turn<I: Io>(
 /// Passes on the effects of any number of turns. Only their counters are left, for the caller.
 pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     if !effects.writes.is_empty() {
-        io.write(effects.writes.drain(..).map(|write| job(io, write)));
+        io.write(effects.writes.drain(..).map(job));
     }
     if !effects.messages.is_empty() {
         send(io, effects.messages.drain(..));
@@ -38,9 +37,6 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     reply(io, effects.replies.drain(..));
     if !tasks.is_empty() {
         io.post_tasks(tasks);
-    }
-    if !effects.proposed.is_empty() {
-        three_hops::foretell(io, effects.proposed.drain(..));
     }
     if !effects.spool_tasks.is_empty() {
         io.spool(effects.spool_tasks.drain(..));
@@ -56,9 +52,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     }
 }
 
-fn job(io: &impl Io, LogWrite { group, record, urgency, then_send }: LogWrite) -> Job {
-    let then_notify =
-        if io.has_three_hops() { three_hops::once_synced(&record) } else { Vec::new() };
-    let then = AfterSync::Replica { group, then_send, then_notify, urgency };
+fn job(LogWrite { group, record, urgency, then_send }: LogWrite) -> Job {
+    let then = AfterSync::Replica { group, then_send, urgency };
     Job { write: Write::Record(group, record), urgency, then }
 }

@@ -1,6 +1,5 @@
 //! What is handed to a queue, and who waits for it.
 
-use crate::Addressed;
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
 
@@ -31,11 +30,6 @@ pub enum Write {
 /// Who waits for a write to the log.
 #[allow(missing_docs)]
 pub enum AfterSync {
-    Replica {
-        group: GroupId,
-        then_send: Vec<Envelope>,
-        then_notify: Vec<Addressed>,
-        urgency: Urgency,
-    },
+    Replica { group: GroupId, then_send: Vec<Envelope>, urgency: Urgency },
     Coordinator(u64),
 }

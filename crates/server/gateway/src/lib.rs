@@ -25,7 +25,7 @@ mod shared;
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, Pieces, Removals};
 pub use options::Options;
-pub use replies::{listeners::Listeners, ticket::Ticket};
+pub use replies::ticket::Ticket;
 
 use admin::AdminService;
 use monitoring::health::Readiness;

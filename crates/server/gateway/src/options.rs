@@ -22,8 +22,6 @@ pub struct Options {
     pub runtimes: Vec<Handle>,
     /// The runtime of the thread that runs quiet groups. Light streams of requests are served there.
     pub poller: Option<Handle>,
-    /// Where streams that take notices are entered.
-    pub listeners: crate::Listeners,
 }
 
 impl Default for Options {
@@ -36,7 +34,6 @@ impl Default for Options {
             stall_timeout: Duration::from_secs(20),
             runtimes: Vec::new(),
             poller: None,
-            listeners: Default::default(),
         }
     }
 }

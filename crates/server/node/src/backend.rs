@@ -20,10 +20,7 @@ impl Backend for Front {
     fn submit(&self, batch: Vec<Admitted>) {
         // The ticket keeps the tag, so it need not take room in the log.
         let untagged = |Admitted { group, request, ticket }| {
-            let is_awaited = self.0.settings.three_hops && request.listener != 0 && !ticket.hot();
-            let request =
-                if is_awaited { request } else { Request { tag: 0, listener: 0, ..request } };
-            (group, request, Waiter::Client(ticket))
+            (group, Request { tag: 0, ..request }, Waiter::Client(ticket))
         };
         quillmark_wiring::submit(&*self.0, batch.into_iter().map(untagged));
     }

@@ -64,7 +64,6 @@ struct Node {
     spool: Spool,
     transport: Transport,
     gate: Arc<Gate>,
-    listeners: quillmark_gateway::Listeners,
     snapshots: snapshots::Snapshots,
     archive: quillmark_backup::Server,
     control: control::Control,

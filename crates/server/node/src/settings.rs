@@ -36,8 +36,6 @@ pub struct Settings {
     pub delete_delay: Duration,
     /// Whether admins may inject faults at run time.
     pub allow_fault_injection: bool,
-    /// Whether clients that ask may complete a write in three hops. It is an experiment.
-    pub three_hops: bool,
 }
 
 impl Settings {

@@ -91,7 +91,6 @@ pub fn run(settings: Settings) -> Result<(), Error> {
             credits: node.settings.shares().requests(),
             runtimes,
             poller: Some(poller),
-            listeners: node.listeners.clone(),
             ..Default::default()
         };
         let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
@@ -146,7 +145,6 @@ fn assemble(
         unloaded: groups.into_iter().collect(),
         loaded: false.into(),
         watches: Default::default(),
-        listeners: Default::default(),
         replicas: Mailboxes::new(Config { expected_groups, ..Config::default() }),
         wakeup: Default::default(),
         appliers: Appliers::new(Config { expected_groups, ..Config::blocking() }),

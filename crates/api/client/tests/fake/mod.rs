@@ -80,7 +80,7 @@ impl FakeNode {
             let (tag, version) = (request.tag, self.id.into());
             replies.push(Reply { tag, version, outcome: Some(outcome) });
         }
-        Ok((!replies.is_empty()).then_some(ReplyBatch { replies, windows, notices: Vec::new() }))
+        Ok((!replies.is_empty()).then_some(ReplyBatch { replies, windows }))
     }
 }
 

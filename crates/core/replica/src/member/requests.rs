@@ -4,7 +4,7 @@
 //! cannot: if it must be given up, its outcome is unknown.
 
 use super::pace::Pace;
-use crate::{Proposed, Task, Turn, consensus::Consensus};
+use crate::{Task, Turn, consensus::Consensus};
 use prost::Message;
 use quillmark_ledger::Batch;
 use quillmark_model::{Moment, NodeId, Position};
@@ -40,8 +40,6 @@ struct Proposal<T> {
     position: Position,
     deadlines: Vec<u64>,
     tickets: Vec<Option<T>>,
-    /// Whether a client may know that it is committed before this leader does.
-    is_foretold: bool,
 }
 
 struct Round<T> {
@@ -49,8 +47,6 @@ struct Round<T> {
     number: u64,
     /// Known once a quorum has confirmed the round.
     index: Option<u64>,
-    /// The last entry whose result had been foretold when it began.
-    foretold: u64,
     reads: Vec<(Request, T)>,
 }
 
@@ -120,7 +116,7 @@ impl<T> Requests<T> {
             if request.writes() { &mut writes } else { &mut reads }.push((request, ticket));
         }
         if !writes.is_empty() {
-            self.propose(writes, consensus, turn);
+            self.propose(writes, consensus, turn.unix_micros);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, bytes, turn.now);
             }
@@ -128,10 +124,8 @@ impl<T> Requests<T> {
         if !reads.is_empty() {
             *round += 1;
             consensus.confirm(*round);
-            let foretold = self.proposals.iter().rfind(|proposal| proposal.is_foretold);
             self.rounds.push_back(Round {
                 term: consensus.term(),
-                foretold: foretold.map_or(0, |proposal| proposal.position.index),
                 number: *round,
                 index: None,
                 reads,
@@ -151,27 +145,16 @@ impl<T> Requests<T> {
         self.bulk_at
     }
 
-    fn propose(
-        &mut self,
-        writes: Vec<(Request, T)>,
-        consensus: &mut Consensus,
-        turn: &mut Turn<'_, T>,
-    ) {
+    fn propose(&mut self, writes: Vec<(Request, T)>, consensus: &mut Consensus, unix_micros: u64) {
         let (requests, tickets): (Vec<_>, _) =
             writes.into_iter().map(|(request, ticket)| (request, Some(ticket))).unzip();
         let deadlines = requests.iter().map(|request| request.deadline_unix_micros).collect();
-        let batch = Batch { unix_micros: turn.unix_micros, requests };
-        let index = consensus.propose(batch.to_bytes());
-        let (position, membership) =
-            (Position { index, term: consensus.term() }, consensus.membership());
-        let is_foretold = batch.requests.iter().any(|request| request.listener != 0)
-            && index == consensus.handed() + 1
-            && membership.outgoing.is_empty();
-        if is_foretold {
-            let (group, voters) = (turn.group, membership.voters.clone());
-            turn.effects.proposed.push(Proposed { group, position, batch, voters });
-        }
-        self.proposals.push_back(Proposal { position, deadlines, tickets, is_foretold });
+        let index = consensus.propose(Batch { unix_micros, requests }.to_bytes());
+        self.proposals.push_back(Proposal {
+            position: Position { index, term: consensus.term() },
+            deadlines,
+            tickets,
+        });
     }
 
     /// Those who wait for a committed entry. Its term tells it from another leader's at that index.
@@ -187,7 +170,7 @@ impl<T> Requests<T> {
             if let Some(round) =
                 self.rounds.iter_mut().find(|round| (round.term, round.number) == (term, number))
             {
-                round.index = Some(index.max(round.foretold));
+                round.index = Some(index);
             }
         }
         while let Some(round) =

@@ -156,7 +156,6 @@ impl Ledger for StandIn {
         let this = self.clone();
         let replies = call.into_inner().map(move |batch| {
             Ok(ReplyBatch {
-                notices: Vec::new(),
                 replies: batch?.requests.into_iter().map(|it| this.answer(it)).collect(),
                 windows: Vec::new(),
             })

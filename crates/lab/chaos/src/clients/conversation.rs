@@ -48,7 +48,6 @@ pub(crate) async fn converse(run: &Run, plan: Plan) -> Record {
     let (number, Plan { account, action, .. }) = (run.next_number(), plan);
     let id = [run.names.run.to_be_bytes(), number.to_be_bytes()].concat();
     let request = Request {
-        listener: 0,
         tag: 0,
         account: run.names.of(account),
         ops: wire::operations(number, action),

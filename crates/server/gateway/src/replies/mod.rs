@@ -1,6 +1,5 @@
 //! A reply's way out.
 
 pub(crate) mod answer;
-pub(crate) mod listeners;
 pub(crate) mod queue;
 pub(crate) mod ticket;

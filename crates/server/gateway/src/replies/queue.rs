@@ -10,7 +10,7 @@ use crate::{
 use parking_lot::Mutex;
 use prost::Message;
 use quillmark_proto::{
-    GroupWindow, Notice, Refusal, Reply, ReplyBatch, limits::BATCH_BYTES, refusal::Reason,
+    GroupWindow, Refusal, Reply, ReplyBatch, limits::BATCH_BYTES, refusal::Reason,
 };
 use quillmark_telemetry::Gauge;
 use rustc_hash::FxHashMap;
@@ -32,8 +32,6 @@ const SMALL_REPLY_BYTES: usize = 1 << 10;
 const FULL_BATCH_BYTES: usize = 64 << 10;
 /// An empty queue keeps room for this many replies, whatever it once held.
 const IDLE_CAPACITY: usize = 256;
-/// More are dropped, and their writes take four hops.
-const MAX_NOTICES: usize = 512;
 
 pub(crate) struct ReplyQueue {
     shared: Arc<Shared>,
@@ -47,7 +45,6 @@ struct Contents {
     queues: [VecDeque<(Answer, usize)>; 2],
     /// The memory that they take.
     bytes: usize,
-    notices: Vec<Notice>,
     /// The same for the whole node.
     node_bytes: Gauge,
     /// Since when some have waited without any leaving.
@@ -86,13 +83,6 @@ impl ReplyQueue {
         self.change(|contents| self.queue(contents, answers));
     }
 
-    pub(crate) fn notify(&self, notices: Vec<Notice>) {
-        self.change(|contents| {
-            contents.notices.extend(notices);
-            contents.notices.truncate(MAX_NOTICES);
-        });
-    }
-
     /// Ends the stream this way, once everything has been answered.
     pub(crate) fn finish(&self, end: Result<(), Status>) {
         self.change(|contents| contents.end = Some(end));
@@ -119,8 +109,7 @@ impl ReplyQueue {
         }
         let was_full = contents.bytes > PAUSE_BYTES;
         let answers = contents.take_batch();
-        let notices = std::mem::take(&mut contents.notices);
-        if answers.is_empty() && notices.is_empty() {
+        if answers.is_empty() {
             if contents.expected == 0
                 && let Some(end) = &mut contents.end
             {
@@ -137,7 +126,7 @@ impl ReplyQueue {
         }
         let windows = latest_windows(&answers);
         let replies = answers.into_iter().map(|answer| answer.depart(&self.shared.telemetry, now));
-        Poll::Ready(Some(Ok(ReplyBatch { replies: replies.collect(), windows, notices })))
+        Poll::Ready(Some(Ok(ReplyBatch { replies: replies.collect(), windows })))
     }
 
     fn queue(&self, contents: &mut Contents, answers: &mut Vec<Answer>) {

@@ -16,7 +16,7 @@ use crate::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use quillmark_proto::{
-    LISTENER_HEADER, Refusal, ReplyBatch,
+    Refusal, ReplyBatch,
     limits::{BATCH_BYTES, Invalid},
     unix_micros,
 };
@@ -40,10 +40,6 @@ pub(crate) fn open<B: Backend>(
         return Err(ledger.shared.refuse(Refusal { message, ..Refusal::busy(1_000_000) }));
     };
     let replies = Arc::new(ReplyQueue::new(ledger.shared.clone()));
-    let listener = call.metadata().get(LISTENER_HEADER);
-    if let Some(listener) = listener.and_then(|it| it.to_str().ok()?.parse().ok()) {
-        ledger.listeners.add(listener, &replies);
-    }
     let seat: Seat = call.extensions().get().cloned().expect("the listener names the seat");
     let reader = Reader {
         caller: Caller::of(&call).clone(),

@@ -1,6 +1,6 @@
 //! What the calls of the `Ledger` service share.
 
-use crate::{Backend, Listeners, Options, peers::Peers, shared::Shared};
+use crate::{Backend, Options, peers::Peers, shared::Shared};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -13,7 +13,6 @@ pub(crate) struct LedgerService<B> {
     /// Bytes, for calls that are looking for a leader and so hold no credits.
     pub(crate) redirecting: Semaphore,
     pub(crate) closing: CancellationToken,
-    pub(crate) listeners: Listeners,
 }
 
 impl<B: Backend> LedgerService<B> {
@@ -31,7 +30,6 @@ impl<B: Backend> LedgerService<B> {
             pipelines: Arc::new(Semaphore::new(options.pipelines)),
             redirecting: Semaphore::new(options.credits.node_bytes as usize),
             closing,
-            listeners: options.listeners.clone(),
         }
     }
 }

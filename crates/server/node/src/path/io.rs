@@ -13,7 +13,7 @@ use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_scheduler::{Haste, Router};
 use quillmark_store as store;
-use quillmark_wiring::{Addressed, Handling, Io, Job, Mail, Write};
+use quillmark_wiring::{Handling, Io, Job, Mail, Write};
 use std::{ops::Deref, sync::Arc};
 
 /// About as many lines of memory as a processor can fetch at once.
@@ -60,14 +60,6 @@ impl Io for Node {
 
     fn reply(&self, replies: impl IntoIterator<Item = (Ticket, Reply)>) {
         Ticket::reply_all(replies);
-    }
-
-    fn has_three_hops(&self) -> bool {
-        self.settings.three_hops
-    }
-
-    fn notify(&self, notices: Vec<Addressed>) {
-        self.listeners.notify(notices);
     }
 
     fn post(&self, mail: impl IntoIterator<Item = Mail<Input<Waiter>>>) -> u64 {

@@ -104,7 +104,6 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Batch {
     }
     let put = Op::put(key, noise(random, arguments.value_bytes));
     let request = Request {
-        listener: 0,
         tag: 0,
         account: account(group, number),
         ops: vec![check, put, Op::add("balance", 1, None)],
