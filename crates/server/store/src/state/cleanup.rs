@@ -7,8 +7,8 @@
 use super::{
     Key, READ, Records, State,
     compaction::{File, MIN_BYTES_PER_SECOND, Speed},
-    keys::{Table, number_in, number_of},
-    unfinished::Progress,
+    garbage::{Garbage, Reason},
+    keys::{Table, number_in},
 };
 use crate::{
     OpenError,
@@ -17,7 +17,6 @@ use crate::{
 };
 use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId};
-use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, VecDeque},
@@ -41,23 +40,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A purge aims to take this long, within the limits on its pace.
 const PURGE_SECONDS: f64 = 70.0;
 const MAX_BYTES_PER_SECOND: f64 = 200e6;
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Reason {
-    /// Its replica was removed.
-    Removed,
-    /// It was never installed, or a snapshot has replaced it.
-    Unused,
-    /// It is still arriving, and is not garbage yet. None of it has been purged.
-    Unfinished(Progress),
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Garbage {
-    pub(super) group: GroupId,
-    pub(super) copy: CopyId,
-    pub(super) reason: Reason,
-}
 
 #[derive(Default)]
 pub(super) struct Cleanup {
@@ -232,12 +214,6 @@ impl State {
 fn coverage(file: &File, numbers: &BTreeSet<u64>) -> f64 {
     let [first, last] = [&file.first, &file.last].map(|key| number_in(key).expect("it holds data"));
     numbers.range(first..=last).count() as f64 / (last - first + 1) as f64
-}
-
-impl Garbage {
-    fn number(&self) -> u64 {
-        number_of(self.group, self.copy)
-    }
 }
 
 impl Pin {

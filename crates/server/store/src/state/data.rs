@@ -1,9 +1,8 @@
 //! The state store as replicas use it.
 
 use super::{
-    Current, Key, READ, State,
-    cleanup::{Garbage, Reason},
-    deletion,
+    Current, Key, READ, State, deletion,
+    garbage::{Garbage, Reason},
     keys::{self, Table},
     merge::Direction,
 };

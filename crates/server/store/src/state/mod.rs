@@ -3,6 +3,8 @@
 //! Writes go to the `buffer`. The `flusher` turns all those made before one moment into sorted
 //! files, which RocksDB takes in as one step, so a crash keeps a prefix of the writes. Incoming
 //! copies become files too (`staging`). `compaction` merges files, and `cleanup` purges them.
+//!
+//! Each part keeps its data in a field of [`State`], and adds its methods to that type in its own file.
 
 mod agreement;
 mod appointments;
@@ -15,6 +17,7 @@ mod compaction;
 mod damage;
 mod data;
 mod flusher;
+mod garbage;
 mod ingest;
 mod keys;
 mod merge;
@@ -31,10 +34,10 @@ mod unfinished;
 mod window;
 
 pub use chunk::ChunkBuilder;
+pub use garbage::Origin;
 pub(crate) use keys::{Key, Records};
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
-pub use unfinished::Origin;
 
 use crate::{
     OpenError, Options, Room, directory::Directory, error::OrFatal, files, room::RoomWatch,
@@ -43,11 +46,12 @@ use appointments::Appointments;
 use balances::Balances;
 use buffer::{Buffer, Stripe};
 use caching::Caching;
-use cleanup::{Cleanup, Garbage};
+use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
 use damage::Damage;
 use dashmap::DashMap;
 use flusher::Flusher;
+use garbage::Garbage;
 use keys::COPY_PREFIX_BYTES;
 use quillmark_model::{Applied, Data, GroupId, ReplicaId, section};
 use reclaimer::Reclaimer;

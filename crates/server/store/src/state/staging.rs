@@ -2,12 +2,10 @@
 //! go straight to the bottom level. Small copies share files, and a large one has many.
 
 use super::{
-    Key, State, chunk,
-    cleanup::{Garbage, Reason},
-    encode,
+    Key, State, chunk, encode,
+    garbage::{Garbage, Origin, Progress, Reason},
     ingest::Ingestion,
     keys::Table,
-    unfinished::{Origin, Progress},
 };
 use crate::{
     BadChunk,

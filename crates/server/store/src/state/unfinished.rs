@@ -2,32 +2,13 @@
 
 use super::{
     Key, Staging, State,
-    cleanup::{Garbage, Reason},
+    garbage::{Garbage, Progress, Reason},
 };
-use quillmark_model::{BootId, CopyId, GroupId, Position, ReplicaId};
-use serde::{Deserialize, Serialize};
+use quillmark_model::{CopyId, GroupId};
 use std::{mem, time::Duration};
 
 /// A crash loses about this much of a transfer.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Tells one snapshot from every other of its group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    /// The replica that it is for.
-    pub to: ReplicaId,
-    /// The sender's boot.
-    pub boot: BootId,
-    /// The last entry that it includes.
-    pub position: Position,
-}
-
-/// How much of a snapshot the disk is sure to hold. It may hold more.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Progress {
-    pub(super) origin: Origin,
-    pub(super) last_key: Vec<u8>,
-}
 
 impl State {
     /// The resumable copies that the last boot was receiving. Dropping one discards it.

@@ -1,0 +1,46 @@
+//! The record that lists a copy which is not, or is no longer, its group's current one.
+
+use super::keys::number_of;
+use quillmark_model::{BootId, CopyId, GroupId, Position, ReplicaId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Reason {
+    /// Its replica was removed.
+    Removed,
+    /// It was never installed, or a snapshot has replaced it.
+    Unused,
+    /// It is still arriving, and is not garbage yet. None of it has been purged.
+    Unfinished(Progress),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Garbage {
+    pub(super) group: GroupId,
+    pub(super) copy: CopyId,
+    pub(super) reason: Reason,
+}
+
+impl Garbage {
+    pub(super) fn number(&self) -> u64 {
+        number_of(self.group, self.copy)
+    }
+}
+
+/// Tells one snapshot from every other of its group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The replica that it is for.
+    pub to: ReplicaId,
+    /// The sender's boot.
+    pub boot: BootId,
+    /// The last entry that it includes.
+    pub position: Position,
+}
+
+/// How much of a snapshot the disk is sure to hold. It may hold more.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub(super) origin: Origin,
+    pub(super) last_key: Vec<u8>,
+}
