@@ -1,12 +1,38 @@
 # Against etcd
 
-**Status:** measured on both versions. Quiet writes alone have a p99 of about 2 ms, and over 40 on etcd. Beside five hot groups ours is 3 to 4 ms.
-etcd's was over 120 when the client held its hot load back, and most of its quiet writes missed their deadline when the client did not.
+**Status:** measured on both versions. Quiet writes alone have a p99 of about 2 ms, and 6.5 to 45 on etcd. Beside five hot groups ours is 3 to 4 ms.
+With [a careful client](#a-careful-client), etcd's is 17 to 49 ms there, depending on its version and settings.
 
 etcd puts every key in one Raft group, so a quiet write queues behind the hot ones. How much does that cost?
 
     quillmark bench versus
     quillmark bench versus --against etcd
+
+## A careful client
+
+**Batching, a limit on the hot load and a lazier garbage collector cut etcd 3.4's quiet p99 beside the hot load from over 120 ms to 23.** The benchmark now does all three.
+
+- Each connection has one transaction in flight, and puts the postings that gather meanwhile into the next, up to etcd's limit of 128 operations.
+  That is what Quillmark's own client does, and it took etcd's CPU for a calm posting from 1.8 ms to about 0.7.
+- The hot load has connections of its own, and at most 32 requests open over all of them. The client refuses the rest as busy.
+- `GOGC=800` makes Go collect garbage an eighth as often.
+
+These are single short runs, on 26 cores with builds on the other six, so small differences mean nothing ([all runs](../../docs/data/etcd-tuning.csv)).
+
+| etcd | Transactions in flight | Hot requests open | `GOGC` | Calm p99, ms | Hot p99 | Hot postings/s |
+|---|---|---|---|---|---|---|
+| 3.4.23 | 8 | 32 | 100 | 45 | 49 | 4,900 |
+| | 2 | 32 | 100 | 26 | 39 | 5,300 |
+| | 1 | 32 | 100 | 19 | 28 | 5,000 |
+| | **1** | **32** | **800** | 18 | 23 | 5,000 |
+| 3.5.1 | 8 | 32 | 100 | 14 | 23 | 7,800 |
+| | 2 | 8 | 100 | 19 | 17 | 2,400 |
+| | 2 | 32 | 100 | 18 | 31 | 5,900 |
+| | 2 | 512 | 100 | 14 | 35 | 13,700 |
+| | 2 | 32 | 800 | 6.5 | 33 | 6,200 |
+
+No limit gives etcd both a quiet p99 under 10 ms and a hot rate like ours, though 3.5.1 held the 10 ms in one calm run. The sections below are from before this client,
+when each posting was a transaction of its own.
 
 ## Version 0.2
 
@@ -19,7 +45,7 @@ The two alternated on one 32-core EPYC VM, with Quillmark at 4530426 and etcd 3.
 
 **etcd's hot latency here is not comparable with the older runs, and is harsher on it.** The client's limit of 64 open requests is for each account. In version 0.1
 a hot group was one account, and now its load is spread over many, so the limit lets in far more than etcd can answer: over 40,000 hot requests a second ran out of time.
-This was noticed only after the runs. A limit for each group would restore the old comparison, and has not been run. The calm figures are not affected.
+This was noticed only after the runs. The calm figures are not affected by it.
 
 ## Version 0.1
 
@@ -53,7 +79,7 @@ Later, at 10f646c, the two did alternate on one VM, with etcd tuned:
 Alternating once more, at 04462ef, quiet p99 beside the hot load was 2.9, 2.9 and 3.0 ms, against etcd's 145, 129 and 180.
 At af761bf it was 2.9, 2.9 and 2.7, against 135, 197 and 130.
 
-## How etcd is set up
+## How etcd was set up
 
 - *As advised:* default timeouts, as its tuning guide says for a local network; an 8 GiB quota; hourly compaction.
   The guide's disk and network priorities are not set, since nothing else uses the disk and the network is loopback.
@@ -62,7 +88,7 @@ At af761bf it was 2.9, 2.9 and 2.7, against 135, 197 and 130.
   writes that the backend has not yet committed. We did not profile it, or try other values.
 - A posting is one transaction, sent straight to the leader. etcd cannot add, so the balance is a key's version,
   which spares it a read and a retry. It keeps no request ids.
-- The client holds each hot account to 64 open requests, since etcd has no such limit. The quiet latency beside hot
+- The client held each hot account to 64 open requests, since etcd has no such limit. The quiet latency beside hot
   accounts depends on that number: a smaller one should lower it, and the hot rate with it.
 
 ## What the figures do not say

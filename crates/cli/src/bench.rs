@@ -2,9 +2,11 @@
 
 use crate::target::credentials;
 use anyhow::{Context, Result, ensure};
-use quillmark_bench::{Against, Overrides, Record, Report, Scenario, Setup, Share, Verdict};
+use quillmark_bench::{
+    Against, EtcdLimits, Overrides, Record, Report, Scenario, Setup, Share, Verdict,
+};
 use quillmark_client::Options;
-use std::{env, fs, path::PathBuf, time::Duration};
+use std::{env, fs, num::NonZero, path::PathBuf, time::Duration};
 
 /// Enough for the proxies of the `cut-off` scenario. The load has threads of its own.
 const RUNTIME_THREADS: usize = 4;
@@ -91,6 +93,12 @@ struct System {
     /// Start three members of another system instead
     #[arg(long, value_name = "SYSTEM", value_parser = ["etcd"], group = "subject")]
     against: Option<String>,
+    /// The most hot requests that are open at etcd. Fewer spare its quiet writes, and serve less
+    #[arg(long, value_name = "COUNT", default_value = "32", requires = "against")]
+    etcd_hot_requests: NonZero<usize>,
+    /// The most transactions in flight on each connection to etcd. With fewer, each carries more
+    #[arg(long, value_name = "COUNT", default_value = "1", requires = "against")]
+    etcd_transactions: NonZero<usize>,
     /// Drive a cluster that is already running, and that nothing else writes to
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', group = "subject")]
     cluster: Vec<String>,
@@ -158,7 +166,10 @@ impl Size {
 impl System {
     fn into_setup(self) -> Result<Setup> {
         let against = match (self.against, self.node_binary) {
-            (Some(_), _) => Against::Etcd,
+            (Some(_), _) => Against::Etcd(EtcdLimits {
+                hot_requests: self.etcd_hot_requests,
+                transactions: self.etcd_transactions,
+            }),
             (_, Some(binary)) => Against::LocalCluster(binary),
             _ if self.cluster.is_empty() => Against::LocalCluster(env::current_exe()?),
             _ => Against::RunningCluster(self.cluster),

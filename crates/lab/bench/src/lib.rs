@@ -9,6 +9,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod answer;
 mod backup;
 mod etcd;
 mod events;
@@ -38,4 +39,4 @@ pub use record::Record;
 pub use report::{Report, Verdict};
 pub use run::run;
 pub use scenario::{Overrides, Scenario, built_in_names};
-pub use setup::{Against, Setup};
+pub use setup::{Against, EtcdLimits, Setup};

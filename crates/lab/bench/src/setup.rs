@@ -1,7 +1,7 @@
 //! What a run is pointed at.
 
 use crate::Share;
-use std::path::PathBuf;
+use std::{num::NonZero, path::PathBuf};
 
 /// What a run drives.
 #[derive(Debug, Clone)]
@@ -11,7 +11,16 @@ pub enum Against {
     /// A cluster that is already running, given by some of its client addresses.
     RunningCluster(Vec<String>),
     /// Three members of the `etcd` on the `PATH`, which the run starts.
-    Etcd,
+    Etcd(EtcdLimits),
+}
+
+/// What the client allows itself, since etcd has no admission control.
+#[derive(Debug, Clone, Copy)]
+pub struct EtcdLimits {
+    /// The most requests that all hot loads together have open.
+    pub hot_requests: NonZero<usize>,
+    /// The most transactions in flight on each connection.
+    pub transactions: NonZero<usize>,
 }
 
 /// Where and how to run a scenario.

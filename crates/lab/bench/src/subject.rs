@@ -1,7 +1,7 @@
 //! The system under test: starting it, reaching it, and stopping it.
 
 use crate::{
-    Against, Setup, etcd,
+    Against, EtcdLimits, Setup, etcd,
     machine::{self, Unfit},
     memory_limit::MemoryLimits,
     monitor::Probe,
@@ -49,11 +49,9 @@ pub(crate) enum System {
 impl Subject {
     /// Starts or finds the system, and brings `scenario` into line with what it found.
     pub(crate) async fn start(scenario: &mut Scenario, setup: &Setup) -> Result<Subject> {
-        let binary = match &setup.against {
-            Against::RunningCluster(seeds) => return Subject::find(scenario, seeds, setup).await,
-            Against::LocalCluster(binary) => Some(binary),
-            Against::Etcd => None,
-        };
+        if let Against::RunningCluster(seeds) = &setup.against {
+            return Subject::find(scenario, seeds, setup).await;
+        }
         fs::create_dir_all(&setup.data)?;
         machine::ensure_room(&setup.data, (scenario.cluster.disk_gb * 1e9) as u64)?;
         let mut directory = TempDir::with_prefix_in("quillmark-bench-", &setup.data)?;
@@ -67,13 +65,14 @@ impl Subject {
         if scenario.cluster.memory_mib.is_some() {
             scenario.notes.push(machine::random_read_limit(path)?);
         }
-        let subject = match binary {
-            Some(binary) => {
+        let subject = match &setup.against {
+            Against::LocalCluster(binary) => {
                 let shape = &scenario.cluster;
                 let options = Options::new(binary, path, shape.nodes, shape.groups);
                 Subject::launch(scenario, options, setup).await?
             }
-            None => Subject::launch_etcd(scenario, &directory).await?,
+            &Against::Etcd(limits) => Subject::launch_etcd(scenario, path, limits).await?,
+            Against::RunningCluster(_) => unreachable!("it was found above"),
         };
         Ok(Subject { limit, directory: Some(directory), ..subject })
     }
@@ -137,18 +136,22 @@ impl Subject {
         Ok(Subject::new(System::Quillmark { client, local }, address, map))
     }
 
-    async fn launch_etcd(scenario: &mut Scenario, directory: &TempDir) -> Result<Subject> {
+    async fn launch_etcd(
+        scenario: &mut Scenario,
+        directory: &Path,
+        limits: EtcdLimits,
+    ) -> Result<Subject> {
         let has_events = scenario.windows.iter().any(|window| window.event.is_some());
         let scans =
             scenario.cluster.fill_bytes > 0 || scenario.sets.values().any(|set| set.fill_bytes > 0);
         ensure!(!has_events && !scans, "etcd is driven with postings only; try `versus`");
-        let cluster = etcd::Cluster::start(directory.path()).await?;
+        let cluster = etcd::Cluster::start(directory).await?;
         scenario.cluster.nodes = cluster.members.len() as u32;
         scenario.cluster.node_args.clear();
         scenario.name += " against etcd";
-        scenario.notes.push(etcd::note());
+        scenario.notes.push(etcd::note(limits));
         let (address, map) =
-            (Address::Etcd(cluster.leader()), cluster.map(scenario.cluster.groups));
+            (Address::Etcd(cluster.leader(limits)), cluster.map(scenario.cluster.groups));
         Ok(Subject::new(System::Etcd(cluster), address, map))
     }
 

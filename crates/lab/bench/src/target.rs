@@ -2,32 +2,16 @@
 //!
 //! With a thread each, a flood of replies to one load cannot delay the timing of another.
 
-use crate::etcd;
+use crate::{answer::Answer, etcd, scenario::Load};
 use anyhow::Result;
 use futures::{FutureExt, future::RemoteHandle};
 use quillmark_client::{Client, Options};
-use quillmark_proto::{OpResult, Reply, Request, refusal::Reason, reply::Outcome, unix_micros};
+use quillmark_proto::{Request, unix_micros};
 use std::{sync::Arc, thread};
 use tokio::{runtime, sync::oneshot};
 
 /// The time allowed to a request that is not timed.
 const UNTIMED_DEADLINE_MICROS: u64 = 10_000_000;
-
-/// How a request ended.
-#[derive(Debug)]
-pub(crate) enum Answer {
-    Done {
-        results: Vec<OpResult>,
-        /// Of the group, in a system that has groups.
-        version: Option<u64>,
-    },
-    Busy,
-    /// It had no effect and never will.
-    Refused,
-    Unknown,
-    /// No correct system answers this workload so.
-    Unexpected(String),
-}
 
 /// How to reach the system under test.
 #[derive(Clone)]
@@ -37,10 +21,12 @@ pub(crate) enum Address {
 }
 
 impl Address {
-    pub(crate) fn following_windows(&self, follow_windows: bool) -> Address {
+    /// The same, for the connections of `load`.
+    pub(crate) fn for_load(&self, load: &Load) -> Address {
         let mut address = self.clone();
-        if let Address::Quillmark { options, .. } = &mut address {
-            options.follow_windows = follow_windows;
+        match &mut address {
+            Address::Quillmark { options, .. } => options.follow_windows = !load.ignores_credits,
+            Address::Etcd(leader) => leader.is_hot = load.set.is_some(),
         }
         address
     }
@@ -112,23 +98,5 @@ impl Connections {
             }
             Address::Etcd(leader) => Connections::Etcd(etcd::Client::connect(leader).await?),
         })
-    }
-}
-
-impl From<Reply> for Answer {
-    fn from(Reply { outcome, version, .. }: Reply) -> Answer {
-        match outcome {
-            Some(Outcome::Done(done)) => {
-                Answer::Done { results: done.results, version: Some(version) }
-            }
-            Some(Outcome::Refusal(refusal)) => match refusal.reason() {
-                Reason::Busy => Answer::Busy,
-                Reason::Expired | Reason::NotLeader => Answer::Refused,
-                Reason::OutcomeUnknown => Answer::Unknown,
-                _ => Answer::Unexpected(format!("{refusal:?}")),
-            },
-            // A new entry can only exist already if a posting ran twice, or ran though refused.
-            other => Answer::Unexpected(format!("{other:?}")),
-        }
     }
 }

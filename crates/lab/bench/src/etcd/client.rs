@@ -1,125 +1,107 @@
-//! Sends postings to etcd's leader as transactions.
+//! Sends postings to etcd's leader, as a user who knows its limits would.
 //!
-//! etcd cannot add. But every posting adds 1, and etcd counts the writes to each key. So the
-//! balance key is overwritten and its version is the balance: one round trip, and no conflicts.
+//! Each connection keeps a few transactions in flight, and puts all that has gathered meanwhile into
+//! the next. etcd has no admission control, so the hot load is held to a number of open requests.
 
-use super::{
-    ACCOUNT_IN_FLIGHT,
-    api::{self, Key, Put, RequestOp, Txn, TxnResponse, VersionIs},
-};
-use crate::{ledger::BALANCE, target::Answer};
+use super::{api, batch::Batch};
+use crate::{EtcdLimits, answer::Answer};
 use anyhow::Result;
-use bytes::Bytes;
-use parking_lot::Mutex;
-use quillmark_proto::{OpResult, Request, op::Kind, unix_micros};
-use std::{collections::HashMap, sync::Arc, time::Duration};
-use tokio::{runtime::Handle, time::timeout};
+use quillmark_proto::{Request, unix_micros};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::timeout,
+};
 use tonic::{
     Code,
     transport::{Channel, Endpoint},
 };
 
-/// Where the leader is, and how many requests each account has open there, over all clients.
+type Done = Box<dyn FnOnce(Answer) + Send>;
+
+/// Where the leader is.
 #[derive(Clone)]
 pub(crate) struct Leader {
+    /// Whether the connections that are made from this carry hot load.
+    pub is_hot: bool,
     endpoint: Arc<Endpoint>,
-    open: Arc<Mutex<HashMap<Bytes, usize>>>,
+    transactions: usize,
+    /// A place for each request that all such connections together may have open.
+    hot_places: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Client {
     leader: Leader,
-    channel: Channel,
-    runtime: Handle,
+    /// Deadlines bound what waits here.
+    queue: mpsc::UnboundedSender<(Request, Done)>,
 }
 
 impl Leader {
-    pub(super) fn at(endpoint: Endpoint) -> Leader {
-        Leader { endpoint: Arc::new(endpoint), open: Arc::default() }
-    }
-
-    fn admit(&self, account: &Bytes) -> bool {
-        let mut open = self.open.lock();
-        let count = open.entry(account.clone()).or_default();
-        let has_room = *count < ACCOUNT_IN_FLIGHT;
-        *count += usize::from(has_room);
-        has_room
-    }
-
-    fn release(&self, account: Bytes) {
-        self.open.lock().entry(account).and_modify(|count| *count -= 1);
+    pub(super) fn at(endpoint: Endpoint, limits: EtcdLimits) -> Leader {
+        let hot_places = Arc::new(Semaphore::new(limits.hot_requests.get()));
+        let transactions = limits.transactions.get();
+        Leader { is_hot: false, endpoint: Arc::new(endpoint), transactions, hot_places }
     }
 }
 
 impl Client {
     pub(crate) async fn connect(leader: Leader) -> Result<Client> {
-        let channel = leader.endpoint.connect().await?;
-        Ok(Client { leader, channel, runtime: Handle::current() })
+        let (queue, arrivals) = mpsc::unbounded_channel();
+        tokio::spawn(send_batches(leader.endpoint.connect().await?, leader.transactions, arrivals));
+        Ok(Client { leader, queue })
     }
 
     pub(crate) fn submit(&self, request: Request, done: impl FnOnce(Answer) + Send + 'static) {
-        if !self.leader.admit(&request.account) {
+        let Leader { is_hot, hot_places, .. } = &self.leader;
+        let Ok(place) = is_hot.then(|| hot_places.clone().try_acquire_owned()).transpose() else {
             return done(Answer::Busy);
-        }
-        let (leader, channel) = (self.leader.clone(), self.channel.clone());
-        self.runtime.spawn(async move {
-            let left = request.deadline_unix_micros.saturating_sub(unix_micros());
-            let call = api::transact(channel, transaction(&request));
-            let answer = match timeout(Duration::from_micros(left), call).await {
-                Ok(Ok(response)) => answer(&request, response),
-                Ok(Err(status)) if status.code() == Code::ResourceExhausted => Answer::Busy,
-                _ => Answer::Unknown,
-            };
-            leader.release(request.account);
-            done(answer);
-        });
-    }
-}
-
-fn transaction(request: &Request) -> Txn {
-    let full = |key: &Bytes| Bytes::from([&request.account, &b"/"[..], key].concat());
-    let put = |key, value, return_previous| RequestOp {
-        put: Some(Put { key: full(key), value, return_previous }),
-        ..RequestOp::default()
-    };
-    let mut txn = Txn::default();
-    for kind in request.ops.iter().filter_map(|op| op.kind.as_ref()) {
-        let none = RequestOp::default();
-        txn.success.push(match kind {
-            Kind::Expect(expect) => {
-                txn.compare.push(VersionIs { key: full(&expect.key), version: Some(0) });
-                continue;
-            }
-            Kind::Put(entry) => put(&entry.key, entry.value.clone(), false),
-            Kind::Add(add) => put(&add.key, Bytes::new(), true),
-            Kind::Get(get) => RequestOp { get: Some(Key { key: full(&get.key) }), ..none },
-            Kind::Delete(old) => RequestOp { delete: Some(Key { key: full(&old.key) }), ..none },
-            Kind::Scan(_) => unreachable!("scenarios that scan are not run against etcd"),
-        });
-    }
-    txn
-}
-
-fn answer(request: &Request, response: TxnResponse) -> Answer {
-    if !response.succeeded {
-        return Answer::Unexpected("a new entry already existed".into());
-    }
-    let mut found = response.responses.into_iter().map(|op| op.get.or(op.put)?.pair);
-    let mut result = |kind: &Kind| {
-        if let Kind::Expect(_) = kind {
-            return None;
-        }
-        let pair = found.next().flatten();
-        let writes = pair.as_ref().map_or(0, |pair| pair.version as u64);
-        let balance = match kind {
-            Kind::Add(_) => writes + 1,
-            Kind::Get(get) if get.key == BALANCE => writes,
-            _ => return pair.map(|pair| pair.value),
         };
-        Some(balance.to_string().into())
-    };
-    let kinds = request.ops.iter().filter_map(|op| op.kind.as_ref());
-    let results =
-        kinds.map(|kind| OpResult { value: result(kind), ..OpResult::default() }).collect();
-    Answer::Done { results, version: None }
+        let done = move |answer| {
+            drop(place);
+            done(answer);
+        };
+        assert!(
+            self.queue.send((request, Box::new(done))).is_ok(),
+            "the sender outlives its queue"
+        );
+    }
+}
+
+async fn send_batches(
+    channel: Channel,
+    in_flight: usize,
+    mut arrivals: mpsc::UnboundedReceiver<(Request, Done)>,
+) {
+    let slots = Arc::new(Semaphore::new(in_flight));
+    let mut waiting = VecDeque::new();
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        if waiting.is_empty() {
+            let Some(first) = arrivals.recv().await else { return };
+            waiting.push_back(first);
+        }
+        waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
+        let now = unix_micros();
+        while let Some((_, done)) = waiting.pop_front_if(|it| it.0.deadline_unix_micros <= now) {
+            done(Answer::Refused);
+        }
+        if let Some(batch) = Batch::take(&mut waiting) {
+            let sending = send(channel.clone(), batch);
+            tokio::spawn(async move {
+                sending.await;
+                drop(slot);
+            });
+        }
+    }
+}
+
+async fn send(channel: Channel, batch: Batch<Done>) {
+    let left = Duration::from_micros(batch.deadline_unix_micros().saturating_sub(unix_micros()));
+    match timeout(left, api::transact(channel, batch.transaction())).await {
+        Ok(Ok(response)) => batch.answers(response).for_each(|(done, answer)| done(answer)),
+        Ok(Err(status)) if status.code() == Code::ResourceExhausted => {
+            batch.callers().for_each(|done| done(Answer::Busy));
+        }
+        _ => batch.callers().for_each(|done| done(Answer::Unknown)),
+    }
 }

@@ -1,11 +1,12 @@
 //! A three-member etcd on this machine, to compare against.
 
 mod api;
+mod batch;
 mod client;
 
 pub(crate) use client::{Client, Leader};
 
-use crate::{machine::field_kib, record::NodeSample};
+use crate::{EtcdLimits, machine::field_kib, record::NodeSample};
 use anyhow::{Context, Result};
 use quillmark_proto::{ClusterMap, Span};
 use std::{
@@ -17,8 +18,6 @@ use std::{
 use tokio::process::{Child, Command};
 use tonic::transport::{Channel, Endpoint};
 
-/// etcd has no limit for each account, so unbounded hot load would drown it. The client keeps one.
-const ACCOUNT_IN_FLIGHT: usize = 64;
 const START_LIMIT: Duration = Duration::from_secs(30);
 const MICROS_PER_CLOCK_TICK: u64 = 10_000;
 
@@ -31,6 +30,9 @@ const FLAGS: [&str; 5] = [
     "--logger=zap",
     "--log-level=warn",
 ];
+
+/// Go then collects garbage an eighth as often, which trades memory for a shorter tail.
+const GARBAGE_PERCENT: &str = "800";
 
 pub(crate) struct Cluster {
     /// The leader first.
@@ -45,10 +47,10 @@ pub(crate) struct Member {
     channel: Channel,
 }
 
-pub(crate) fn note() -> String {
+pub(crate) fn note(EtcdLimits { hot_requests, transactions }: EtcdLimits) -> String {
     format!(
-        "etcd gets each posting as one transaction at its leader, and the client refuses an \
-         account more than {ACCOUNT_IN_FLIGHT} at once"
+        "etcd's leader gets postings in shared transactions, {transactions} at a time from each \
+         connection, and the client refuses the hot load more than {hot_requests} open requests"
     )
 }
 
@@ -66,6 +68,7 @@ impl Cluster {
                 .args(["--listen-client-urls", client, "--advertise-client-urls", client])
                 .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
                 .args(FLAGS)
+                .env("GOGC", GARBAGE_PERCENT)
                 .current_dir(directory)
                 .stderr(File::create(directory.join(format!("{name}.log")))?)
                 .kill_on_drop(true)
@@ -81,8 +84,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub(crate) fn leader(&self) -> Leader {
-        Leader::at(*self.members[0].endpoint.clone())
+    pub(crate) fn leader(&self, limits: EtcdLimits) -> Leader {
+        Leader::at(*self.members[0].endpoint.clone(), limits)
     }
 
     /// etcd is one group, so its leader leads every account.

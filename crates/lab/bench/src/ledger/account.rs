@@ -1,11 +1,12 @@
 //! The requests that one account is sent, and what their answers must be.
 
 use super::{
-    BALANCE, ENTRY_BYTES, Group,
+    BALANCE,
     contents::{KEY_BYTES, Key, Name},
+    group::{ACCOUNT_SKEW, ENTRY_BYTES, Group},
     tally::{Known, Seen},
 };
-use crate::{scenario::VALUE_BYTES, target::Answer};
+use crate::{answer::Answer, scenario::VALUE_BYTES};
 use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{Op, OpResult, Request};
@@ -36,6 +37,17 @@ pub(crate) struct Stub {
 enum Asked {
     Posting { entry: u32, entry_bytes: u32, request_bytes: u32 },
     Statement { from: Key },
+}
+
+impl Group {
+    /// Draws the account for a request.
+    pub(crate) fn any_account(&self) -> Account<'_> {
+        self.account((self.names.len() as f64 * rand::random::<f64>().powf(ACCOUNT_SKEW)) as usize)
+    }
+
+    pub(super) fn account(&self, index: usize) -> Account<'_> {
+        Account { group: self, index }
+    }
 }
 
 impl Account<'_> {

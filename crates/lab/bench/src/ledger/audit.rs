@@ -1,10 +1,7 @@
 //! Reads accounts back after a run, and settles the postings whose outcome was unknown.
 
 use super::{Account, BALANCE, Books, Group, account::seen, tally::AccountTally};
-use crate::{
-    record::Checks,
-    target::{Answer, Target},
-};
+use crate::{answer::Answer, record::Checks, target::Target};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use quillmark_proto::{Op, OpResult, Request};

@@ -74,7 +74,7 @@ impl Loads {
                 let owner = streams.get(owner).context("`connections_of` must name a load")?;
                 targets.extend(owner.targets.iter().cycle().take(load.senders).cloned());
             }
-            let address = address.following_windows(!load.ignores_credits);
+            let address = address.for_load(&load);
             while targets.len() < load.senders {
                 targets.push(Target::connect(&address).await?);
             }

@@ -4,10 +4,11 @@
 
 use super::recorder::{Fate, Recorder, SeriesChoice};
 use crate::{
+    answer::Answer,
     ledger::Books,
     pacing::{self, COARSE_INTERVAL, QUIET_INTERVAL, Timer},
     scenario::{Bursts, Load, Pace},
-    target::{Answer, Target},
+    target::Target,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
