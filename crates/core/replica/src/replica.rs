@@ -70,6 +70,15 @@ impl<T> Replica<T> {
         timer
     }
 
+    /// How many acknowledgements, its own disk's among them, must come before a turn could answer a
+    /// client. It is 0 if nothing waits for them, and 1 whenever there is any doubt.
+    pub fn answers_needed(&self) -> u8 {
+        match &self.occupant {
+            Occupant::Awake(member) => member.answers_needed(),
+            _ => 1,
+        }
+    }
+
     /// Looks without waking.
     pub fn status(&self) -> Status {
         let empty = |role| Status { id: None, role, term: 0, applied: 0 };

@@ -93,6 +93,10 @@ pub enum Handling {
     Unhurried,
     /// No client waits for it, so it may wait for several milliseconds.
     Lazy,
+    /// The same, and other mail is likely to follow it.
+    Idle,
+    /// It counts towards [`Replica::answers_needed`](quillmark_replica::Replica::answers_needed).
+    Answer,
 }
 
 impl<M> Mail<M> {

@@ -31,9 +31,11 @@ pub fn synced(io: &impl Io, done: Vec<AfterSync>) {
 /// A follower's acknowledgement leaves without it, so no client waits for it to hear of its own sync.
 /// One that is catching up hears at once, since the acknowledgement has it counted as caught up.
 fn persisted<T>(group: GroupId, then_send: &[Envelope], urgency: Urgency) -> Mail<Input<T>> {
-    let is_follower =
-        matches!(then_send.last(), Some(Envelope { body: Body::AppendAccepted { .. }, .. }));
-    let handling =
-        if is_follower && urgency != Urgency::Hot { Handling::Lazy } else { Handling::Prompt };
+    let handling = match then_send.last().map(|envelope| &envelope.body) {
+        _ if urgency == Urgency::Hot => Handling::Prompt,
+        Some(Body::AppendAccepted { .. }) => Handling::Idle,
+        Some(_) => Handling::Prompt,
+        None => Handling::Answer,
+    };
     Mail { handling, ..Mail::signal(group, Input::Persisted) }
 }

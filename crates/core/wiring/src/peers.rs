@@ -32,9 +32,12 @@ pub fn receive(
             return None;
         }
         let (group, cost) = (envelope.group, envelope.cost() as u32);
-        // No client waits for a follower to learn what is committed.
-        let is_notice = matches!(envelope.body, Body::Notice { .. });
-        let handling = if is_notice { Handling::Lazy } else { Handling::Prompt };
+        let handling = match envelope.body {
+            // No client waits for a follower to learn what is committed.
+            Body::Notice { .. } => Handling::Lazy,
+            Body::AppendAccepted { .. } => Handling::Answer,
+            _ => Handling::Prompt,
+        };
         Some(Mail { group, message: Input::Message(envelope), cost, handling, is_sheddable: true })
     }));
     shed_for_log + shed_at_mailbox

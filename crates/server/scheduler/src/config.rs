@@ -23,6 +23,8 @@ pub struct Config {
     pub unhurried_period: Duration,
     /// How often mail that nobody waits for is read.
     pub lazy_period: Duration,
+    /// How often mail is read that other mail should have followed.
+    pub idle_period: Duration,
     /// How many groups with only such mail a worker takes on before it is worth waking another.
     pub unhurried_per_worker: usize,
 }
@@ -40,6 +42,7 @@ impl Default for Config {
             poller_batch: 12,
             unhurried_period: Duration::from_millis(2),
             lazy_period: Duration::from_millis(10),
+            idle_period: Duration::from_millis(100),
             unhurried_per_worker: 256,
         }
     }

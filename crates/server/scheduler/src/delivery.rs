@@ -21,12 +21,13 @@ pub struct Delivery<'a, S, M> {
     /// The groups to be listed for the end of each period.
     unhurried: SmallVec<[u64; 4]>,
     lazy: SmallVec<[u64; 16]>,
+    idle: SmallVec<[u64; 16]>,
 }
 
 impl<'a, S, M> Delivery<'a, S, M> {
     pub(crate) fn new(shared: &'a Shared<S, M>) -> Delivery<'a, S, M> {
-        let (ready, unhurried, lazy) = Default::default();
-        Delivery { shared, began: Instant::now(), ready, unhurried, lazy }
+        let (ready, unhurried, lazy, idle) = Default::default();
+        Delivery { shared, began: Instant::now(), ready, unhurried, lazy, idle }
     }
 
     /// Delivers a message however full the mailbox is. The caller must bound their number.
@@ -42,19 +43,24 @@ impl<'a, S, M> Delivery<'a, S, M> {
 
     fn add(&mut self, key: u64, mail: (M, u32, Haste), max_cost: u64) -> Result<(), M> {
         let (message, cost, haste) = mail;
-        let (mut result, mut must_list) = (Ok(()), false);
+        let (mut result, mut listing) = (Ok(()), None);
         self.update(key, |mailbox, now| {
-            match haste {
-                _ if mailbox.cost() > max_cost => result = Err(message),
-                Haste::Prompt => return mailbox.push(message, cost, now),
-                _ => must_list = mailbox.defer(message, cost, haste),
+            if mailbox.cost() > max_cost {
+                result = Err(message);
+                return None;
+            }
+            match if haste == Haste::Answer { mailbox.count_answer() } else { Some(haste) } {
+                Some(Haste::Prompt) => return mailbox.push(message, cost, now),
+                Some(haste) => listing = mailbox.defer(message, cost, haste).then_some(haste),
+                None => mailbox.hold(message, cost),
             }
             None
         });
-        match haste {
-            Haste::Unhurried if must_list => self.unhurried.push(key),
-            Haste::Lazy if must_list => self.lazy.push(key),
-            _ => {}
+        match listing {
+            Some(Haste::Unhurried) => self.unhurried.push(key),
+            Some(Haste::Lazy) => self.lazy.push(key),
+            Some(_) => self.idle.push(key),
+            None => {}
         }
         result
     }
@@ -81,9 +87,11 @@ impl<S, M> Drop for Delivery<'_, S, M> {
         if !self.ready.is_empty() {
             dispatcher.push(self.ready.drain(..));
         }
-        for (keys, period) in
-            [(&self.unhurried[..], config.unhurried_period), (&self.lazy[..], config.lazy_period)]
-        {
+        for (keys, period) in [
+            (&self.unhurried[..], config.unhurried_period),
+            (&self.lazy[..], config.lazy_period),
+            (&self.idle[..], config.idle_period),
+        ] {
             if !keys.is_empty() {
                 let into_period = (self.began - *origin).as_nanos() % period.as_nanos();
                 timers.list(self.began + period - Duration::from_nanos(into_period as u64), keys);

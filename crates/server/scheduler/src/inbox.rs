@@ -19,6 +19,7 @@ pub struct Inbox<'a, M> {
     cost: u64,
     hot: bool,
     waited: Duration,
+    answers_needed: u8,
 }
 
 impl<'a, M> Inbox<'a, M> {
@@ -28,12 +29,18 @@ impl<'a, M> Inbox<'a, M> {
         hot: bool,
         waited: Duration,
     ) -> Inbox<'a, M> {
-        Inbox { mailbox, config, messages: 0, cost: 0, hot, waited }
+        Inbox { mailbox, config, messages: 0, cost: 0, hot, waited, answers_needed: 1 }
     }
 
     /// Adds cost that was found during the turn, such as the bytes that a read returned.
     pub fn charge(&mut self, cost: u32) {
         self.cost += u64::from(cost);
+    }
+
+    /// Says how many [answers](crate::Haste::Answer) it will take to make another turn worth while,
+    /// if that is not one. Fewer wait for other mail or the group's timer. With 0 they are all lazy.
+    pub fn await_answers(&mut self, count: u8) {
+        self.answers_needed = count;
     }
 
     /// Whether this turn came from the queue of groups that have used much lately.
@@ -51,6 +58,7 @@ impl<'a, M> Inbox<'a, M> {
             cost: self.cost + OVERHEAD * (u64::from(self.messages) + 1),
             whole_budget: self.messages >= self.config.turn_messages
                 || self.cost >= self.config.turn_cost,
+            answers_needed: self.answers_needed,
         }
     }
 }

@@ -26,6 +26,7 @@ enum Phase {
 pub(crate) struct Spent {
     pub(crate) cost: u64,
     pub(crate) whole_budget: bool,
+    pub(crate) answers_needed: u8,
 }
 
 pub(crate) struct Mailbox<M> {
@@ -37,6 +38,8 @@ pub(crate) struct Mailbox<M> {
     timer: Option<Instant>,
     /// The shortest period for which it has been listed since its last turn.
     listed: Option<Haste>,
+    /// How many more answers would be worth a turn, or 0 if none would.
+    answers_needed: u8,
 }
 
 impl<M> Mailbox<M> {
@@ -49,6 +52,7 @@ impl<M> Mailbox<M> {
             last_turn_cost: 0,
             timer: None,
             listed: None,
+            answers_needed: 1,
         }
     }
 
@@ -63,17 +67,34 @@ impl<M> Mailbox<M> {
 
     #[must_use]
     pub(crate) fn push(&mut self, message: M, cost: u32, now: Instant) -> Option<Class> {
+        self.hold(message, cost);
+        self.leave_idle(now)
+    }
+
+    /// Counts an answer that is about to be added, and says how soon it must be read.
+    /// `None` means that it can wait for the group's timer.
+    pub(crate) fn count_answer(&mut self) -> Option<Haste> {
+        match self.answers_needed {
+            0 => Some(Haste::Lazy),
+            2.. if self.timer.is_some() => {
+                self.answers_needed -= 1;
+                None
+            }
+            _ => Some(Haste::Prompt),
+        }
+    }
+
+    /// Adds mail that is no reason for a turn.
+    pub(crate) fn hold(&mut self, message: M, cost: u32) {
         self.mail.push_back((message, cost));
         self.cost += u64::from(cost);
-        self.leave_idle(now)
     }
 
     /// Adds mail that can wait for the end of a period, or until other mail comes. Returns whether
     /// the group must be listed for that. One that is not idle will find the mail by itself.
     #[must_use]
     pub(crate) fn defer(&mut self, message: M, cost: u32, haste: Haste) -> bool {
-        self.mail.push_back((message, cost));
-        self.cost += u64::from(cost);
+        self.hold(message, cost);
         let is_unlisted = self.phase == Phase::Idle && self.listed.is_none_or(|it| it > haste);
         if is_unlisted {
             self.listed = Some(haste);
@@ -123,7 +144,7 @@ impl<M> Mailbox<M> {
     #[must_use]
     pub(crate) fn release(&mut self, spent: Spent, now: Instant) -> Option<Class> {
         let Phase::Running { woken } = self.phase else { panic!("released a group twice") };
-        self.phase = Phase::Idle;
+        (self.phase, self.answers_needed) = (Phase::Idle, spent.answers_needed);
         self.usage.spend(spent.cost, now);
         self.last_turn_cost = u32::try_from(spent.cost).unwrap_or(u32::MAX);
         if self.mail.is_empty() {
@@ -151,7 +172,7 @@ mod tests {
     use super::*;
     use std::time::Duration;
 
-    const LITTLE: Spent = Spent { cost: 1, whole_budget: false };
+    const LITTLE: Spent = Spent { cost: 1, whole_budget: false, answers_needed: 1 };
 
     #[test]
     fn an_idle_mailbox_is_small_and_holds_no_buffer() {
@@ -175,6 +196,24 @@ mod tests {
         assert_eq!(mailbox.release(LITTLE, now), None);
         assert_eq!(mailbox.end_period(now), None);
         assert!(mailbox.defer((), 1, Haste::Lazy));
+    }
+
+    #[test]
+    fn answers_wait_until_there_are_enough_but_only_while_a_timer_is_set() {
+        let (prompt, lazy, now) = (Some(Haste::Prompt), Some(Haste::Lazy), Instant::now());
+        for (answers_needed, timer, expected) in [
+            (2, Some(now), [None, prompt, prompt]),
+            (2, None, [prompt; 3]),
+            (1, Some(now), [prompt; 3]),
+            (0, None, [lazy; 3]),
+        ] {
+            let mut mailbox = Mailbox::<()>::new();
+            assert!(mailbox.wake(now).is_some());
+            mailbox.begin_turn();
+            mailbox.replace_timer(timer);
+            assert_eq!(mailbox.release(Spent { answers_needed, ..LITTLE }, now), None);
+            assert_eq!([(); 3].map(|()| mailbox.count_answer()), expected);
+        }
     }
 
     #[test]

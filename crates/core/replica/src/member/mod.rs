@@ -1,5 +1,6 @@
 //! A replica that is awake. Each concern owns its own state; this file sets the order they run in.
 
+mod answers;
 mod condition;
 mod election;
 mod followers;

@@ -72,6 +72,10 @@ impl<T> Requests<T> {
         !self.proposals.is_empty() || !self.rounds.is_empty()
     }
 
+    pub(super) fn has_only_proposals(&self) -> bool {
+        self.queue.is_empty() && self.rounds.is_empty()
+    }
+
     pub(super) fn timer(&self) -> Option<Moment> {
         self.inspect_at.filter(|_| !self.is_empty())
     }

@@ -141,6 +141,8 @@ fn deliver<S, M>(router: &Router<S, M>, mail: impl IntoIterator<Item = Mail<M>>)
                 Handling::Prompt => Haste::Prompt,
                 Handling::Unhurried => Haste::Unhurried,
                 Handling::Lazy => Haste::Lazy,
+                Handling::Idle => Haste::Idle,
+                Handling::Answer => Haste::Answer,
             };
             if is_sheddable {
                 shed += u64::from(delivery.try_send(group, message, cost, haste).is_err());

@@ -45,9 +45,10 @@ impl Handler for Worker {
     ) -> Option<Instant> {
         let node = &*self.node;
         node.metrics.telemetry.record(Stage::RunQueue, inbox.hot(), inbox.waited());
-        self.inputs.extend(inbox);
+        self.inputs.extend(&mut *inbox);
         let before = replica.status().role;
         let timer = wiring::take_turn(node, group, replica, &mut self.inputs, &mut self.effects);
+        inbox.await_answers(replica.answers_needed());
         let after = replica.status().role;
         if before != after && group != METADATA_GROUP {
             node.metrics.role_changed(before, after);

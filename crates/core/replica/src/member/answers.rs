@@ -1,0 +1,32 @@
+//! How many acknowledgements a leader needs before it is worth a turn.
+//!
+//! Of the three that a write brings, only the second commits it. This decides only how soon mail is
+//! read, and so does not bear on safety.
+
+use super::Member;
+
+impl<T> Member<T> {
+    pub(crate) fn answers_needed(&self) -> u8 {
+        if !self.only_replicates() {
+            return 1;
+        }
+        let (consensus, voters) = (&self.consensus, &self.consensus.membership().voters);
+        if consensus.handed() == consensus.last_index() {
+            return 0;
+        }
+        let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
+        (voters.len() / 2 + 1).saturating_sub(holders.count()).max(1) as u8
+    }
+
+    /// Whether it leads, has sent all that it has to everyone, and has nothing else to do.
+    fn only_replicates(&self) -> bool {
+        let (consensus, membership) = (&self.consensus, self.consensus.membership());
+        let has_been_sent_all =
+            |id| id == self.id() || consensus.presumed_matched(id) == consensus.last_index();
+        consensus.is_leader()
+            && self.requests.has_only_proposals()
+            && membership.sealed
+            && !self.lasting.leader_transfer.is_under_way()
+            && membership.members().all(has_been_sent_all)
+    }
+}
