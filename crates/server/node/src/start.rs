@@ -145,9 +145,17 @@ fn assemble(
         unloaded: groups.into_iter().collect(),
         loaded: false.into(),
         watches: Default::default(),
-        replicas: Mailboxes::new(Config { expected_groups, ..Config::default() }),
+        replicas: Mailboxes::new(Config {
+            expected_groups,
+            reserved_workers: 2,
+            ..Config::default()
+        }),
         wakeup: Default::default(),
-        appliers: Appliers::new(Config { expected_groups, ..Config::blocking() }),
+        appliers: Appliers::new(Config {
+            expected_groups,
+            reserved_workers: 5,
+            ..Config::blocking()
+        }),
         log: store.start_log(Synced { node: this.clone() }),
         state: store.state(),
         spool: store.spool(),

@@ -19,6 +19,9 @@ pub struct Config {
     pub max_batch: usize,
     /// How many quiet groups are left to a [`Poller`](crate::Poller), if the pool has one.
     pub poller_batch: usize,
+    /// How many workers run only quiet groups. While one is free, the others leave those to it.
+    /// They are at most a third of a pool's threads.
+    pub reserved_workers: usize,
     /// How often mail that can wait a little is read.
     pub unhurried_period: Duration,
     /// How often mail that nobody waits for is read.
@@ -40,6 +43,7 @@ impl Default for Config {
             min_batch: 16,
             max_batch: 32,
             poller_batch: 12,
+            reserved_workers: 0,
             unhurried_period: Duration::from_millis(2),
             lazy_period: Duration::from_millis(10),
             idle_period: Duration::from_millis(100),

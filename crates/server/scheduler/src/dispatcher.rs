@@ -1,11 +1,14 @@
 //! The one ready queue that all workers share, and their sleeping and waking.
 
 use crate::{
-    Config,
+    Config, Duty,
     ready::{Class, ReadyQueue},
     sync::{self, Condvar, Mutex, MutexGuard},
 };
-use std::sync::{Arc, OnceLock};
+use std::{
+    mem,
+    sync::{Arc, OnceLock},
+};
 
 /// What one worker sleeps on.
 pub(crate) type Wakeup = Arc<Condvar>;
@@ -24,17 +27,24 @@ pub(crate) struct PollerSeat {
 
 struct Shared<T> {
     ready: ReadyQueue<T>,
+    reserved: Sleepers,
+    general: Sleepers,
+    stopped: bool,
+}
+
+/// The workers of one [`Duty`] that have no batch.
+#[derive(Default)]
+struct Sleepers {
     /// The last to fall asleep is woken first, since its cache is warmest.
     asleep: Vec<Wakeup>,
     /// Rung, but not yet back at the queue. Counting them keeps a burst from waking everyone.
     waking: usize,
-    stopped: bool,
 }
 
 impl<T> Dispatcher<T> {
     pub(crate) fn new(config: Config) -> Dispatcher<T> {
-        let ready = ReadyQueue::new(config);
-        let shared = Mutex::new(Shared { ready, asleep: Vec::new(), waking: 0, stopped: false });
+        let (ready, (reserved, general)) = (ReadyQueue::new(config), Default::default());
+        let shared = Mutex::new(Shared { ready, reserved, general, stopped: false });
         Dispatcher { shared, poller: OnceLock::new() }
     }
 
@@ -52,23 +62,28 @@ impl<T> Dispatcher<T> {
     /// The batch stays empty only when the pool stops.
     pub(crate) fn exchange(
         &self,
-        wakeup: &Wakeup,
-        unfinished: impl Iterator<Item = (T, Class)>,
+        (duty, wakeup): (Duty, &Wakeup),
+        unfinished: impl ExactSizeIterator<Item = (T, Class)>,
         batch: &mut Vec<T>,
     ) {
-        let mut shared = self.shared.lock();
+        let (mut shared, mut has_news) = (self.shared.lock(), unfinished.len() > 0);
         unfinished.for_each(|(group, class)| shared.ready.push(group, class));
         while !shared.stopped {
-            let others = shared.asleep.len() + shared.waking;
-            shared.ready.take(others, batch);
+            shared.take(duty, batch);
             if !batch.is_empty() {
                 return self.wake_if_wanted(shared);
             }
-            shared.asleep.push(wakeup.clone());
-            while shared.asleep.iter().any(|other| Arc::ptr_eq(other, wakeup)) {
+            // What it has handed back is for a worker of the other duty.
+            if mem::take(&mut has_news) {
+                self.wake_if_wanted(shared);
+                shared = self.shared.lock();
+                continue;
+            }
+            shared.sleepers(duty).asleep.push(wakeup.clone());
+            while shared.sleepers(duty).asleep.iter().any(|other| Arc::ptr_eq(other, wakeup)) {
                 shared = sync::wait(wakeup, shared);
             }
-            shared.waking -= 1;
+            shared.sleepers(duty).waking -= 1;
         }
     }
 
@@ -89,26 +104,57 @@ impl<T> Dispatcher<T> {
     pub(crate) fn stop(&self) {
         let mut shared = self.shared.lock();
         shared.stopped = true;
-        while let Some(wakeup) = shared.asleep.pop() {
-            shared.waking += 1;
-            wakeup.notify_one();
+        for duty in [Duty::Reserved, Duty::General] {
+            while let Some(wakeup) = shared.sleepers(duty).rouse(usize::MAX) {
+                wakeup.notify_one();
+            }
         }
     }
 
-    /// Wakes one worker at most, besides the poller; that one wakes the next if there is still reason to.
+    /// Wakes at most one worker of each duty, besides the poller. That one wakes the next if there
+    /// is still reason to.
     fn wake_if_wanted(&self, mut shared: MutexGuard<'_, Shared<T>>) {
         let poller = self.poller.get();
-        let is_wanted = shared.waking < shared.ready.workers_wanted(poller.is_some());
-        let wakeup = shared.asleep.pop_if(|_| is_wanted);
-        shared.waking += usize::from(wakeup.is_some());
+        let for_quiet = shared.ready.wanted_for_quiet(poller.is_some());
+        let overflow = if shared.reserved.count() == 0 { for_quiet } else { 0 };
+        let for_general = shared.ready.wanted_for_others() + overflow;
+        let wakeups = [shared.reserved.rouse(for_quiet), shared.general.rouse(for_general)];
         let poller = poller.filter(|poller| poller.has_work(&shared.ready));
         drop(shared); // A system call is slow, and everyone needs this lock.
         if let Some(poller) = poller {
             (poller.ring)();
         }
-        if let Some(wakeup) = wakeup {
+        for wakeup in wakeups.into_iter().flatten() {
             wakeup.notify_one();
         }
+    }
+}
+
+impl<T> Shared<T> {
+    fn sleepers(&mut self, duty: Duty) -> &mut Sleepers {
+        match duty {
+            Duty::Reserved => &mut self.reserved,
+            Duty::General => &mut self.general,
+        }
+    }
+
+    fn take(&mut self, duty: Duty, batch: &mut Vec<T>) {
+        match (duty, self.reserved.count()) {
+            (Duty::Reserved, free) => self.ready.take_quiet(free, batch),
+            (Duty::General, 0) => self.ready.take(self.general.count(), batch),
+            (Duty::General, _) => self.ready.take_others(batch),
+        }
+    }
+}
+
+impl Sleepers {
+    fn count(&self) -> usize {
+        self.asleep.len() + self.waking
+    }
+
+    /// One that the caller must notify, unless `wanted` are on their way already.
+    fn rouse(&mut self, wanted: usize) -> Option<Wakeup> {
+        self.asleep.pop_if(|_| self.waking < wanted).inspect(|_| self.waking += 1)
     }
 }
 

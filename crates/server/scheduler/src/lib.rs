@@ -38,4 +38,4 @@ pub use inbox::Inbox;
 pub use poller::Poller;
 pub use pool::Pool;
 pub use router::Router;
-pub use worker::Handler;
+pub use worker::{Duty, Handler};

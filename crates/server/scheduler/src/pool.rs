@@ -1,7 +1,7 @@
 //! The threads.
 
 use crate::BusyTime;
-use crate::{Handler, Poller, Router, dispatcher::PollerSeat, worker::Worker};
+use crate::{Duty, Handler, Poller, Router, dispatcher::PollerSeat, worker::Worker};
 use std::{
     ops::Range,
     thread::{self, JoinHandle},
@@ -54,10 +54,12 @@ impl Pool {
         assert!(indexes.end > 0, "a pool needs a worker");
         let busy = BusyTime::new(indexes.end);
         let mut threads = Vec::new();
+        let first_general = indexes.start + router.0.config.reserved_workers.min(indexes.len() / 3);
         for index in indexes {
+            let duty = if index < first_general { Duty::Reserved } else { Duty::General };
             let worker = Worker::new(router.clone(), handler(index));
             let busy = busy.clone();
-            let work = move || worker.run(|time| busy.add(index, time));
+            let work = move || worker.run(duty, |time| busy.add(index, time));
             threads.push(spawn(format!("{name}-{index}"), work));
         }
         let timers = router.clone();

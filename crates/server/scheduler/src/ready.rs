@@ -67,13 +67,17 @@ impl<T> ReadyQueue<T> {
             self.quiet_streak = 0;
             return self.take_others(batch);
         }
-        let share = self.quiet.len().div_ceil(other_free_workers + 1);
-        let size = share.clamp(self.config.min_batch, self.config.max_batch).min(self.quiet.len());
-        batch.extend(self.quiet.drain(..size));
+        self.take_quiet(other_free_workers, batch);
         self.quiet_streak += u32::from(others_wait);
     }
 
-    fn take_others(&mut self, batch: &mut Vec<T>) {
+    pub(crate) fn take_quiet(&mut self, other_free_workers: usize, batch: &mut Vec<T>) {
+        let share = self.quiet.len().div_ceil(other_free_workers + 1);
+        let size = share.clamp(self.config.min_batch, self.config.max_batch).min(self.quiet.len());
+        batch.extend(self.quiet.drain(..size));
+    }
+
+    pub(crate) fn take_others(&mut self, batch: &mut Vec<T>) {
         if (self.unhurried.is_empty() || !self.unhurried_is_next)
             && let Some(((start, _), group)) = self.hot.pop_first()
         {
@@ -101,10 +105,16 @@ impl<T> ReadyQueue<T> {
 
     /// How many workers it would be worth waking for what is queued, apart from a poller.
     pub(crate) fn workers_wanted(&self, has_poller: bool) -> usize {
+        self.wanted_for_quiet(has_poller) + self.wanted_for_others()
+    }
+
+    pub(crate) fn wanted_for_quiet(&self, has_poller: bool) -> usize {
         let for_poller = if has_poller { self.config.poller_batch } else { 0 };
         self.quiet.len().saturating_sub(for_poller).div_ceil(self.config.min_batch)
-            + self.hot.len()
-            + self.unhurried.len().div_ceil(self.config.unhurried_per_worker)
+    }
+
+    pub(crate) fn wanted_for_others(&self) -> usize {
+        self.hot.len() + self.unhurried.len().div_ceil(self.config.unhurried_per_worker)
     }
 }
 

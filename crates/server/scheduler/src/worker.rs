@@ -14,6 +14,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// Which groups a pool's thread runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    /// Only quiet ones, so the thread can be given a high priority.
+    Reserved,
+    /// The others, and quiet ones while no reserved worker is free.
+    General,
+}
+
 /// What groups do with their turns. Each worker has its own.
 pub trait Handler: Send + 'static {
     /// What a group remembers between turns.
@@ -22,7 +31,7 @@ pub trait Handler: Send + 'static {
     type Message: Send;
 
     /// Runs first, on a thread that the pool has started for it.
-    fn start(&mut self) {}
+    fn start(&mut self, _: Duty) {}
 
     /// Makes a group's state, just before its first turn.
     fn create(&mut self, key: u64) -> Self::State;
@@ -63,11 +72,15 @@ impl<H: Handler> Worker<H> {
     }
 
     /// Works until the pool stops, telling `worked` how long each batch took.
-    pub(crate) fn run(mut self, worked: impl Fn(Duration)) {
-        self.handler.start();
+    pub(crate) fn run(mut self, duty: Duty, worked: impl Fn(Duration)) {
+        self.handler.start(duty);
         let wakeup = Wakeup::default();
         loop {
-            self.router.0.dispatcher.exchange(&wakeup, self.unfinished.drain(..), &mut self.batch);
+            self.router.0.dispatcher.exchange(
+                (duty, &wakeup),
+                self.unfinished.drain(..),
+                &mut self.batch,
+            );
             if self.batch.is_empty() {
                 return;
             }

@@ -1,11 +1,10 @@
 //! The apply pool: a second scheduler, with enough threads to wait on cold reads.
 
-use super::Waiter;
+use super::{Waiter, priority::priority_for};
 use crate::Node;
 use quillmark_model::GroupId;
-use quillmark_priority::Priority;
 use quillmark_replica::{Applier, Task};
-use quillmark_scheduler::{Handler, Inbox};
+use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
 use quillmark_wiring as wiring;
 use std::{sync::Arc, time::Instant};
@@ -16,8 +15,8 @@ impl Handler for ApplyWorker {
     type State = Applier;
     type Message = Task<Waiter>;
 
-    fn start(&mut self) {
-        Priority::Bulk.adopt();
+    fn start(&mut self, duty: Duty) {
+        priority_for(duty).adopt();
     }
 
     fn create(&mut self, _: GroupId) -> Applier {

@@ -13,6 +13,7 @@ mod io;
 mod mailboxes;
 mod peers;
 pub(crate) mod poller;
+mod priority;
 mod synced;
 mod wakeup;
 mod workers;

@@ -1,11 +1,10 @@
 //! The consensus workers. They only compute and read memory: all that could wait is handed to another thread.
 
-use super::Waiter;
+use super::{Waiter, priority::priority_for};
 use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
-use quillmark_priority::Priority;
 use quillmark_replica::{Effects, Input, Replica};
-use quillmark_scheduler::{Handler, Inbox};
+use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
 use quillmark_wiring as wiring;
 use std::{mem, sync::Arc, time::Instant};
@@ -27,8 +26,8 @@ impl Handler for Worker {
     type State = Replica<Waiter>;
     type Message = Input<Waiter>;
 
-    fn start(&mut self) {
-        Priority::Bulk.adopt();
+    fn start(&mut self, duty: Duty) {
+        priority_for(duty).adopt();
     }
 
     fn create(&mut self, group: GroupId) -> Replica<Waiter> {
