@@ -1,15 +1,16 @@
 //! Tells the kernel which threads a quiet request waits for.
 //!
 //! When cores are short, a thread that wakes may wait for milliseconds behind one that has just begun
-//! its time slice. These hints decide who goes first, and leave each thread's share of the cores
-//! alone, so that nothing starves while it holds a lock. They need no privileges.
+//! its time slice. And the poller, which needs most of a core, would get only an even share beside
+//! dozens of threads that can wait. These hints decide who goes first and who gets more. They stop
+//! short of the idle class, in which a thread starves while it holds a lock, and need no privileges.
 
 /// How a thread competes for a core.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     /// It runs briefly, and displaces others when it wakes. That needs Linux 6.12.
     Prompt,
-    /// It never displaces another thread when it wakes.
+    /// It never displaces another thread when it wakes, and on a shared core it gets a sixth as much.
     Bulk,
 }
 
@@ -19,17 +20,19 @@ impl Priority {
     #[expect(unsafe_code, reason = "no library wraps `sched_setattr`")]
     pub fn adopt(self) {
         const SHORTEST_SLICE_NANOS: u64 = 100_000;
-        let (policy, slice_nanos) = match self {
-            Priority::Prompt => (libc::SCHED_OTHER, SHORTEST_SLICE_NANOS),
-            Priority::Bulk => (libc::SCHED_BATCH, 0),
+        const BULK_NICENESS: i32 = 8;
+        let (policy, niceness, slice_nanos) = match self {
+            Priority::Prompt => (libc::SCHED_OTHER, 0, SHORTEST_SLICE_NANOS),
+            Priority::Bulk => (libc::SCHED_BATCH, BULK_NICENESS, 0),
         };
         // SAFETY: the kernel only reads `attributes`, which is as large as it says.
         unsafe {
+            let of_process = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
             let attributes = libc::sched_attr {
                 size: size_of::<libc::sched_attr>() as u32,
                 sched_policy: policy as u32,
                 sched_flags: 0,
-                sched_nice: libc::getpriority(libc::PRIO_PROCESS, 0),
+                sched_nice: (of_process + niceness).min(19),
                 sched_priority: 0,
                 sched_runtime: slice_nanos,
                 sched_deadline: 0,

@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-/// A group stays quiet while it spends less than one unit of cost a microsecond: about 1 MB/s.
-const TIME_PER_COST: Duration = Duration::from_micros(1);
+/// A group stays quiet while it spends less than about 500 kB/s. A hot group that the governor has
+/// slowed still spends more.
+const TIME_PER_COST: Duration = Duration::from_micros(2);
 /// How far ahead of that rate a quiet group may get.
-const BURST: Duration = Duration::from_millis(128);
+const BURST: Duration = Duration::from_millis(256);
 /// Debt beyond this is forgiven, so that a group is soon quiet again after a long rush.
-const MAX_DEBT: Duration = Duration::from_millis(256);
+const MAX_DEBT: Duration = Duration::from_millis(384);
 
 /// A leaky bucket, kept as the time at which it will be empty, so that it needs no upkeep.
 #[derive(Debug, Default)]
@@ -38,7 +39,7 @@ mod tests {
     fn a_steady_trickle_is_light_and_a_rush_is_soon_forgotten() {
         let (mut usage, mut now) = (Usage::default(), Instant::now());
         for _ in 0..10_000 {
-            now += Duration::from_millis(2);
+            now += Duration::from_millis(4);
             usage.spend(1_000, now);
             assert!(!usage.is_heavy(now));
         }

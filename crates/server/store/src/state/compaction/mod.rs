@@ -45,7 +45,7 @@ const THREADS: [&[Table]; 6] = [
     &[Table::Numbers, Table::Outcomes, Table::Meta, Table::Garbage],
 ];
 /// RocksDB's own "low priority" is 19, which on busy cores starves compaction.
-const NICENESS: i32 = 8;
+const NICENESS: i32 = 4;
 /// A step overshoots, and the next rewrites that part again. With seven runs it is about 25 files.
 const FILES_PER_STEP: u64 = 128;
 /// A table usually has up to this many runs, and so many more each time it grows fivefold.
