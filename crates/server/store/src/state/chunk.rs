@@ -19,6 +19,7 @@ impl ChunkBuilder {
         let size = self.0.len() + pair.0.len() + pair.1.len() + LENGTH_BYTES + CHECKSUM_BYTES;
         let fits = self.0.is_empty() || size <= max_bytes;
         if fits {
+            make_room(&mut self.0, size, max_bytes);
             for part in [pair.0, pair.1] {
                 postcard::to_io(&part.len(), &mut self.0).expect("a vector takes any length");
                 self.0.extend_from_slice(part);
@@ -34,6 +35,16 @@ impl ChunkBuilder {
         }
         self.0.extend(crc32fast::hash(&self.0).to_le_bytes());
         Some(self.0.into())
+    }
+}
+
+/// Grows `bytes` to hold `needed`. What has outgrown a small copy is likely to reach `likely_bytes`,
+/// and doubling all the way there would copy it again and again.
+pub(super) fn make_room(bytes: &mut Vec<u8>, needed: usize, likely_bytes: usize) {
+    const SMALL_BYTES: usize = 32 << 10;
+    const MAX_GUESS_BYTES: usize = 4 << 20;
+    if needed > bytes.capacity().max(SMALL_BYTES) {
+        bytes.reserve(needed.max(likely_bytes.min(MAX_GUESS_BYTES)) - bytes.len());
     }
 }
 

@@ -11,10 +11,12 @@ use crate::{
     BadChunk,
     signal::{self, Signal},
 };
+use itertools::Itertools;
 use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId};
 use std::{
     mem,
+    ops::RangeInclusive,
     sync::{
         OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -57,7 +59,13 @@ struct Piece {
     group: GroupId,
     copy: CopyId,
     is_first: bool,
-    chunks: Vec<Vec<u8>>,
+    chunks: Vec<Chunk>,
+}
+
+struct Chunk {
+    bytes: Vec<u8>,
+    /// Those that its keys are in. Most chunks hold only entries.
+    tables: RangeInclusive<Table>,
 }
 
 /// A copy that is being received. Dropping it unfinished discards the copy.
@@ -66,7 +74,7 @@ pub struct Staging {
     group: GroupId,
     /// Drawn as late as can be, so that copies which finish together have neighbouring numbers.
     copy: OnceLock<CopyId>,
-    chunks: Vec<Vec<u8>>,
+    chunks: Vec<Chunk>,
     bytes: usize,
     last_key: Option<Vec<u8>>,
     /// Whether the disk holds some of it, which this is still answerable for.
@@ -170,7 +178,8 @@ impl Piece {
     fn add_to(&self, ingestion: &mut Ingestion, table: Table) {
         let mut stored = table.key(self.copy.0, &[]);
         let prefix_bytes = stored.len();
-        let pairs = self.chunks.iter().flat_map(|chunk| chunk::pairs(chunk));
+        let chunks = self.chunks.iter().filter(|chunk| chunk.tables.contains(&table));
+        let pairs = chunks.flat_map(|chunk| chunk::pairs(&chunk.bytes));
         for (key, value) in pairs.filter(|(key, _)| Table::of(key) == table) {
             stored.truncate(prefix_bytes);
             stored.extend_from_slice(key);
@@ -224,10 +233,12 @@ impl Staging {
             return Err(BadChunk);
         }
         self.last_key = pairs.last().map(|(key, _)| key.to_vec());
+        let tables = pairs.iter().map(|&(key, _)| Table::of(key)).minmax();
+        let tables = tables.into_option().map(|(least, most)| least..=most).ok_or(BadChunk)?;
         let (state, bytes) = (self.state.clone(), chunk.len());
         let arrivals = &state.0.arrivals;
         drop(arrivals.finished.wait(|it| it.waiting_bytes + it.writing_bytes < arrivals.max_bytes));
-        self.chunks.push(chunk.to_vec());
+        self.chunks.push(Chunk { bytes: chunk.to_vec(), tables });
         self.bytes += bytes;
         let held = arrivals.unfinished_bytes.fetch_add(bytes, Relaxed);
         if self.bytes >= state.piece_bytes() || held >= arrivals.max_bytes {

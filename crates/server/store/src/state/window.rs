@@ -3,7 +3,7 @@
 //! Each read of the store begins with a seek in every run, and no cache serves those of a snapshot.
 //! An iterator that stayed open would spare them, but a slow reader's would keep old files on the disk.
 
-use super::merge::Visit;
+use super::{chunk::make_room, merge::Visit};
 use rocksdb::Error;
 use std::ops::Range;
 
@@ -30,6 +30,7 @@ impl Window {
                 return false;
             }
             let start = bytes.len();
+            make_room(&mut bytes, start + key.len() + value.len(), max_bytes);
             bytes.extend_from_slice(key);
             bytes.extend_from_slice(value);
             places.push([start, start + key.len(), bytes.len()]);
