@@ -360,3 +360,9 @@ were zeros, it would raise a false alarm. It can hide nothing.
 In the verifier's new episode `destroyed-wakes`, a paused node is declared destroyed and then resumed. Four removals that were acknowledged on that word
 still showed roles when it woke, and it then exited. Only the operator's word was wrong, so roles are now excused on that node, from the command until its exit, for removals that were acknowledged meanwhile.
 It still may not answer. A second reader found the excuse no wider than that: it covers one node, between the command and that node's exit.
+
+## Answers that wait
+
+A leader's first acknowledgement now [waits for its second](../investigations/cpu-of-a-write.md), or else for the group's timer. The simulator
+gained one assertion, that a replica which asks for this has a timer. It draws no random number, so every seed runs as before.
+The scheduler's model check runs each of its cases as before, and again with a reserved worker.

@@ -74,7 +74,11 @@ fn mail_sent_during_a_release_is_read_once_and_in_order() {
 
 #[test]
 fn a_wake_is_followed_by_a_turn_that_sees_what_came_before_it() {
-    check(|| {
+    [Duty::General, Duty::Reserved].into_iter().for_each(check_wakes);
+}
+
+fn check_wakes(duty: Duty) {
+    check(move || {
         let flag = Arc::new(AtomicBool::new(false));
         let raised = flag.clone();
         let wake_twice = |router: &Numbers| {
@@ -82,6 +86,6 @@ fn a_wake_is_followed_by_a_turn_that_sees_what_came_before_it() {
             flag.store(true, SeqCst);
             router.wake(0);
         };
-        run(Duty::Reserved, 1, move |_| raised.load(SeqCst), wake_twice);
+        run(duty, 1, move |_| raised.load(SeqCst), wake_twice);
     });
 }

@@ -2,7 +2,7 @@
 
 use quillmark_scheduler::{Config, Handler, Haste, Inbox, Pool, Router};
 use std::{
-    sync::{Arc, Barrier, mpsc},
+    sync::{Arc, Barrier, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -175,4 +175,30 @@ fn a_poller_is_rung_for_quiet_groups_and_leaves_the_rest_to_other_workers() {
         }
         assert_eq!(take(&turns, 2)[1], (Some(2), workers == 1));
     }
+}
+
+#[test]
+fn a_reserved_worker_stays_free_for_quiet_groups_however_many_are_hot() {
+    let router = Router::new(Config { turn_messages: 1, reserved_workers: 1, ..Config::default() });
+    let ((report, turns), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let released = Arc::new(Mutex::new(released));
+    // A group is hot from its second message on, and then holds its worker until the end.
+    let _pool = start(&router, 3, move |key, _, inbox| {
+        if inbox.next() != Some(0) {
+            _ = report.send(key);
+        }
+        if inbox.hot() {
+            _ = released.lock().unwrap().recv();
+        }
+        None
+    });
+    let _dropped_before_the_pool = release;
+    let mut delivery = router.delivery();
+    for key in 1..=5 {
+        (0..2).for_each(|number| delivery.send(key, number, 1, Haste::Prompt));
+    }
+    drop(delivery);
+    take(&turns, 2);
+    router.send(0, 1, 1);
+    assert_eq!(take(&turns, 1), [0]);
 }

@@ -161,6 +161,10 @@ impl Group {
         self.node(node).replica.status()
     }
 
+    pub(crate) fn answers_needed(&mut self, node: NodeId) -> u8 {
+        self.node(node).replica.answers_needed()
+    }
+
     pub(crate) fn floor_set_by(&mut self, node: NodeId) -> VoteFloor {
         if self.status(node).role == Role::Absent {
             self.turn(node, None);

@@ -1,6 +1,7 @@
 //! One group, driven by hand. The simulator covers what chance can reach; these pin down the
 //! places where the Raft library is known to bite, and what a confused peer can send.
 
+mod answers;
 mod fixture;
 mod forgetting;
 mod scrubbing;

@@ -64,6 +64,7 @@ impl Simulation {
         let before = replica.status();
         let timer = self
             .wire(node, |io| wiring::take_turn(io, group, &mut replica, &mut inputs, &mut effects));
+        assert!(replica.answers_needed() <= 1 || timer.is_some(), "an answer could wait for ever");
         let process = self.process(node);
         let timer = timer.map(|at| process.started_at + at.0);
         let (status, boot) = (replica.status(), process.boot);

@@ -1,0 +1,34 @@
+//! Which acknowledgements a leader must read at once.
+
+use crate::fixture::written_once;
+
+#[test]
+fn only_the_second_acknowledgement_of_a_write_is_awaited() {
+    for order in [[1, 2, 3], [2, 1, 3], [2, 3, 1]] {
+        let mut group = written_once();
+        order.into_iter().for_each(|node| group.node(node).stalled = true);
+        group.write(1);
+        group.deliver_all();
+        for (node, needed) in order.into_iter().zip([2, 1, 0]) {
+            assert_eq!(group.answers_needed(1), needed);
+            assert_eq!(group.versions().is_empty(), needed > 0);
+            group.node(node).stalled = false;
+            group.turn(node, None);
+            group.deliver_all();
+        }
+    }
+}
+
+#[test]
+fn every_answer_is_awaited_while_a_read_waits_or_the_members_change() {
+    let mut group = written_once();
+    group.node(1).stalled = true;
+    group.write(1);
+    group.read(1);
+    assert_eq!(group.answers_needed(1), 1);
+
+    let mut group = written_once();
+    group.move_away(3);
+    group.deliver_all();
+    assert_eq!(group.answers_needed(1), 1);
+}
