@@ -4,6 +4,7 @@ mod answers;
 mod condition;
 mod election;
 mod followers;
+mod intake;
 mod lag;
 mod laggard;
 mod leader_transfer;
@@ -14,23 +15,20 @@ mod refill;
 mod repair;
 mod requests;
 mod retention;
+mod roles;
 
 use crate::{
     Delivery, Revival, Status, Task, Turn,
-    budget::BackgroundTask,
     consensus::{Consensus, Dormant, memory_of},
     writes::Writes,
 };
-use election::{Demand, Election};
+use election::Election;
 use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
 use quillmark_model::{
-    Body, BootId, Envelope, LogRecord, LogSummary, METADATA_GROUP, MapVersion, Moment, NodeId,
-    Position, ReplicaId, Urgency,
+    Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReplicaId,
 };
-use quillmark_proto::{Refusal, Request};
-use reconfigure::Readiness;
 use requests::Requests;
 use retention::Retention;
 use std::mem;
@@ -144,52 +142,6 @@ impl<T> Member<T> {
         self.lasting.retention.retire(turn);
     }
 
-    pub(crate) fn enqueue(&mut self, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
-        // The metadata group must go on, since it may take a repair to free the memory.
-        if turn.budget.is_exhausted()
-            && turn.group != METADATA_GROUP
-            && !self.is_modest(&request, turn)
-        {
-            return turn.refuse(ticket, Refusal::busy(100_000));
-        }
-        if let Some(node) = self.lacks_room_for(&request, turn) {
-            return turn.refuse(ticket, Refusal::disk_full(node));
-        }
-        if self.consensus.membership().has_sole_voter()
-            && request.writes()
-            && turn.group != METADATA_GROUP
-        {
-            let message =
-                "this group was revived, and takes writes once it has other copies".into();
-            return turn.refuse(ticket, Refusal { message, ..Refusal::busy(100_000) });
-        }
-        self.requests.enqueue(request, ticket);
-    }
-
-    /// Whether `request` is small, and all that this group asks of the node's memory. The entries that
-    /// fill it may belong to groups without a majority, which must not stop those that have one.
-    fn is_modest(&self, request: &Request, turn: &Turn<'_, T>) -> bool {
-        self.requests.is_empty()
-            && self.lasting.retention.budgeted_bytes.pending == 0
-            && requests::is_small(request)
-            && !turn.budget.is_behind_with_applying()
-    }
-
-    /// A node whose disk is too full for `request`. Only the leader can ask this, before it
-    /// proposes: every replica must apply what is committed, whatever room it has.
-    fn lacks_room_for(&self, request: &Request, turn: &Turn<'_, T>) -> Option<NodeId> {
-        if turn.group == METADATA_GROUP || !self.consensus.is_leader() {
-            return None;
-        }
-        if turn.budget.is_disk_exhausted() && request.writes() {
-            return Some(self.id().node());
-        }
-        let membership = self.consensus.membership();
-        let is_full = |id| turn.world.presence(id).is_some_and(|it| it.is_disk_full);
-        let full = membership.members().find(|&id| membership.votes(id) && is_full(id))?;
-        request.adds_data().then_some(full.node())
-    }
-
     pub(crate) fn persisted(&mut self, last: Position) {
         self.consensus.persisted(last);
     }
@@ -256,113 +208,6 @@ impl<T> Member<T> {
             let tickets = self.requests.take_proposal(Position { index, term: entry.term });
             turn.hand_to_applier(Task::Apply { index, entry, tickets });
         }
-    }
-
-    fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        let is_condemned = self.lasting.is_condemned;
-        let fit = turn.is_present(self.id())
-            && !is_condemned
-            && self.consensus.membership().has_quorum(|id| turn.is_present(id));
-        let (mut resume, mut move_at) = (None, None);
-        if !fit {
-            let successor =
-                election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
-            self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
-        } else if !self.lasting.leader_transfer.is_under_way() {
-            move_at = self.reconfigure(reviewing, turn);
-            let Lasting { pace, round, followers, .. } = &mut self.lasting;
-            resume =
-                self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
-        }
-        self.requests.release_reads(&mut self.consensus, turn);
-
-        let urgency = self.lasting.pace.urgency(turn.now);
-        let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
-        let has_spool = retention.has_spool();
-        let retry = followers.tend(&mut self.consensus, reviewing, has_spool, urgency, turn);
-        retention.settled = followers.settled(&self.consensus);
-        followers.announce(&self.consensus, retention.settled, reviewing, turn);
-        let in_flight = self.requests.is_in_flight();
-        let leader_transfer = leader_transfer.tend(
-            &self.consensus,
-            followers,
-            is_condemned,
-            in_flight,
-            urgency,
-            turn,
-        );
-        earliest([resume, move_at, retry, leader_transfer])
-    }
-
-    fn follow(&mut self, writes: &Writes, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        self.lasting.followers = Followers::default();
-        self.lasting.leader_transfer = LeaderTransfer::default();
-        self.lasting.move_at = None;
-        let election = &mut self.lasting.election;
-        let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
-        let timer = election.tend(&mut self.consensus, demand, writes.is_idle(), turn);
-        if demand == Demand::Waiting {
-            match election.redirect(&self.consensus, turn) {
-                Some(leader) => self.requests.abandon(leader, turn),
-                None => self.requests.abandon_in_flight(0, turn),
-            }
-        }
-        timer
-    }
-
-    /// A leader that is alive but useless would keep those who see it from voting for another.
-    fn must_resign(&self, turn: &Turn<'_, T>) -> bool {
-        let membership = self.consensus.membership();
-        let live = |id| id == self.id() || turn.is_present(id);
-        self.consensus.is_losing_vote()
-            || (!membership.has_quorum(live)
-                && membership
-                    .members()
-                    .any(|id| id != self.id() && membership.votes(id) && live(id)))
-    }
-
-    fn resign(&mut self, turn: &mut Turn<'_, T>) {
-        let (id, term) = (self.id(), self.consensus.term());
-        for other in self.consensus.membership().members().filter(|&other| other != id) {
-            turn.send(id, other, term, Body::NotLeading, Urgency::Quiet);
-        }
-        self.consensus.stand_down();
-    }
-
-    /// Takes the next step towards the replicas that the map wants, or says when it will begin to.
-    fn reconfigure(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        let booked = self.lasting.move_at.take();
-        let assignment = turn.world.assignment(turn.group)?;
-        let epoch = assignment.moving?;
-        let current = self.consensus.membership();
-        if current.sealed && current.epoch < epoch && turn.group != METADATA_GROUP {
-            let at = booked.unwrap_or_else(|| {
-                turn.budget.book_background_task(BackgroundTask::Move, turn.now)
-            });
-            self.lasting.move_at = Some(at);
-            if turn.now < at {
-                return Some(at);
-            }
-        }
-        if current.sealed && current.epoch == epoch {
-            if self.reported.replace(epoch) != Some(epoch) || reviewing {
-                turn.effects.sealed.push((turn.group, epoch));
-            }
-        } else if self.consensus.may_reconfigure() {
-            let ready =
-                |id| id == self.id() || (turn.is_present(id) && self.consensus.is_nearby(id));
-            let progress = |id| match ready(id) {
-                true => Readiness::CaughtUp,
-                false if turn.is_present(id) => Readiness::Present,
-                false => Readiness::Absent,
-            };
-            if let Some(next) =
-                reconfigure::next_step(current, &assignment.wanted, epoch, self.id(), progress)
-            {
-                self.consensus.propose_membership(&next);
-            }
-        }
-        None
     }
 
     /// Starts the turn's log write, and sends its messages before or after it as safety requires.

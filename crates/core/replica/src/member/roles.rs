@@ -1,0 +1,120 @@
+//! What a leader and a follower each do in a turn.
+
+use super::{
+    Lasting, Member, earliest,
+    election::{self, Demand},
+    followers::Followers,
+    leader_transfer::LeaderTransfer,
+    reconfigure::{self, Readiness},
+};
+use crate::{Turn, budget::BackgroundTask, writes::Writes};
+use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency};
+
+impl<T> Member<T> {
+    pub(super) fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let is_condemned = self.lasting.is_condemned;
+        let fit = turn.is_present(self.id())
+            && !is_condemned
+            && self.consensus.membership().has_quorum(|id| turn.is_present(id));
+        let (mut resume, mut move_at) = (None, None);
+        if !fit {
+            let successor =
+                election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
+            self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
+        } else if !self.lasting.leader_transfer.is_under_way() {
+            move_at = self.reconfigure(reviewing, turn);
+            let Lasting { pace, round, followers, .. } = &mut self.lasting;
+            resume =
+                self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
+        }
+        self.requests.release_reads(&mut self.consensus, turn);
+
+        let urgency = self.lasting.pace.urgency(turn.now);
+        let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
+        let has_spool = retention.has_spool();
+        let retry = followers.tend(&mut self.consensus, reviewing, has_spool, urgency, turn);
+        retention.settled = followers.settled(&self.consensus);
+        followers.announce(&self.consensus, retention.settled, reviewing, turn);
+        let in_flight = self.requests.is_in_flight();
+        let leader_transfer = leader_transfer.tend(
+            &self.consensus,
+            followers,
+            is_condemned,
+            in_flight,
+            urgency,
+            turn,
+        );
+        earliest([resume, move_at, retry, leader_transfer])
+    }
+
+    pub(super) fn follow(&mut self, writes: &Writes, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        self.lasting.followers = Followers::default();
+        self.lasting.leader_transfer = LeaderTransfer::default();
+        self.lasting.move_at = None;
+        let election = &mut self.lasting.election;
+        let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
+        let timer = election.tend(&mut self.consensus, demand, writes.is_idle(), turn);
+        if demand == Demand::Waiting {
+            match election.redirect(&self.consensus, turn) {
+                Some(leader) => self.requests.abandon(leader, turn),
+                None => self.requests.abandon_in_flight(0, turn),
+            }
+        }
+        timer
+    }
+
+    /// A leader that is alive but useless would keep those who see it from voting for another.
+    pub(super) fn must_resign(&self, turn: &Turn<'_, T>) -> bool {
+        let membership = self.consensus.membership();
+        let live = |id| id == self.id() || turn.is_present(id);
+        self.consensus.is_losing_vote()
+            || (!membership.has_quorum(live)
+                && membership
+                    .members()
+                    .any(|id| id != self.id() && membership.votes(id) && live(id)))
+    }
+
+    pub(super) fn resign(&mut self, turn: &mut Turn<'_, T>) {
+        let (id, term) = (self.id(), self.consensus.term());
+        for other in self.consensus.membership().members().filter(|&other| other != id) {
+            turn.send(id, other, term, Body::NotLeading, Urgency::Quiet);
+        }
+        self.consensus.stand_down();
+    }
+
+    /// Takes the next step towards the replicas that the map wants, or says when it will begin to.
+    fn reconfigure(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let booked = self.lasting.move_at.take();
+        let assignment = turn.world.assignment(turn.group)?;
+        let epoch = assignment.moving?;
+        let current = self.consensus.membership();
+        if current.sealed && current.epoch < epoch && turn.group != METADATA_GROUP {
+            let at = booked.unwrap_or_else(|| {
+                turn.budget.book_background_task(BackgroundTask::Move, turn.now)
+            });
+            self.lasting.move_at = Some(at);
+            if turn.now < at {
+                return Some(at);
+            }
+        }
+        if current.sealed && current.epoch == epoch {
+            if self.reported.replace(epoch) != Some(epoch) || reviewing {
+                turn.effects.sealed.push((turn.group, epoch));
+            }
+        } else if self.consensus.may_reconfigure() {
+            let ready =
+                |id| id == self.id() || (turn.is_present(id) && self.consensus.is_nearby(id));
+            let progress = |id| match ready(id) {
+                true => Readiness::CaughtUp,
+                false if turn.is_present(id) => Readiness::Present,
+                false => Readiness::Absent,
+            };
+            if let Some(next) =
+                reconfigure::next_step(current, &assignment.wanted, epoch, self.id(), progress)
+            {
+                self.consensus.propose_membership(&next);
+            }
+        }
+        None
+    }
+}
