@@ -1,4 +1,5 @@
-//! How far a restore has got. It is kept in the cluster itself, so that the command can be run again from anywhere.
+//! How far a restore has got. It is kept in the cluster itself, so that the command can be run
+//! again from anywhere.
 //!
 //! It is an account, with one key that names the backup and one more for each slice that is in. It is
 //! deleted at the end.

@@ -9,7 +9,8 @@ use quillmark_proto::{ClusterMap, Span};
 /// What gRPC's clients take by default.
 const MAX_BYTES: usize = 4 << 20;
 
-/// `map` itself if that fits in a message, and otherwise one in which short spans have joined longer neighbours.
+/// `map` itself if that fits in a message, and otherwise one in which short spans have joined
+/// longer neighbours.
 pub(crate) fn fit(mut map: ClusterMap) -> ClusterMap {
     while map.encoded_len() > MAX_BYTES && map.spans.len() > 1 {
         map.approximate = true;

@@ -10,7 +10,8 @@ pub enum Haste {
     Unhurried,
     /// Within [`Config::lazy_period`](crate::Config::lazy_period).
     Lazy,
-    /// Other mail is likely to follow, and if none does, within [`Config::idle_period`](crate::Config::idle_period).
+    /// Other mail is likely to follow, and if none does, within
+    /// [`Config::idle_period`](crate::Config::idle_period).
     Idle,
     /// As soon as the group has as many such messages as it [needs](crate::Inbox::await_answers).
     Answer,

@@ -1,7 +1,7 @@
 //! One worker: take a batch, give each group a turn, finish the batch, let the groups go.
 
 use crate::{
-    Inbox, Router,
+    Duty, Inbox, Router,
     dispatcher::Wakeup,
     mailbox::Spent,
     ready::Class,
@@ -13,15 +13,6 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-
-/// Which groups a pool's thread runs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Duty {
-    /// Only quiet ones, so the thread can be given a high priority.
-    Reserved,
-    /// The others, and quiet ones while no reserved worker is free.
-    General,
-}
 
 /// What groups do with their turns. Each worker has its own.
 pub trait Handler: Send + 'static {

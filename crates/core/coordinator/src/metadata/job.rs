@@ -41,7 +41,8 @@ pub(crate) enum Output {
 }
 
 impl Job {
-    /// Does the work, which can take seconds. Give the coordinator the result, as [`Event::Computed`](crate::Event::Computed).
+    /// Does the work, which can take seconds. Give the coordinator the result, as
+    /// [`Event::Computed`](crate::Event::Computed).
     pub fn run(self) -> Computed {
         let output = match self.work {
             Work::Plan { map, conditions, rebalances, commands } => {
