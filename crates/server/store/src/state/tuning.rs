@@ -24,6 +24,8 @@ pub(super) fn options(
         "allow_fallocate=false",
         // Each piece of a file waits for the last, or they would queue in front of the log's syncs.
         "strict_bytes_per_sync=true",
+        // Or the blocks of deleted files would stay, and in time fill a cache of any size.
+        "uncache_aggressiveness=10000",
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
     let mut files = BlockBasedOptions::default();
