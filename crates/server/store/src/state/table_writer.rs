@@ -74,7 +74,7 @@ impl Drop for TableWriter {
 }
 
 /// Makes a call that reports failure by allocating a message.
-fn checked(call: impl FnOnce(*mut *mut c_char)) -> Result<(), String> {
+pub(super) fn checked(call: impl FnOnce(*mut *mut c_char)) -> Result<(), String> {
     let mut error = null_mut();
     call(&raw mut error);
     if error.is_null() {

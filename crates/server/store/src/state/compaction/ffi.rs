@@ -1,11 +1,9 @@
-//! The one call of RocksDB's C interface that its Rust crate does not wrap.
+//! Compaction of chosen files, which RocksDB's Rust crate does not wrap.
 
+use crate::state::table_writer::checked;
 use librocksdb_sys as sys;
 use rocksdb::{AsRawPtr, DB};
-use std::{
-    ffi::{CStr, CString},
-    ptr::null_mut,
-};
+use std::{ffi::CString, ptr::null_mut};
 
 /// Merges the named files, and any that lie beneath them down to `level`, into files of
 /// `file_bytes` at that level. It runs on the calling thread.
@@ -18,10 +16,9 @@ pub(super) fn compact_files<'a>(
 ) -> Result<(), String> {
     let names: Vec<_> = names.map(|name| CString::new(name).expect("a name has no zero")).collect();
     let pointers: Vec<_> = names.iter().map(|name| name.as_ptr()).collect();
-    let mut error = null_mut();
     // SAFETY: the database and the names outlive the call, which allows null for each output but
-    // the error. The options and the error are each freed once, after their last use.
-    unsafe {
+    // the error. The options are freed once, after their last use.
+    checked(|error| unsafe {
         let options = sys::rocksdb_compaction_options_create();
         sys::rocksdb_compaction_options_set_output_file_size_limit(options, file_bytes);
         sys::rocksdb_compact_files(
@@ -34,14 +31,8 @@ pub(super) fn compact_files<'a>(
             null_mut(),
             null_mut(),
             null_mut(),
-            &raw mut error,
+            error,
         );
         sys::rocksdb_compaction_options_destroy(options);
-        if error.is_null() {
-            return Ok(());
-        }
-        let message = CStr::from_ptr(error).to_string_lossy().into_owned();
-        sys::rocksdb_free(error.cast());
-        Err(message)
-    }
+    })
 }
