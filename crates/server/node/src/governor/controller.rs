@@ -3,6 +3,9 @@
 //! Slowness alone does not show that heavy work is to blame: the host or the network may be slow.
 //! So once the share is at its least, heavy work all but pauses, to measure the *calm*: the p99 that
 //! remains. Heavy work then gets back whatever it can use without adding a seventh to that.
+//!
+//! So short a pause leaves flushes and merges running, whose harm passes for the host's own. It
+//! therefore excuses only half of the share. The rest is judged by the p99 from before any group was hot.
 
 use quillmark_model::Moment;
 use std::time::Duration;
@@ -13,6 +16,8 @@ const MIN_SHARE: f64 = 0.2;
 pub(super) const MIN_BACKGROUND_SHARE: f64 = 0.42;
 /// While the calm is measured. At the least share, much of the harm would pass for the host's own.
 const MEASURING_SHARE: f64 = 0.1;
+/// Beyond this, a calm that was measured in a pause is no excuse.
+const EXCUSED_SHARE: f64 = 0.55;
 /// These settle where one reading in four is slow.
 const STEP_UP: f64 = 0.04;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
@@ -24,12 +29,16 @@ const CALM_READINGS: usize = 8;
 const MEASURING_INTERVAL: Duration = Duration::from_secs(10);
 /// Heavy work could hide that a host has become faster, so a calm is not trusted for ever.
 const CALM_LIFETIME: Duration = Duration::from_secs(30);
+/// What was seen with no hot group at all is trusted for longer, since it cannot be measured again.
+const UNLOADED_LIFETIME: Duration = Duration::from_secs(300);
 
 pub(super) struct Controller {
     level: f64,
     /// The readings so far, while the calm is being measured.
     measuring: Option<Vec<Duration>>,
     calm: Option<Calm>,
+    /// The usual p99 when there was last no hot group, and when that was.
+    unloaded: Option<(Duration, Moment)>,
 }
 
 struct Calm {
@@ -41,7 +50,7 @@ struct Calm {
 
 impl Default for Controller {
     fn default() -> Controller {
-        Controller { level: MAX_LEVEL, measuring: None, calm: None }
+        Controller { level: MAX_LEVEL, measuring: None, calm: None, unloaded: None }
     }
 }
 
@@ -55,9 +64,10 @@ impl Controller {
         self.share().max(least)
     }
 
-    /// Notes that no group is hot. A share that nobody has used is not known to be harmless, so on a
-    /// host that has lately missed its target, the next hot spot starts low.
-    pub(super) fn note_unused(&mut self) {
+    /// Notes that no group is hot, and the usual p99. A share that nobody has used is not known to be
+    /// harmless, so on a host that has lately missed its target, the next hot spot starts low.
+    pub(super) fn note_unused(&mut self, usual: Option<Duration>, now: Moment) {
+        self.unloaded = usual.map(|p99| (p99, now));
         if self.calm.is_some() {
             self.level = self.level.min(MIN_BACKGROUND_SHARE);
         }
@@ -65,7 +75,10 @@ impl Controller {
 
     /// The p99 above which the share falls.
     pub(super) fn tolerated(&self, target: Duration) -> Duration {
-        self.calm.as_ref().map_or(target, |calm| calm.p99.mul_f64(TOLERATED_OVER_CALM).max(target))
+        let Some(calm) = &self.calm else { return target };
+        let unloaded = self.unloaded.filter(|_| self.level > EXCUSED_SHARE);
+        let calm = unloaded.map_or(calm.p99, |(p99, _)| p99.min(calm.p99));
+        calm.mul_f64(TOLERATED_OVER_CALM).max(target)
     }
 
     /// Takes the p99 of the latest quiet requests, which should be under `target`.
@@ -81,6 +94,7 @@ impl Controller {
             }
             return;
         }
+        self.unloaded.take_if(|(_, at)| now - *at >= UNLOADED_LIFETIME);
         self.calm.take_if(|calm| {
             let is_better = p99 < (calm.p99 / 2).max(target * 3 / 4);
             calm.better_readings = if is_better { calm.better_readings + 1 } else { 0 };
@@ -160,9 +174,19 @@ mod tests {
         for (calm, share) in [(3.0, 1.0), (15.0, MIN_BACKGROUND_SHARE)] {
             let mut host = Host::new();
             host.run(8, |_| calm);
-            host.controller.note_unused();
+            host.controller.note_unused(None, host.now);
             assert_eq!(host.controller.share(), share);
         }
+    }
+
+    #[test]
+    fn harm_that_outlasts_a_pause_is_only_half_excused_on_a_host_that_was_fast() {
+        let mut host = Host::new();
+        host.controller.note_unused(Some(Duration::from_millis(4)), host.now);
+        let share = host.run(120, |_| 11.0);
+        assert!((0.4..EXCUSED_SHARE).contains(&share), "{share}");
+        host.run(200, |_| 11.0);
+        assert!(host.run(60, |_| 11.0) > 0.8);
     }
 
     #[test]

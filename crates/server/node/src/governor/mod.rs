@@ -22,6 +22,8 @@ const INTERVAL: Duration = Duration::from_millis(90);
 const TARGET: Duration = Duration::from_millis(7);
 /// Clients further away than this cannot have 10 ms, whatever heavy work gives up.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(4);
+/// A wave of moves ends, and merges can wait for that. The store overrules this once it is in debt.
+const YIELDING_SHARE: f64 = 0.05;
 
 #[derive(Default)]
 pub(crate) struct Governor {
@@ -35,7 +37,9 @@ pub(crate) struct Governor {
 #[derive(Debug, PartialEq)]
 struct Shares {
     hot: f64,
-    /// For snapshots, catching up, backups and scrubbing.
+    /// For snapshots that are not urgent.
+    moving: f64,
+    /// For catching up, backups and scrubbing.
     copying: f64,
     /// For compaction, which has to work off what those write.
     merging: f64,
@@ -61,12 +65,12 @@ impl Governor {
             }
         }
         if !node.budget.has_hot_work(now) {
-            self.controller.note_unused();
+            self.controller.note_unused(self.transfers.usual(), now);
         }
-        let Shares { hot, copying, merging } = self.shares(node.state.is_behind());
+        let Shares { hot, moving, copying, merging } = self.shares(node.state.is_behind());
         node.budget.set_hot_share(hot);
         node.budget.set_bulk_rate(node.state.bulk_bytes_per_second());
-        node.snapshots.set_shares(copying.min(self.transfers.share()), copying);
+        node.snapshots.set_shares(moving, copying);
         node.state.set_compaction_share(merging, node.budget.is_bulk_waiting(now));
         metrics.heavy_share.set((hot * 100.0) as u64);
         metrics.tolerated_latency.set(self.controller.tolerated(target).as_micros() as u64);
@@ -74,8 +78,12 @@ impl Governor {
 
     fn shares(&self, store_is_behind: bool) -> Shares {
         let most = if store_is_behind { MIN_BACKGROUND_SHARE } else { 1.0 };
-        let merging = self.controller.background_share();
-        Shares { hot: self.controller.share().min(most), copying: merging.min(most), merging }
+        let (hot, background) =
+            (self.controller.share().min(most), self.controller.background_share());
+        let copying = background.min(most);
+        let moving = self.transfers.share().min(hot.max(transfers::MIN_SHARE)).min(copying);
+        let merging = if self.transfers.are_held_back() { YIELDING_SHARE } else { background };
+        Shares { hot, moving, copying, merging }
     }
 }
 
@@ -85,7 +93,19 @@ mod tests {
 
     #[test]
     fn heavy_writes_yield_to_compaction_while_the_store_is_behind() {
-        let (hot, copying) = (MIN_BACKGROUND_SHARE, MIN_BACKGROUND_SHARE);
-        assert_eq!(Governor::default().shares(true), Shares { hot, copying, merging: 1.0 });
+        let [hot, moving, copying] = [MIN_BACKGROUND_SHARE; 3];
+        assert_eq!(Governor::default().shares(true), Shares { hot, moving, copying, merging: 1.0 });
+    }
+
+    #[test]
+    fn merges_wait_for_moves_that_are_held_back() {
+        let (mut governor, p99) = (Governor::default(), Duration::from_millis(4));
+        let mut merging_after = |readings, is_moving| {
+            (0..readings).for_each(|_| governor.transfers.observe(p99, TARGET, is_moving));
+            governor.shares(false).merging
+        };
+        assert_eq!(merging_after(1, false), 1.0);
+        assert_eq!(merging_after(10, true), YIELDING_SHARE);
+        assert_eq!(merging_after(200, true), 1.0);
     }
 }

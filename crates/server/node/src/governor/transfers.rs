@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-/// Two nodes that receive at this share still take 100 MB/s off a third.
-const MIN_SHARE: f64 = 0.35;
+/// Three nodes that receive at this share still take well over 100 MB/s off a fourth.
+pub(super) const MIN_SHARE: f64 = 0.3;
 /// These settle where one reading in four is slow. From the least share to all takes about 12 s.
 const STEP_UP: f64 = 0.005;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
@@ -34,6 +34,16 @@ impl Transfers {
     /// It is whole until there are quiet requests to harm.
     pub(super) fn share(&self) -> f64 {
         self.share
+    }
+
+    /// Whether there are transfers, and they cannot have all that they would take.
+    pub(super) fn are_held_back(&self) -> bool {
+        self.readings_since_active < READINGS_OF_REST && self.share < 1.0
+    }
+
+    /// The usual p99 while there are no transfers.
+    pub(super) fn usual(&self) -> Option<Duration> {
+        self.usual
     }
 
     /// Takes the p99 of the latest quiet requests, which should be under `target` in any case.

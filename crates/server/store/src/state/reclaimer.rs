@@ -24,7 +24,9 @@ const RETRY: Duration = Duration::from_millis(100);
 /// The pace is 32 MB/s, and that again for each such amount that waits, up to a limit.
 const STEP_PAUSE: Duration = Duration::from_millis(4);
 const HASTENING_BYTES: u64 = 384 << 20;
-const MAX_HASTE: u64 = 20;
+const MAX_HASTE: f64 = 20.0;
+/// It yields to quiet requests as compaction does, but keeps at least this much of its pace.
+const MIN_SHARE: f64 = 0.25;
 /// There are no pauses unless the disk has this much to spare, and as much again as waits.
 const SPARE_BYTES: u64 = 2 << 30;
 
@@ -87,7 +89,8 @@ impl State {
             return signal.pause(RETRY);
         };
         drop(held);
-        let pause = pause_between_steps(waiting_bytes, self.room().spare_bytes());
+        let (free_bytes, share) = (self.room().spare_bytes(), self.0.compaction.share());
+        let pause = pause_between_steps(waiting_bytes, free_bytes, share);
         if let Err(error) = shrink_slowly(&file, pause, &|| signal.is_closed()) {
             tracing::warn!(%error, "could not pace the deletion of an old table");
         }
@@ -96,9 +99,10 @@ impl State {
 }
 
 /// A full disk would stop the node, which is worse than any slow sync.
-fn pause_between_steps(waiting_bytes: u64, free_bytes: u64) -> Duration {
+fn pause_between_steps(waiting_bytes: u64, free_bytes: u64, share: f64) -> Duration {
+    let haste = (1 + waiting_bytes / HASTENING_BYTES) as f64 * share.max(MIN_SHARE);
     match free_bytes >= SPARE_BYTES + waiting_bytes {
-        true => STEP_PAUSE / MAX_HASTE.min(1 + waiting_bytes / HASTENING_BYTES) as u32,
+        true => STEP_PAUSE.div_f64(haste.min(MAX_HASTE)),
         false => Duration::ZERO,
     }
 }
@@ -110,10 +114,12 @@ mod tests {
     #[test]
     fn space_comes_back_faster_as_more_waits_and_at_once_on_a_full_disk() {
         const GIB: u64 = 1 << 30;
-        assert_eq!(pause_between_steps(0, 100 * GIB), STEP_PAUSE);
-        assert_eq!(pause_between_steps(GIB, 100 * GIB), STEP_PAUSE / 3);
-        assert_eq!(pause_between_steps(40 * GIB, 100 * GIB), STEP_PAUSE / 20);
-        assert_eq!(pause_between_steps(40 * GIB, 30 * GIB), Duration::ZERO);
-        assert_eq!(pause_between_steps(0, GIB), Duration::ZERO);
+        let micros = |waiting, free, share| {
+            (pause_between_steps(waiting * GIB, free * GIB, share).as_secs_f64() * 1e6).round()
+                as u64
+        };
+        assert_eq!([0, 1, 40].map(|waiting| micros(waiting, 100, 1.0)), [4_000, 1_333, 200]);
+        assert_eq!([0, 1, 40].map(|waiting| micros(waiting, 100, 0.0)), [16_000, 5_333, 200]);
+        assert_eq!([micros(40, 30, 0.0), micros(0, 1, 0.0)], [0, 0]);
     }
 }

@@ -27,6 +27,8 @@ const DEBT_PER_DOUBLING: f64 = 3.0;
 /// Merges hasten only beyond this much debt, unless bulk writes wait. Those count as some more.
 const HARMLESS_DEBT: u32 = 7;
 const AWAITED_DEBT: u32 = 3;
+/// The least share of its pace that a merge keeps once its debt is no longer harmless.
+const SHARE_IN_DEBT: f64 = 0.42;
 /// What a node may take as leader. With three replicas, it writes three times as much.
 const MAX_BULK_BYTES_PER_SECOND: f64 = 32e6;
 const MIN_BULK_BYTES_PER_SECOND: f64 = 1e6;
@@ -64,6 +66,10 @@ impl Pace {
         self.withheld.store(100 - ((share * 100.0) as u64).clamp(1, 100), Relaxed);
     }
 
+    pub(super) fn share(&self) -> f64 {
+        (100 - self.withheld.load(Relaxed)) as f64 / 100.0
+    }
+
     /// The debt of the table that has most.
     pub(super) fn debt(&self) -> u32 {
         self.debts.iter().map(|debt| debt.load(Relaxed)).max().unwrap_or(0)
@@ -99,8 +105,9 @@ impl Pace {
             Speed::BytesPerSecond(fixed) => fixed,
             Speed::Table(table) => {
                 let geared = (GEAR * self.inflow(table, now)).max(MIN_BYTES_PER_SECOND);
-                let share = (100 - self.withheld.load(Relaxed)) as f64 / 100.0;
                 let debt = self.debts[table].load(Relaxed);
+                let share =
+                    self.share().max(if debt < HARMLESS_DEBT { 0.0 } else { SHARE_IN_DEBT });
                 let pressing = match self.is_awaited.load(Relaxed) {
                     true => debt + AWAITED_DEBT,
                     false => debt.saturating_sub(HARMLESS_DEBT),
@@ -127,6 +134,15 @@ mod tests {
         (0..30).for_each(|second| pace.note_flushed(0, 60_000_000, at(second)));
         assert!(pace.rate(Speed::Table(0), at(30)) > 120e6);
         assert_eq!(pace.rate(Speed::Table(0), at(38)), MIN_BYTES_PER_SECOND);
+    }
+
+    #[test]
+    fn a_merge_yields_only_while_its_debt_is_harmless() {
+        let pace = Pace::default();
+        pace.set_share(0.05, false);
+        assert!(pace.rate(Speed::Table(0), Instant::now()) < MIN_BYTES_PER_SECOND / 10.0);
+        pace.debts[0].store(HARMLESS_DEBT, Relaxed);
+        assert!(pace.rate(Speed::Table(0), Instant::now()) > MIN_BYTES_PER_SECOND / 3.0);
     }
 
     #[test]
