@@ -54,6 +54,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 42. [Ordered boots](42-ordered-boots.md). Of two processes on copies of one disk, only the later is heard.
 43. [Disk requests](43-disk-requests.md). Background work reads, writes and frees 128 KiB at a time, past the page cache.
 44. [Thread priorities](44-thread-priorities.md). The poller and the log displace bulk threads, and never the reverse.
+45. [Three hops](45-three-hops.md). Followers that tell the client were built, and did not clearly win.
 
 ## Checks
 

@@ -30,7 +30,7 @@ names the variant in each run's name. In many of those runs the load began late 
 | CUBIC for BBR | There was no clear change. |
 | The write path of 0.1 with `--linger 1ms` (f482c1e), alternating with 7da752e on six sets | On the quietest set its calm p99 was 10.9 ms against 8.5, and its wave's 13.2 against 12.9. Elsewhere the hosts' noise decided. It served 17,000 hot writes a second against 36,000 to 55,000. |
 
-Three hops in place of four were not built. In the limit they saved 0.3 to 1.1 ms, and the distance was then over 10.
+Three hops in place of four [were built later](../45-three-hops.md), and did not hold 10 ms either.
 
 ## Wrong guesses
 
