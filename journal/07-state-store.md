@@ -55,7 +55,7 @@ The third run, with that cure, passed. The fill took 203 s and each overwriting 
 ## Why `storm-full` misses
 
 **It no longer collapses, but its wave's p99 is still too high.** On 4530426 and a quiet Xeon, the wave gave 11.4 ms and the other windows 4.2 to 7.2, and the space was back 146 s after the wave.
-What remains seems to be the copying itself, on a disk that four nodes share: [starving the hot groups did not help](20-governor.md).
+What remained was [the sum of all work on a disk that four nodes share](46-sharing-the-disk.md).
 
 At f22489a, 12% of quiet requests were missed in the calm, and the wave
 took 240 s. In a full-size run of 61650e5, none was missed in the windows that were recorded, and the wave took about 36 s. But p99 was 10 to 22 ms in each two seconds from the calm to
@@ -85,6 +85,8 @@ Gearing merges to flushes had been tried before, without gain. The creep was the
 - **Filters were pushed out of the cache at the full count,** by the blocks of numbers, although RocksDB gives filters priority. Now only one read of
   a number in sixteen may fill the cache, when the two do not fit together (0eceff0). At an eighth of the count, reads fell from 0.94 a posting, and
   rising, to 0.14, and falling.
+- **Memory grew for as long as a node ran,** to 7.2 GiB in half an hour. RocksDB leaves a deleted table's blocks in its cache until something displaces them, and a large machine's cache never fills.
+  They are now dropped with the table (135fe93). In `soak` at 0.15 of its size for 12 minutes, the last third's peak fell from 1.27 times the middle third's to 1.09.
 - **Reading further ahead for snapshots** gave 70 and 102 MB/s on one thread, against 93 and 15. That is noise, so it was not kept.
 
 ## What is left

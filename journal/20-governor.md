@@ -34,7 +34,8 @@ No client waits for a move, so snapshots start at 35% of their bandwidth, and ga
 
 **Judging by the p99 from before any hot group** (1844e69, removed in c330c28). In the wave of `storm-full`, hot groups kept three quarters of their share at a p99 of 11.4 ms. I guessed that the short pause
 had mistaken their harm for the host's. With this rule they fell to a fifth, and the wave's p99 was 24.8 ms, with one stall of 190. That is one run of each, and other work may have disturbed the second.
-But its typical seconds were no better either, so the hot groups seem not to be the main cause.
+But its typical seconds were no better either, so the hot groups seem not to be the main cause. They proved to be [one cause of several](46-sharing-the-disk.md), and half of the rule
+returned in 6b76cd9: it governs only the share above 55%, so that a hot group keeps about 5,000 writes/s.
 
 **An earlier slow start for moves** (2303885, removed in a1cedbc). A wave of 2,000 moves is over in about 3 s, which is little time for the governor to act in, and 10 are allowed.
 So the first thousand snapshots of a run were made to take 5 ms each. On 16 crowded cores the wave then took 4.8 and 6.6 s, with quiet p99 at 7.3 and 34 ms.

@@ -55,6 +55,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 43. [Disk requests](43-disk-requests.md). Background work reads, writes and frees 128 KiB at a time, past the page cache.
 44. [Thread priorities](44-thread-priorities.md). The poller and the log displace bulk threads, and never the reverse.
 45. [Three hops](45-three-hops.md). Followers that tell the client were built, and did not clearly win.
+46. [Sharing the disk](46-sharing-the-disk.md). During a wave, merges and the freeing of old tables wait for moves.
 
 ## Checks
 
