@@ -113,5 +113,5 @@ impl Snapshots {
 /// What a chunk counts for, once so much of its snapshot has gone `before` it. A large one is read and
 /// written in order, with no installs and no changes of leader, so its bytes harm less than a wave's.
 fn cost_of(chunk: &[u8], before: usize) -> usize {
-    if before > STRIDE_BYTES { chunk.len() * 2 / 5 } else { chunk.len() }
+    if before > STRIDE_BYTES { chunk.len() / 3 } else { chunk.len() }
 }
