@@ -37,6 +37,11 @@ had mistaken their harm for the host's. With this rule they fell to a fifth, and
 But its typical seconds were no better either, so the hot groups seem not to be the main cause. They proved to be [one cause of several](46-sharing-the-disk.md), and half of the rule
 returned in 6b76cd9: it governs only the share above 55%, so that a hot group keeps about 5,000 writes/s.
 
+**No excuse where the promise is only just kept.** On separate machines a node misses the target with no hot group at all, but keeps the promise, and a seventh more is enough to break it.
+So if the p99 from before any group was hot lies within 3 ms above the target, the target stands, and hot groups fall towards a fifth. Switching the share each second within a run showed what that is worth:
+a p99 of 8.5 ms at a fifth, against 9.1 at a half ([those runs](../docs/data/five-machines-switches.csv)). Of [eight alternating storms](../docs/data/five-machines-governor.csv), hosts or an overloaded load machine spoiled five.
+In the other three, the worst window was 8.7 ms with the rule, and 9.7 twice without it. The price is about 20,000 hot writes a second in place of 40,000 to 60,000. A node that meets its target is not affected, nor is one that cannot keep the promise.
+
 **An earlier slow start for moves** (2303885, removed in a1cedbc). A wave of 2,000 moves is over in about 3 s, which is little time for the governor to act in, and 10 are allowed.
 So the first thousand snapshots of a run were made to take 5 ms each. On 16 crowded cores the wave then took 4.8 and 6.6 s, with quiet p99 at 7.3 and 34 ms.
 Without it, it took 3.6 and 2.6 s, at 13 and 8.5 ms. An earlier trial had given 22 ms, against 39 and 32. The noise was larger than any gain.

@@ -6,6 +6,7 @@
 //!
 //! So short a pause leaves flushes and merges running, whose harm passes for the host's own. It
 //! therefore excuses only half of the share. The rest is judged by the p99 from before any group was hot.
+//! If that missed the target but kept the promise, every millisecond may decide it, and nothing is excused.
 
 use quillmark_model::Moment;
 use std::time::Duration;
@@ -23,6 +24,8 @@ const STEP_UP: f64 = 0.04;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
 /// Above a whole share, so that a lone stall costs nothing.
 const MAX_LEVEL: f64 = 1.0 + STEP_DOWN;
+/// How far the promise lies above the target.
+const MARGIN: Duration = Duration::from_millis(3);
 const TOLERATED_OVER_CALM: f64 = 1.15;
 const CALM_READINGS: usize = 8;
 /// So that measuring takes little from the least share.
@@ -75,7 +78,8 @@ impl Controller {
 
     /// The p99 above which the share falls.
     pub(super) fn tolerated(&self, target: Duration) -> Duration {
-        let Some(calm) = &self.calm else { return target };
+        let is_close = self.unloaded.is_some_and(|(p99, _)| p99 > target && p99 <= target + MARGIN);
+        let Some(calm) = self.calm.as_ref().filter(|_| !is_close) else { return target };
         let unloaded = self.unloaded.filter(|_| self.level > EXCUSED_SHARE);
         let calm = unloaded.map_or(calm.p99, |(p99, _)| p99.min(calm.p99));
         calm.mul_f64(TOLERATED_OVER_CALM).max(target)
@@ -167,6 +171,17 @@ mod tests {
     fn work_that_harms_at_any_share_is_held_near_the_least() {
         let share = Host::new().run(120, |share| 10.0 + 20.0 * share);
         assert!((0.15..0.3).contains(&share), "{share}");
+    }
+
+    #[test]
+    fn where_the_promise_is_only_just_kept_even_a_little_harm_is_too_much() {
+        let share_at = |unloaded: f64| {
+            let mut host = Host::new();
+            host.controller.note_unused(Some(Duration::from_secs_f64(unloaded / 1e3)), host.now);
+            host.run(120, |share| unloaded + share)
+        };
+        assert!((0.15..0.3).contains(&share_at(8.5)));
+        assert!(share_at(15.0) > 0.5, "where it is lost anyway, nothing is gained by starving");
     }
 
     #[test]
