@@ -31,5 +31,8 @@ until other mail comes or a period ends, and are then run off the poller.
 | 2 ms, and a worker woken for each 32 groups | 31% | 2,700 |
 | **10 ms, and one for each 256** | 19% | 1,010 |
 
-Such a group is put on a list for the end of the period, and has no timer of its own (3e135ea). With the longer period the two usually share one turn. The leader's second acknowledgement is left alone: only the replica can tell that it is the
-second, and on the poller it wakes nobody anyway.
+Such a group is put on a list for the end of the period, and has no timer of its own (3e135ea). With the longer period the two usually share one turn.
+
+**A leader says how many acknowledgements it needs** (d71788f). Of the three that a write brings, only the second commits it. The first now waits in the mailbox for the second, or else for
+the group's timer, and the third is read lazily. So a write needs four prompt turns over its replicas, where it needed up to six. The commit notice leaves up to 10 ms later, so a follower's
+word of its own sync now waits up to 100 ms for that. Switched twice a second within runs, this took 10 to 20% off the other workers' time, which is about 2% of a node's. The tail did not move.

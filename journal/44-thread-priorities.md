@@ -1,6 +1,7 @@
 # Which threads may displace which
 
-**Status:** in use (2d14486). With it the storm held 10 ms on 16 cores of a Xeon, in one run. On 16 of an EPYC, [the release's runs](../docs/benchmarks.md#the-storm) gave 16 to 27 ms.
+**Status:** in use (2d14486), with [weights and reserved workers](#weights-and-reserved-workers) added later (241408c, 847134d). Those about halve the wave's p99 where the cores run out,
+but do not bring it under 10 ms there. On 16 cores the storm has held its 10 ms in one run on a Xeon, and [never on an EPYC](../docs/benchmarks.md#the-storm).
 
 ## The problem
 
@@ -28,8 +29,49 @@ One run of `hot` on 16 cores, load generator included, changed its threads' sett
 The senders no longer run at real-time priority. Their lag counts in every latency, and its p99 rose from 0.16 ms to about 0.4.
 
 The poller and the log ask for short time slices, and so displace others when they wake. The other workers, the apply pool and the store's threads run as `SCHED_BATCH`, and never do.
-The last four rows cannot be told apart. This one needs no privileges, and takes no share of the cores from a thread that may hold a lock. For the same reason the flusher was left at nice 0.
+The last four rows cannot be told apart. This one needs no privileges, and took no share of the cores from a thread that may hold a lock.
 
 ## A wrong guess
 
 I had thought real-time senders the fair way to measure, since a real client has cores of its own. It made the node look 2.6 ms worse on 16 cores, and hid what priorities could do for it.
+
+## Weights and reserved workers
+
+Short slices decide who goes first, but not who gets more. Once every core was busy, four pollers that used two cores in the calm got one in the wave, since each was one thread among dozens.
+[Lowering the workers' priority](11-admission.md) had failed before, probably because half of all quiet turns overflow to them. So two workers and five apply threads are now *reserved* for quiet groups,
+at the poller's priority, and all other bulk threads run at nice 8 or beyond. A group also counts as hot from 500 kB/s of cost, not 1 MB/s, so that one which the governor has slowed stays off those threads.
+
+The table is of a storm of four nodes on two EPYC machines of 8 cores, generator included, whose settings changed twice a second. Each cell is the median of five to seven intervals' quiet p99 in the wave, in ms.
+
+| Reserved workers | Snapshots and the store's threads | Other workers and apply threads | One machine | The other |
+|---|---|---|---|---|
+| No | Nice 0 | Nice 0 | 73 | 34 |
+| Yes | Nice 0 | Nice 0 | 80 | 45 |
+| Yes | Nice 10 | Nice 0 | 46 | 31 |
+| No | Nice 10 | Nice 10 | 61 | 33 |
+| **Yes** | **Nice 10** | **Nice 10** | 32 | 29 |
+
+Whole runs, taking turns, agree on those machines, and are mixed on a Xeon that builds were crowding ([all runs](../docs/data/write-path.csv)).
+
+| Quiet p99 in the wave, ms | Before (1658eff) | After (0d3c0d6) |
+|---|---|---|
+| 8 cores, the quieter machine | 62, 29, 35 | 17, 19, 19 |
+| 8 cores, the other | 87, 63, 93 | 57, 33, 77 |
+| The Xeon, `storm` on 26 cores | 28 | 19 |
+| The Xeon, `storm-shared-plain` on 26 cores | 20 | 15 |
+| The Xeon, `storm` on 16 cores | Over 1% missed | Over 1% missed |
+| The same on an earlier base | 34 | **64, 67** |
+
+The last row is worse. Switching within one run on those 16 cores gave the opposite, a median of 139 ms for the old settings and 71 for the new, so the load beside it is the likelier cause.
+That has not been settled on a quiet machine.
+
+The price is that another program at nice 0 now takes cores from followers' applies, flushes and snapshots more easily. And a thread that is held back may hold a lock: one trace
+showed the poller and the log waiting 40 ms for an apply thread, on the write buffer and in the allocator.
+
+| Tried beside these, on 8 cores | Result |
+|---|---|
+| `SCHED_IDLE` for snapshots and the store's threads | Better in most runs, by up to a third. It was left out, since flushes and repairs would all but stop on a busy machine, and a thread cannot leave that class without privileges. |
+| Keeping bulk threads to a quarter or a half of the cores | No clear gain. |
+| Nice 16, short slices for the gateway, longer ones for the log, a poller's batch of 24, or a beat of at least 300 µs | Nothing beyond the noise. |
+
+In a trace of the wave, most long waits that remained were of prompt threads behind each other: one node's poller behind another's, or behind a log thread. Nodes on machines of their own have fewer of those.

@@ -53,7 +53,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 41. [Benchmark workload](41-benchmark-workload.md). The benchmark uses many accounts, random keys and full groups.
 42. [Ordered boots](42-ordered-boots.md). Of two processes on copies of one disk, only the later is heard.
 43. [Disk requests](43-disk-requests.md). Background work reads, writes and frees 128 KiB at a time, past the page cache.
-44. [Thread priorities](44-thread-priorities.md). The poller and the log displace bulk threads, and never the reverse.
+44. [Thread priorities](44-thread-priorities.md). The poller, the log and reserved workers displace bulk threads, and outweigh them.
 45. [Three hops](45-three-hops.md). Followers that tell the client were built, and did not clearly win.
 46. [Sharing the disk](46-sharing-the-disk.md). During a wave, merges and the freeing of old tables wait for moves.
 

@@ -363,6 +363,6 @@ It still may not answer. A second reader found the excuse no wider than that: it
 
 ## Answers that wait
 
-A leader's first acknowledgement now [waits for its second](../investigations/cpu-of-a-write.md), or else for the group's timer. The simulator
+A leader's first acknowledgement now [waits for its second](../23-answering-on-workers.md#mail-that-wakes-nobody), or else for the group's timer. The simulator
 gained one assertion, that a replica which asks for this has a timer. It draws no random number, so every seed runs as before.
 The scheduler's model check runs each of its cases as before, and again with a reserved worker.

@@ -68,3 +68,26 @@ about 45 µs a write. To stay under 10 ms, this machine would have to be no more
 Outside the state store, no function of ours is more than 3% of the workers' time.
 
 In `calm`, the poller's batch of 12 costs about 4% more CPU than one of 24: side by side, 259 and 253 µs against 248 and 243.
+
+## A second look
+
+**A second search found no large saving, and `calm` and `peak` are unchanged.** On 8 cores of an EPYC, `peak` at a quarter of its size took 131 and 128 µs a write before (1658eff), and 130 and 130 after (0d3c0d6).
+What it did find was [who gets the cores](../44-thread-priorities.md#weights-and-reserved-workers), and [turns that need not be prompt](../23-answering-on-workers.md#mail-that-wakes-nobody).
+
+| In a profile of the calm on that machine | Share of the nodes' CPU |
+|---|---|
+| System calls, of which syncs are three tenths and futexes a fifth | 23% |
+| Lookups in RocksDB, nearly all for keys that are missing | 13% |
+| The allocator | 7% |
+| The write buffer, the balances and each group's progress | 5% |
+
+Much of the rest seems to be waiting for memory: the same apply costs about 6 µs in a hot account, and 25 to 40 in a quiet group. Refusing is cheap. A gateway that
+read 125,000 requests a second from a plain client, and refused 107,000 of them, used under half a core.
+
+| Not built | Estimated gain | Why not |
+|---|---|---|
+| Followers append while parked, without the Raft library | 5% | It would be a second implementation of appending. |
+| The commit notice tells followers which keys the leader found missing | 9% | Followers would no longer check the leader's reads, and the wire format would change. |
+| Huge pages after loading, faulted in off the poller | 10% of the apply threads' time, in one noisy pair of runs | [Their first touch](hidden-stalls.md#huge-pages-that-come-and-go) stalls whoever makes it. |
+
+A snapshot's bytes are now copied and parsed fewer times (464031b). Those steps were a tenth of the transfers' CPU in the wave, and the gain was not measured by itself.
