@@ -30,4 +30,4 @@ entries (cc1f148). On the crowded machine it seemed to win 0.4 ms. On the quiet 
 
 The beat is twice the time that a round has lately spent writing to sockets, and at most 600 µs. So writing takes at most half of the poller's
 time. On loopback at full load that is shorter than a round, and the poller hardly rests. Where a packet costs several times as much,
-the beat grows with it. That case, which is what the beat is for, has not been measured here.
+the beat grows with it. On [five virtual machines](investigations/five-machines.md) it did as well as no beat, and a fixed one of 1.2 ms added 3 ms.
