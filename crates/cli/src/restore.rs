@@ -28,13 +28,12 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { location, id, no_wait, target }: Arguments) -> Result<()> {
     let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
     let (name, reader, tally) = (describe(&backup), target.reader().await?, Tally::default());
-    let bookmark = Bookmark::find(&reader, &backup.id).await?;
-    if bookmark.is_resumed() {
+    if Bookmark::find(&reader, &backup.id).await?.is_resumed() {
         eprintln!("Going on with an unfinished restore of this backup.");
     }
     let (verified, _) = check(backup).await.context("nothing was written")?;
     let (restored, done) =
-        follow("Restoring", &tally, restore(&reader, &verified, bookmark, &tally)).await.context(
+        follow("Restoring", &tally, restore(&reader, &verified, &tally)).await.context(
             "the cluster holds only some of the backup; the same command goes on from there",
         )?;
     let window = restored.resend_window();

@@ -223,6 +223,21 @@ async fn a_restore_that_goes_on_does_not_undo_a_write_made_meanwhile() {
     assert_eq!(cluster.client.get(account.clone(), key.clone()).await.unwrap().unwrap(), "newer");
 }
 
+/// A command that was only paused sees the same, after a client has deleted the first key of a write.
+#[tokio::test]
+async fn a_restore_overwrites_no_key_even_if_those_before_it_are_missing() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    cluster.client.execute("shop", [Op::put("a", "old"), Op::put("b", "old")]).await.unwrap();
+    let said = cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let (id, cluster) = (said.split(' ').nth(1).unwrap(), replace(cluster, 3, GROUPS).await);
+    let bookmark = format!("{id} (by version {})", env!("CARGO_PKG_VERSION"));
+    cluster.client.put("quillmark/unfinished-restore", bookmark, "").await.unwrap();
+    cluster.client.put("shop", "b", "newer").await.unwrap();
+    let restore = format!("restore --no-wait {}", directory.path().display());
+    cluster.shell(&restore).await.fails_with("something else has written to it");
+    assert_eq!(cluster.client.get("shop", "b").await.unwrap().unwrap(), "newer");
+}
+
 #[tokio::test]
 async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
     let (cluster, directory) = (Cluster::start(3).await, scratch());

@@ -10,15 +10,15 @@ use quillmark_proto::{
     unix_micros,
 };
 use rand::seq::SliceRandom;
-use std::{iter, time::Duration};
+use std::time::Duration;
 
 const SLICES_PER_NODE: usize = 4;
 /// Each holds a part in memory.
 const MAX_SLICES_AT_ONCE: usize = 128;
 /// A write ends once it passes this size.
 const WRITE_BYTES: usize = 16 << 10;
-/// One operation is its guard.
-const MAX_KEYS_PER_WRITE: usize = OPERATIONS - 1;
+/// Each key has a guard.
+const MAX_KEYS_PER_WRITE: usize = OPERATIONS / 2;
 /// For each slice, whose writes mostly go to one group.
 const IN_FLIGHT_BYTES: usize = 64 << 10;
 /// What a write counts as at least.
@@ -40,13 +40,10 @@ impl Restored {
 }
 
 /// Writes all of the backup that the cluster lacks.
-pub async fn restore(
-    reader: &Reader,
-    verified: &Verified,
-    bookmark: Bookmark,
-    tally: &Tally,
-) -> Result<Restored> {
+pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Result<Restored> {
     let Verified { ref backup, resendable_until_unix_micros } = *verified;
+    // Verifying takes long, and another command may have finished the restore meanwhile.
+    let bookmark = Bookmark::find(reader, &backup.id).await?;
     bookmark.begin(reader).await?;
     let mut slices = backup.slices.clone();
     slices.retain(|&(first_hash, _)| !bookmark.has(first_hash));
@@ -93,14 +90,15 @@ async fn write(reader: &Reader, records: Vec<Record>) -> Result<()> {
     writes.try_for_each(async |_| Ok(())).await
 }
 
-/// Writes keys of one account, unless the first is there already. A backup is always divided into the
+/// Writes keys of one account, unless any is there already. A backup is always divided into the
 /// same writes, so a late copy of one, or a command that was only paused, overwrites nothing.
 async fn write_once(reader: &Reader, records: &[Record]) -> Result<()> {
-    let Record { account, key, value } = &records[0];
+    let Record { account, value, .. } = &records[0];
+    let guards = records.iter().map(|it| Op::expect_missing(it.key.clone()));
     let puts = records.iter().map(|it| Op::put(it.key.clone(), it.value.clone()));
-    let ops: Vec<Op> = iter::once(Op::expect_missing(key.clone())).chain(puts).collect();
+    let ops: Vec<Op> = guards.chain(puts).collect();
     match reader.execute(account.clone(), &ops).await {
-        Err(Error::Aborted { current, .. }) if current.as_ref() == Some(value) => Ok(()),
+        Err(Error::Aborted { op: 0, current, .. }) if current.as_ref() == Some(value) => Ok(()),
         Err(Error::Aborted { .. }) => {
             bail!("something else has written to it, so start again with a new cluster")
         }
