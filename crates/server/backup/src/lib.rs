@@ -16,6 +16,7 @@ mod block;
 mod bookmark;
 mod export;
 mod listing;
+mod local;
 mod pack;
 mod reader;
 mod repository;

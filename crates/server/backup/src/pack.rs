@@ -53,5 +53,5 @@ async fn store(
         offset += length;
         blocks.push(data);
     }
-    repository.put(&part, blocks.into_iter().collect()).await
+    repository.put_part(&part, blocks).await
 }

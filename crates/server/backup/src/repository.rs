@@ -1,6 +1,6 @@
 //! The directory or bucket that holds a series of backups, and the files in it.
 
-use crate::FORMAT;
+use crate::{FORMAT, local};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
@@ -10,6 +10,7 @@ use object_store::{
 use prost::Message;
 use quillmark_proto::{BackupDestination, Extent};
 use std::{collections::BTreeMap, env, fs, sync::Arc, time::Duration};
+use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8] = b"QMBK";
@@ -89,7 +90,17 @@ impl Repository {
         Ok(ids)
     }
 
-    pub(crate) async fn put(&self, name: &str, contents: PutPayload) -> Result<()> {
+    pub(crate) async fn put_part(&self, name: &str, blocks: Vec<Bytes>) -> Result<()> {
+        let Some(root) = directory(&self.location) else {
+            return self.put(name, blocks.into_iter().collect()).await;
+        };
+        // The name comes in part from the caller, so it must not lead out of the directory.
+        let path = LocalFileSystem::new_with_prefix(root)?.path_to_filesystem(&name.into())?;
+        let written = spawn_blocking(move || local::write_gently(&path, &blocks)).await?;
+        written.with_context(|| format!("cannot write {}", self.path_of(name)))
+    }
+
+    async fn put(&self, name: &str, contents: PutPayload) -> Result<()> {
         let written = self.store.put(&name.into(), contents).await;
         written.map(drop).with_context(|| format!("cannot write {}", self.path_of(name)))
     }
