@@ -114,7 +114,8 @@ impl Dispatcher {
         let Tag { call: id, copy } = reply.tag.into();
         let Some(mut call) = self.calls.remove(&id) else { return };
         let Some(Outcome::Refusal(refusal)) = reply.outcome else {
-            if call.was_resent() {
+            // A stand-in goes on leading for a while after the group's first node has returned.
+            if call.was_resent() || self.map.load().nodes_of(call.group).first() != Some(&node) {
                 self.hints.set(call.group, node);
             }
             self.return_credit(&mut call);

@@ -144,11 +144,8 @@ impl Election {
         turn: &mut Turn<'_, T>,
     ) -> Option<NodeId> {
         let id = consensus.id();
-        let held_since = self
-            .holding_since
-            .take()
-            .filter(|&since| turn.now - since < 2 * HOLD)
-            .unwrap_or(turn.now);
+        let held = self.holding_since.take().filter(|&since| turn.now - since < 2 * HOLD);
+        let held_since = held.unwrap_or(turn.now);
         if let Some(leader) = self.live_leader(turn.world) {
             turn.send(id, leader, consensus.term(), Body::Doubt, Urgency::Lazy);
             return Some(leader.node());
@@ -163,9 +160,19 @@ impl Election {
             Some(first) if first != id && !consensus.is_campaigning() => Some(first.node()),
             _ => {
                 self.holding_since = Some(held_since);
-                None
+                self.likely_stand_in(consensus, turn).filter(|_| held.is_none())
             }
         }
+    }
+
+    /// A node that has just returned has probably been replaced as leader. Its campaign would find
+    /// that out, but only after a sync or two, so the first client is sent to ask the next in line.
+    fn likely_stand_in<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> Option<NodeId> {
+        let id = consensus.id();
+        let has_returned = turn.world.presence(id)?.willingness == Willingness::Settling
+            && self.leader.is_none_or(|(leader, _)| leader == id);
+        let next = candidates(consensus, turn).into_iter().find(|&other| other != id)?;
+        has_returned.then_some(next.node())
     }
 
     /// A voter that stops leading campaigns again, which tells the others. One that has lost its
