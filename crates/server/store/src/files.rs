@@ -50,10 +50,16 @@ pub(crate) fn names(directory: &Path) -> io::Result<Vec<String>> {
     entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
+/// The kernel answers reads that are nearly in order with requests of megabytes.
+pub(crate) fn forbid_read_ahead(file: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+    Ok(())
+}
+
 /// Reads a file into the page cache a little at a time, for as long as `go_on` holds.
 pub(crate) fn cache_gently(mut file: File, go_on: impl Fn() -> bool) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+    forbid_read_ahead(&file)?;
     let mut buffer = vec![0; REQUEST_BYTES];
     while file.read(&mut buffer)? > 0 && go_on() {}
     Ok(())

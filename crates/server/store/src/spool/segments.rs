@@ -1,7 +1,7 @@
 //! The spool's files. They are written at the newest end, deleted from the oldest, and never synced.
 
 use super::record::{Place, SegmentId};
-use crate::files::names;
+use crate::files::{forbid_read_ahead, names};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -68,6 +68,7 @@ impl Segments {
             fs::create_dir_all(&self.directory)?;
             let file =
                 File::options().read(true).write(true).create_new(true).open(self.path(id))?;
+            forbid_read_ahead(&file)?;
             self.live.insert(id, (Arc::new(file), 0));
             self.next += 1;
         }

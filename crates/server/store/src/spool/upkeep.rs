@@ -1,7 +1,10 @@
 //! The spool's two threads: one writes the buffer out, and one deletes.
 
 use super::{Spool, chains::Chains, segments::Segments};
-use crate::{files::remove_slowly, signal};
+use crate::{
+    files::{REQUEST_BYTES, remove_slowly},
+    signal,
+};
 use std::{fs::File, sync::atomic::Ordering::Relaxed, thread::JoinHandle, time::Duration};
 
 /// Space is freed a segment at a time.
@@ -10,8 +13,8 @@ const MIN_SEGMENTS: u64 = 8;
 /// How often changes are taken in, and the disk's room looked at, while there is anything to do.
 const INTERVAL: Duration = Duration::from_millis(50);
 /// Left to itself the kernel writes many megabytes at once, and the log's syncs queue behind that.
-const WRITEBACK_STEP: u64 = 256 << 10;
-const WRITEBACK_PAUSE: Duration = Duration::from_millis(4);
+const WRITEBACK_STEP: u64 = REQUEST_BYTES as u64;
+const WRITEBACK_PAUSE: Duration = Duration::from_millis(2);
 
 impl Spool {
     pub(crate) fn start_threads(&self) -> [JoinHandle<()>; 2] {
