@@ -366,3 +366,10 @@ It still may not answer. A second reader found the excuse no wider than that: it
 A leader's first acknowledgement now [waits for its second](../23-answering-on-workers.md#mail-that-wakes-nobody), or else for the group's timer. The simulator
 gained one assertion, that a replica which asks for this has a timer. It draws no random number, so every seed runs as before.
 The scheduler's model check runs each of its cases as before, and again with a reserved worker.
+
+## What a deleted twin had synced
+
+An unrelated change to redirects made the simulator's seed 2931 report a commit that was not durable on a majority. One twin of a cloned node had synced entry 124 and acknowledged it to a leader that was paused.
+That twin was deleted, and the node was cloned again, which erased the oracle's record of it. The leader then woke, and counted the acknowledgement.
+The check asks what a replica has synced, whatever became of its disk afterwards, so it now keeps the records of all deleted twins, where it had kept only the last. It still counts nothing that was not synced.
+With that the seed runs as before up to that commit, and then to its end: the surviving twin stays silent until it has heard from that leader, and the entry is kept.

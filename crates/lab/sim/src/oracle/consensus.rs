@@ -6,7 +6,10 @@ use quillmark_model::{
     MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
 };
 use rustc_hash::{FxHashMap, FxHasher};
-use std::hash::{Hash, Hasher};
+use std::{
+    hash::{Hash, Hasher},
+    mem,
+};
 
 pub(super) struct Group {
     id: GroupId,
@@ -28,6 +31,8 @@ pub(super) struct Group {
     states: FxHashMap<u64, u64>,
     durable: FxHashMap<ReplicaId, Durable>,
     twin: Twin,
+    /// What twins had synced that were deleted since. Their acknowledgements may still be on the way.
+    deleted_twins: Vec<FxHashMap<ReplicaId, Durable>>,
 }
 
 /// The part of those records that belongs to the paused one of two twins.
@@ -75,6 +80,7 @@ impl Group {
             states: FxHashMap::default(),
             durable: FxHashMap::default(),
             twin: Twin::default(),
+            deleted_twins: Vec::new(),
         }
     }
 
@@ -233,7 +239,7 @@ impl Group {
     }
 
     pub(super) fn cloned(&mut self, is_on_it: impl Fn(ReplicaId) -> bool) {
-        self.twin = Twin::default();
+        self.deleted_twins.push(mem::take(&mut self.twin).durable);
         self.swap_twins(is_on_it);
         self.votes.extend(&self.twin.votes);
         self.vote_requests.extend(&self.twin.vote_requests);
@@ -255,8 +261,8 @@ impl Group {
         }
         assert!(index == self.last_committed() + 1, "group {group} skipped to {index}");
         let position = Position { index, term: entry.term };
-        let synced = |id| [&self.durable, &self.twin.durable].map(|all| all.get(&id));
-        let holds = |id| synced(id).into_iter().flatten().any(|durable| durable.holds(position));
+        let synced = || [&self.durable, &self.twin.durable].into_iter().chain(&self.deleted_twins);
+        let holds = |id| synced().filter_map(|all| all.get(&id)).any(|it| it.holds(position));
         // A membership takes effect once applied, which the latest one may not have been yet.
         let mut in_force = self.memberships.iter().rev().take(2);
         assert!(
