@@ -29,9 +29,9 @@ use tokio::{runtime::Handle, task::block_in_place};
 const SENT_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// These are written to the disk that the log syncs on.
 const RECEIVED_BYTES_PER_SECOND: f64 = 160_000_000.0;
-/// Entries are logged, applied and compacted, where a snapshot is written once. The least share of
-/// this makes up for three minutes at full load within one.
-const CAUGHT_UP_BYTES_PER_SECOND: f64 = 50_000_000.0;
+/// Entries are logged, applied and compacted, where a snapshot is written once. This just makes up for
+/// three minutes at full load within one. Faster harms quiet writes, so the governor has no say.
+const CAUGHT_UP_BYTES_PER_SECOND: f64 = 24_000_000.0;
 /// A smaller snapshot is neither interrupted nor resumed. A larger one is looked at this often.
 const STRIDE_BYTES: usize = 4 << 20;
 /// What backups, exports and listings may read together. Its least share stores 50 MB/s.
@@ -69,12 +69,12 @@ impl Snapshots {
     }
 
     /// Sets the fraction of their bandwidth that transfers which are not urgent may have, and that
-    /// of catching up, backups and scrubbing.
+    /// of backups and scrubbing.
     pub(crate) fn set_shares(&self, transfers: f64, others: f64) {
         for pacer in [&self.sending.ordinary, &self.receiving.ordinary] {
             pacer.set_share(transfers);
         }
-        for pacer in [&self.catching_up, &self.archiving, &self.scrubbing] {
+        for pacer in [&self.archiving, &self.scrubbing] {
             pacer.set_share(others);
         }
     }
