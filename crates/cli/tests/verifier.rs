@@ -20,7 +20,7 @@ async fn an_independent_record_is_true_and_every_lie_in_it_is_caught() {
         "--full-groups=1",
         "--rate=300",
         "--burst=300",
-        "serve; copy a; pause b; serve; kill a; put-back a; resume b; start a",
+        "serve; copy a; pause b; serve; kill a; put-back a; resume b; start a; settle; export",
     ]);
     let events = record::read(&local::run(arguments.options).await.unwrap()).unwrap();
 

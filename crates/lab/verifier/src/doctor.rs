@@ -1,7 +1,9 @@
 //! Plants lies in a true record, one at a time, to show that each check can fail.
 
 use crate::check::{Promise, Promise::*, check};
-use crate::record::{Attempt, Audit, Call, Command, Event, Outcome, Removal, Roles, SECOND, Work};
+use crate::record::{
+    Attempt, Audit, Call, Command, Event, Export, Outcome, Removal, Roles, SECOND, Work,
+};
 
 /// Changes a record, or returns `None` if it holds nothing to lie about.
 type Lie = fn(&mut Vec<Event>) -> Option<()>;
@@ -74,12 +76,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
         let account = accounts(events, group).next()?;
         let (sent, outcome) = (acknowledged + 1, Outcome::Overdrawn { version: 0, balance: 0 });
         let attempts = vec![Attempt { node, direct: true, sent, received: sent, outcome }];
-        events.push(Event::Call(Call {
-            account,
-            work: Work::Read { entry: None },
-            deadline: sent,
-            attempts,
-        }));
+        events.push(Event::Call(Call { account, work: Work::READ, deadline: sent, attempts }));
         Some(())
     }),
     ("a removed replica came back", RemovalsAreFinal, |events| {
@@ -87,6 +84,21 @@ const LIES: &[(&str, Promise, Lie)] = &[
         let (sent, replicas) = (acknowledged + SECOND, vec![(group, bound)]);
         events.push(Event::Roles(Roles { node, sent, received: sent, replicas }));
         Some(())
+    }),
+    ("an export lacks earlier postings", Backups, |events| {
+        export(events).map(|export| export.audits[0] = Audit::default())
+    }),
+    ("an export lacks an entry", Backups, |events| {
+        export(events)?.audits[0].entries.pop().map(drop)
+    }),
+    ("an export holds later postings", Backups, |events| {
+        export(events).map(|export| export.to = 0)
+    }),
+    ("an export has a group's accounts as of different moments", Backups, |events| {
+        export(events).map(|export| (export.from, export.audits[0]) = (0, Audit::default()))
+    }),
+    ("a restore left a key of its own", Backups, |events| {
+        export(events).map(|export| export.strays.push("bookmark".into()))
     }),
     ("a group never served", Service, |events| silence(events, 0)),
     ("`status` hid an outage", Commands, |events| {
@@ -166,6 +178,12 @@ fn audit(events: &mut [Event], account: usize) -> Option<&mut Audit> {
         Event::Audit(audit) if audit.account == account => Some(audit),
         _ => None,
     })
+}
+
+fn export(events: &mut [Event]) -> Option<&mut Export> {
+    events
+        .iter_mut()
+        .find_map(|event| if let Event::Export(export) = event { Some(export) } else { None })
 }
 
 fn removal(events: &mut [Event]) -> Option<&mut Removal> {

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use clap::Parser;
-use quillmark_verifier::{check::check, doctor, local, record, recorder};
+use quillmark_verifier::record::{self, Event, SECOND};
+use quillmark_verifier::{check::check, doctor, local, recorder};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{process::ExitCode, time::Duration};
 use tokio::signal::unix::{SignalKind, signal};
@@ -29,6 +31,16 @@ enum Arguments {
     },
     /// Check a record.
     Check { record: PathBuf },
+    /// Check a record, with the export of a restored backup on standard input.
+    Restored {
+        record: PathBuf,
+        /// When the backup first began, in seconds since 1970, rounded down.
+        #[arg(long)]
+        from: u64,
+        /// When it ended, rounded up.
+        #[arg(long)]
+        to: u64,
+    },
     /// Plant lies in a record, one at a time, and show that each is caught.
     Doctor { record: PathBuf },
 }
@@ -67,6 +79,13 @@ async fn run(arguments: Arguments) -> Result<bool> {
             judge(&record)
         }
         Arguments::Check { record } => judge(&record),
+        Arguments::Restored { record, from, to } => {
+            let mut events = record::read(&record)?;
+            let (names, input) = (account_names(&events), std::io::stdin().lock());
+            let export = recorder::read_export(input, &names, from * SECOND, to * SECOND)?;
+            events.push(Event::Export(export));
+            Ok(print_verdict(&events))
+        }
         Arguments::Doctor { record } => {
             let lies = doctor::plant_each(&record::read(&record)?);
             for (lie, caught) in &lies {
@@ -80,9 +99,21 @@ async fn run(arguments: Arguments) -> Result<bool> {
 }
 
 fn judge(record: &Path) -> Result<bool> {
-    let report = check(&record::read(record)?);
+    Ok(print_verdict(&record::read(record)?))
+}
+
+fn print_verdict(events: &[Event]) -> bool {
+    let report = check(events);
     println!("{report}");
-    Ok(report.passed())
+    report.passed()
+}
+
+fn account_names(events: &[Event]) -> Vec<String> {
+    let named = events.iter().filter_map(|event| match event {
+        Event::Account { account, name, .. } => Some((account, name.clone())),
+        _ => None,
+    });
+    named.collect::<BTreeMap<_, _>>().into_values().collect()
 }
 
 async fn interrupted() -> Result<()> {

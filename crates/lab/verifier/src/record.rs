@@ -17,11 +17,13 @@ pub enum Event {
     /// An account, by its index, with its group and that group's version before the load began.
     Account {
         account: usize,
+        name: String,
         group: u64,
         version: u64,
     },
     Call(Call),
     Audit(Audit),
+    Export(Export),
     Roles(Roles),
     Removal(Removal),
     Command(Command),
@@ -70,7 +72,20 @@ pub enum Work {
     /// Reads the account's state, and the entry of an acknowledged posting.
     Read {
         entry: Option<Token>,
+        by: Lookup,
     },
+}
+
+impl Work {
+    /// The plainest read.
+    pub const READ: Work = Work::Read { entry: None, by: Lookup::Gets };
+}
+
+/// Which operations a read uses. All must give the same answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Lookup {
+    Gets,
+    Scans { reverse: bool },
 }
 
 /// A write that raises the account's count, swaps its token in as the last, adds `delta` to the
@@ -141,6 +156,17 @@ pub struct Audit {
     /// The digest of each entry.
     pub entries: Vec<(Token, u64)>,
     /// Keys that no posting writes, or that came out of order.
+    pub strays: Vec<String>,
+}
+
+/// Every account, as an export or a backup that ran between these times had it, without versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Export {
+    pub from: u64,
+    pub to: u64,
+    /// In the order of the accounts.
+    pub audits: Vec<Audit>,
+    /// The accounts and keys that no posting writes.
     pub strays: Vec<String>,
 }
 

@@ -52,7 +52,7 @@ impl Call {
         self.attempts.iter().map(|attempt| attempt.sent).min().unwrap_or(u64::MAX)
     }
 
-    fn acknowledged(&self) -> Option<u64> {
+    pub(super) fn acknowledged(&self) -> Option<u64> {
         let done =
             self.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Done { .. }));
         done.map(|attempt| attempt.received).min()
@@ -105,7 +105,7 @@ fn check_posting(
 }
 
 /// The account must hold just what the postings that ran would leave.
-fn check_contents(
+pub(super) fn check_contents(
     history: &History,
     audit: &Audit,
     runs: &HashMap<Token, u64>,
@@ -151,7 +151,7 @@ fn check_entries_read(history: &History, report: &mut Report) {
     let deleters: HashMap<Token, &Call> =
         history.postings().filter_map(|(posting, call)| Some((posting.deletes?, call))).collect();
     for call in &history.calls {
-        let Work::Read { entry: Some(token) } = call.work else { continue };
+        let Work::Read { entry: Some(token), .. } = call.work else { continue };
         for attempt in &call.attempts {
             let Outcome::Done { entry, .. } = attempt.outcome else { continue };
             let deleter = deleters.get(&token);

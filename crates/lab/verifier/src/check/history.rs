@@ -18,7 +18,7 @@ pub(super) fn by_group(events: &[Event]) -> Groups<'_> {
     let mut accounts: BTreeMap<usize, (u64, History)> = BTreeMap::new();
     for event in events {
         match event {
-            &Event::Account { account, group, version } => {
+            &Event::Account { account, group, version, .. } => {
                 let (its_group, history) = accounts.entry(account).or_default();
                 (*its_group, history.account, history.first_version) = (group, account, version);
             }

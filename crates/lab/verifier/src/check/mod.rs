@@ -1,6 +1,7 @@
 //! Judges a record against each promise. It does no I/O and no search.
 
 mod effects;
+mod exports;
 mod history;
 mod order;
 mod removals;
@@ -23,6 +24,11 @@ pub fn check(events: &[Event]) -> Report {
             order::check_account(history, &mut report);
         }
         order::check_group(group, histories, &mut report);
+    }
+    for event in events {
+        if let Event::Export(export) = event {
+            exports::check(&groups, export, &mut report);
+        }
     }
     removals::check(&groups, events, &mut report);
     service::check(&groups, events, &mut report);

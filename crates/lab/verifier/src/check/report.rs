@@ -21,6 +21,8 @@ pub enum Promise {
     Deadlines,
     /// A replica whose removal was acknowledged never answers or takes a role again.
     RemovalsAreFinal,
+    /// An export or a backup holds every earlier write, and each group as of one moment.
+    Backups,
     /// Every group serves while a majority can, and after the faults.
     Service,
     /// `status` and `cluster wait` tell the truth, and mistaken commands are refused.

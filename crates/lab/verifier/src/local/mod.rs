@@ -38,7 +38,7 @@ pub struct Options {
     /// Further flags for each node.
     #[arg(
         long,
-        default_value = "--workers 2 --memory 1GiB --inject-delete-delay 50ms",
+        default_value = "--workers 4 --memory 1GiB --inject-delete-delay 50ms",
         allow_hyphen_values = true
     )]
     pub node_flags: String,

@@ -20,6 +20,7 @@ impl Cluster {
             ("sleep", _) => sleep(Duration::from_secs_f64(rest.parse()?)).await,
             ("serve", _) => self.recorder.demand("with a majority of every group connected").await,
             ("settle", _) => drop(self.recorder.settle().await),
+            ("export", _) => self.recorder.export().await?,
             ("hold-moves", _) => drop(self.recorder.hold_moves().await),
             ("must", _) => self.command(rest, Some(true), COMMAND_TIMEOUT).await,
             ("must-not", _) => self.command(rest, Some(false), REFUSAL_TIMEOUT).await,

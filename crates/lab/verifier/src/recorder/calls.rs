@@ -67,7 +67,7 @@ impl Recorder {
 
     /// Asks one node for data of its own.
     pub(super) async fn read_from(&self, account: usize, link: &Link) {
-        let (work, deadline) = (Work::Read { entry: None }, now() + SECOND);
+        let (work, deadline) = (Work::READ, now() + SECOND);
         let request = self.request(account, work, deadline);
         let attempts = vec![self.attempt(account, work, &request, (link, true)).await];
         self.log(&Event::Call(Call { account, work, deadline, attempts }));

@@ -1,7 +1,7 @@
 //! The load: open loop, uneven over the accounts, with bursts that overload one group.
 
 use super::{ACCOUNTS_PER_GROUP, Recorder, now};
-use crate::record::{FULL_GROUP_BYTES, Posting, SECOND, Work};
+use crate::record::{FULL_GROUP_BYTES, Lookup, Posting, SECOND, Work};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -103,6 +103,10 @@ impl Recorder {
         if rand::random_bool(0.35) {
             return Work::Read {
                 entry: account.acknowledged.lock().choose(&mut rand::rng()).copied(),
+                by: match rand::random() {
+                    true => Lookup::Gets,
+                    false => Lookup::Scans { reverse: rand::random() },
+                },
             };
         }
         let mut deletable = account.deletable.lock();

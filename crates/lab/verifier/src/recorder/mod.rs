@@ -1,10 +1,13 @@
 //! Loads a cluster, moves its replicas, watches it, and writes down all that it says.
 
 mod calls;
+mod export;
 mod link;
 mod load;
 mod watch;
 mod wire;
+
+pub use export::read_export;
 
 use crate::api;
 use crate::record::{Command, Event, SECOND, Token, Work};
@@ -145,10 +148,10 @@ impl Recorder {
 
     /// Records the version at which an account's group begins.
     async fn open(&self, account: usize) -> Result<()> {
-        let group = self.accounts[account].group;
-        let read = self.insist(account, || Work::Read { entry: None }, now() + 60 * SECOND).await;
+        let Account { name, group, .. } = &self.accounts[account];
+        let read = self.insist(account, || Work::READ, now() + 60 * SECOND).await;
         let Some(version) = read else { bail!("group {group} did not answer before any fault") };
-        self.log(&Event::Account { account, group, version });
+        self.log(&Event::Account { account, name: name.clone(), group: *group, version });
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Turns the record's work into the API's operations, and replies back into outcomes.
 
 use crate::api::{self, op::Kind, refusal::Reason, reply};
-use crate::record::{Audit, Outcome, State, Work, digest, entry_value};
+use crate::record::{Audit, Lookup, Outcome, State, Token, Work, digest, entry_value};
 use std::str::FromStr;
 
 /// Where the operation that may overdraw stands in a posting.
@@ -12,7 +12,15 @@ pub(super) fn operations(work: Work) -> Vec<api::Op> {
     let put = |key: &str, value| Kind::Put(api::Put { key: key.into(), value });
     let add = |key: &str, delta, floor| Kind::Add(api::Add { key: key.into(), delta, floor });
     let kinds: Vec<Kind> = match work {
-        Work::Read { entry } => [get("count"), get("last"), get("balance")]
+        Work::Read { entry, by: Lookup::Scans { reverse } } => {
+            let scan = |start: String, end: String| {
+                Kind::Scan(api::Scan { start: start.into(), end: end.into(), limit: 0, reverse })
+            };
+            let entry =
+                entry.map(|token| scan(format!("posting/{token}/"), format!("posting/{token}/r")));
+            [scan(String::new(), "posting".into())].into_iter().chain(entry).collect()
+        }
+        Work::Read { entry, by: Lookup::Gets } => [get("count"), get("last"), get("balance")]
             .into_iter()
             .chain(entry.map(|token| get(&format!("posting/{token}/entry"))))
             .collect(),
@@ -46,6 +54,9 @@ fn decode(work: Work, reply: &api::Reply) -> Option<Outcome> {
     let (version, is_posting) = (reply.version, matches!(work, Work::Post(_)));
     match reply.outcome.as_ref()? {
         reply::Outcome::Done(done) => {
+            if let Work::Read { entry, by: Lookup::Scans { reverse } } = work {
+                return decode_scans(version, &done.results, entry, reverse);
+            }
             let [count, last, balance, rest @ ..] = &done.results[..] else { return None };
             let state = State {
                 count: optional(&count.value)?.unwrap_or(0),
@@ -69,6 +80,29 @@ fn decode(work: Work, reply: &api::Reply) -> Option<Outcome> {
             _ => None,
         },
     }
+}
+
+/// A scan may stop early, and then tells too little.
+fn decode_scans(
+    version: u64,
+    pages: &[api::OpResult],
+    wanted: Option<Token>,
+    reverse: bool,
+) -> Option<Outcome> {
+    let mut audit = Audit::default();
+    for page in pages {
+        let is_ordered =
+            page.entries.is_sorted_by(|a, b| a.key != b.key && (a.key > b.key) == reverse);
+        is_ordered.then_some(())?;
+        page.entries.iter().try_for_each(|entry| audit_entry(&mut audit, entry))?;
+    }
+    if pages.iter().any(|page| page.more && !page.entries.is_empty()) {
+        return Some(Outcome::Unknown);
+    }
+    let is_in_range =
+        audit.runs.is_empty() && audit.entries.iter().all(|entry| Some(entry.0) == wanted);
+    let entry = audit.entries.first().map(|entry| entry.1);
+    is_in_range.then_some(Outcome::Done { version, state: audit.state, entry })
 }
 
 /// Adds one scanned key to the audit, unless no posting could have written it.

@@ -1,0 +1,55 @@
+//! Reads the output of `quillmark export`, whether of the cluster itself or of one restored from it.
+
+use super::{Recorder, now, wire};
+use crate::api;
+use crate::record::{Audit, Event, Export};
+use anyhow::{Context, Result};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use std::collections::{BTreeMap, HashMap};
+use std::io::BufRead;
+use std::process::{Command, Stdio};
+use tokio::task::spawn_blocking;
+
+/// Sorts the lines of an export by account. `names` are the record's accounts, in their order.
+pub fn read_export(lines: impl BufRead, names: &[String], from: u64, to: u64) -> Result<Export> {
+    let mut audits: HashMap<&[u8], Audit> = (names.iter().enumerate())
+        .map(|(account, name)| (name.as_bytes(), Audit { account, ..Audit::default() }))
+        .collect();
+    let mut strays = Vec::new();
+    for line in lines.lines() {
+        let fields: BTreeMap<String, String> = serde_json::from_str(&line?)?;
+        let field = |name: &str| match fields.get(&format!("{name}_base64")) {
+            Some(encoded) => Ok::<_, anyhow::Error>(STANDARD.decode(encoded)?),
+            None => Ok(fields.get(name).context("a line lacks a field")?.clone().into_bytes()),
+        };
+        let (account, entry) =
+            (field("account")?, api::Entry { key: field("key")?, value: field("value")? });
+        let audit = audits.get_mut(&account[..]);
+        if audit.and_then(|audit| wire::audit_entry(audit, &entry)).is_none() {
+            strays.push(format!("{} {}", account.escape_ascii(), entry.key.escape_ascii()));
+        }
+    }
+    let mut audits: Vec<Audit> = audits.into_values().collect();
+    audits.sort_by_key(|audit| audit.account);
+    Ok(Export { from, to, audits, strays })
+}
+
+impl Recorder {
+    /// Records an export, unless the command fails, as it may while a group has no majority.
+    pub(crate) async fn export(&self) -> Result<()> {
+        let mut command = Command::new(&self.options.quillmark);
+        command.arg("export").env("QUILLMARK_ADDRESS", &self.addresses).stdin(Stdio::null());
+        let names: Vec<String> = self.accounts.iter().map(|account| account.name.clone()).collect();
+        let export = spawn_blocking(move || {
+            let (from, run) = (now(), command.output()?);
+            run.status
+                .success()
+                .then(|| read_export(&run.stdout[..], &names, from, now()))
+                .transpose()
+        });
+        if let Some(export) = export.await?? {
+            self.log(&Event::Export(export));
+        }
+        Ok(())
+    }
+}
