@@ -2,13 +2,13 @@
 
 use super::{Recorder, now, wire};
 use crate::api;
-use crate::record::{Audit, Event, Export};
+use crate::record::{Audit, Command, Event, Export};
 use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use std::collections::{BTreeMap, HashMap};
 use std::io::BufRead;
-use std::process::{Command, Stdio};
-use tokio::task::spawn_blocking;
+use std::process::Stdio;
+use tokio::{process, task::spawn_blocking};
 
 /// Sorts the lines of an export by account. `names` are the record's accounts, in their order.
 pub fn read_export(lines: impl BufRead, names: &[String], from: u64, to: u64) -> Result<Export> {
@@ -35,20 +35,24 @@ pub fn read_export(lines: impl BufRead, names: &[String], from: u64, to: u64) ->
 }
 
 impl Recorder {
-    /// Records an export, unless the command fails, as it may while a group has no majority.
+    /// Records an export, which must succeed.
     pub(crate) async fn export(&self) -> Result<()> {
-        let mut command = Command::new(&self.options.quillmark);
+        let mut command = process::Command::new(&self.options.quillmark);
         command.arg("export").env("QUILLMARK_ADDRESS", &self.addresses).stdin(Stdio::null());
-        let names: Vec<String> = self.accounts.iter().map(|account| account.name.clone()).collect();
-        let export = spawn_blocking(move || {
-            let (from, run) = (now(), command.output()?);
-            run.status
-                .success()
-                .then(|| read_export(&run.stdout[..], &names, from, now()))
-                .transpose()
-        });
-        if let Some(export) = export.await?? {
-            self.log(&Event::Export(export));
+        let (started, run, ended) = (now(), command.output().await?, now());
+        let succeeded = run.status.success();
+        self.log(&Event::Command(Command {
+            line: "export".into(),
+            started,
+            ended,
+            succeeded,
+            must_succeed: Some(true),
+            output: String::from_utf8_lossy(&run.stderr).into_owned(),
+        }));
+        if succeeded {
+            let names: Vec<String> = self.accounts.iter().map(|it| it.name.clone()).collect();
+            let read = move || read_export(&run.stdout[..], &names, started, ended);
+            self.log(&Event::Export(spawn_blocking(read).await??));
         }
         Ok(())
     }
