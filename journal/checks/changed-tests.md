@@ -373,3 +373,17 @@ An unrelated change to redirects made the simulator's seed 2931 report a commit 
 That twin was deleted, and the node was cloned again, which erased the oracle's record of it. The leader then woke, and counted the acknowledgement.
 The check asks what a replica has synced, whatever became of its disk afterwards, so it now keeps the records of all deleted twins, where it had kept only the last. It still counts nothing that was not synced.
 With that the seed runs as before up to that commit, and then to its end: the surviving twin stays silent until it has heard from that leader, and the entry is kept.
+
+A second reader replayed the seed under both oracles. The traces are the same up to that commit. The twin acknowledged entry 124 at 16.6 s, and later showed it in its log, and the leader counted that at 25.2 s.
+So the node did what is promised. The check is a little wider than it was: a deleted twin's sync would now excuse its survivor for acknowledging that same entry too early. Such a bug would not be confined to
+twins, and the five planted bugs that bear on syncs and boots are all still caught, `acknowledge-before-sync` by 299 seeds of 300.
+
+## The files that were moved after c40fc44
+
+**No fault test and no check of the simulator was loosened between c40fc44 and 49f2551,** apart from that slight widening. A reader who had written none of it cancelled every line that had only moved
+in the simulator, `chaos`, the verifier and the model, and read what was left. That was imports, new names, and the one assertion [above](#answers-that-wait). The model's openings moved from a model to its check,
+and its controls still get them. No test was removed or newly ignored, two were renamed, and no planted bug was changed.
+
+Two unit tests follow a policy that changed on purpose, and neither is a fault test. The trickle that must count as quiet is half as fast, and the reclaimer's pauses are tried at two shares.
+
+The verifier's nodes now have four workers, where they had two, because with two none is reserved. Half of its reads are now scans, and its short test ends with an export. All that it demanded before, it still does.
