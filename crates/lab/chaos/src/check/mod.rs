@@ -1,6 +1,6 @@
 //! Holds a history against the promises, one group at a time.
 //!
-//! - `requests` judges each request alone, and boils its attempts down to [`Event`]s.
+//! - `requests` judges each request alone, and boils its attempts down to events.
 //! - `audit` compares the final listing with what clients were told.
 //! - `versions` and `values` check the order that the nodes claim. That takes no search.
 //! - `search` looks for a valid order itself, trusting no version, where that is affordable.

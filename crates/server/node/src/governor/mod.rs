@@ -39,7 +39,7 @@ struct Shares {
     hot: f64,
     /// For snapshots that are not urgent.
     moving: f64,
-    /// For catching up, backups and scrubbing.
+    /// For backups and scrubbing.
     copying: f64,
     /// For compaction, which has to work off what those write.
     merging: f64,
