@@ -1,7 +1,6 @@
 # A node that was away is sent what it missed
 
-**Status:** in use. At a fifth of the benchmark's size a returning node is sent 1.09 times what it missed. Quiet p99 was just under 10 ms in
-the one run since its pace was lowered. Only `merchant-move` and `empty-disk` have been run at full size, and both [missed](#later-runs).
+**Status:** in use. [At full size](#at-full-size) a returning node is sent 1.1 times what it missed, at a quiet p99 of 8.1 ms. That takes 66 s, for an aim of 60.
 
 ## The problem
 
@@ -50,7 +49,7 @@ speed by up to a factor of two. The figures are the worst of three runs, and [al
 | `merchant-move`, 0.2 | 100 MB/s, p99 under 10 ms | **58 MB/s and 14.7 ms.** The fastest machine gave 113 MB/s and 6.3 ms |
 | `empty-disk`, 0.25 | 100 MB/s, p99 under 10 ms | 122 MB/s. **10.9 ms**, and 3.6 at best |
 
-Entries then arrived at 53 MB/s, which left the 60 s mostly unused while p99 suffered, so the rate is now 32 MB/s. The table was not run again.
+Entries then arrived at 53 MB/s, which left the 60 s mostly unused while p99 suffered, so the rate was lowered to 32 MB/s. The table was not run again.
 The slow moves ran at about the governor's floor of 64 MB/s, on machines where p99 was near its limit.
 
 Two larger runs on a shared 32-core machine, at load averages of 100 to 180, **missed badly**. That machine was already refusing quiet writes before
@@ -61,7 +60,27 @@ nothing, and was stopped after a minute of the move.
 
 These are [single runs](../docs/data/full-groups.csv). At full size, on 32 cores, `empty-disk` gave 99 MB/s at a p99 of 12.3 ms, and `merchant-move` gave 57 and 47 MB/s at under 8 ms.
 The first guess was that the sender's reading and sending took turns. Overlapping them gained nothing, and the rate was close to the governor's floor. So a large copy's bytes now count for two fifths of
-a wave's. At a fifth of the size that gave 108 MB/s at 5.8 ms. It has not been run at full size. [The benchmark guide](../docs/benchmarks.md#catching-up-and-backup) has the other scenarios.
+a wave's. At a fifth of the size that gave 108 MB/s at 5.8 ms. It was later changed to a third, when the governor's floor was lowered.
+
+### At full size
+
+[The benchmark guide](../docs/benchmarks.md#catching-up-and-backup) has the table. Each row below is one run of `catch-up`, and other changes lie between them.
+
+| Pace of entries | Seconds | Quiet p99, ms |
+|---|---|---|
+| 32 MB/s, which the governor may cut to 13 (c40fc44) | 65 | 9.6 |
+| 50 MB/s, which it may cut to 21 (1f620a4), on a noisy host | 33 | 16.6 |
+| **A steady 24 MB/s** (49f2551) | 66 | 8.1 |
+
+I had guessed that the governor would stay at its floor, and set the second pace by that. The time shows that it hardly cut at all, presumably because it took the harm for the host's own.
+The third pace came from too low an estimate of the bytes. It is what limits the time now: 28 MB/s should give about 56 s, and has not been run.
+From the second row on, the spool is also read without the kernel's read-ahead, for [the usual reason](43-disk-requests.md). That was not measured by itself.
+
+**Clients waited for a returning node's campaigns.** In `merchant-restarts`, quiet p99 was 15 ms for about 7 s after each start, and only on that node's own groups. Clients went back to it as soon as it answered,
+and it held each request while it campaigned to find out who led. Now the client remembers a stand-in, and a node that is settling sends the first request on to the next in line (702e4c4). With both, the worst window fell from 12.4 to 7.6 ms.
+
+**Two misses are not explained for certain.** In the 2 s after a kill, other nodes' groups had a p99 of 9 to 13 ms. The killed process took up to 1.8 s to end, and the suspect is that
+the deleted tables which it held are freed at once, on the disk that all nodes share here. `merchant-move` gave 104 and then 92 MB/s. Its pacer allows at least 140 in both builds, so the limit is elsewhere, and it was not profiled.
 
 ## What was wrong at first
 

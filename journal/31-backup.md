@@ -1,6 +1,6 @@
 # Reading whole groups, for backup and export
 
-**Status:** built at 6a565f5. Restored clusters match, but quiet p99 under 10 ms during a backup has not been shown.
+**Status:** built at 6a565f5. Restored clusters match, but [at full size](#at-full-size) a backup misses both of its aims.
 
 ## The problem
 
@@ -44,7 +44,16 @@ late copy aborts. That costs one read in 16 KiB. It relies on a backup always be
 Request ids are not in a backup, since an outcome holds a version that means nothing afterwards. A resent write could then run twice. Always waiting out the longest
 deadline would cost 60 s, so the summary keeps the latest deadline that a group has seen, and `restore` waits only for that.
 
-## What is not known
+## At full size
+
+[One run](../docs/data/catch-up.csv) backed up 9 GB from four nodes at **40 MB/s** each, for an aim of 50. Quiet p99 rose from 7.8 to **10.1 ms**, on a very noisy host, beside a scrub at a full node's rate.
+At rest the rate was 80 MB/s a node. The restore onto five nodes took 282 s, and all 40 million keys matched.
+
+Before that run, parts were made to reach a directory in [small requests](43-disk-requests.md), where each had been one write of 8 MiB (24aa70c), and the pace rose from 128 to 160 MB/s.
+Neither was measured by itself. The backup shares the nodes' one disk there: the log's syncs slowed from 4.0 to 5.6 ms at p99, and the governor ended at its floor.
+That floor allows 67 MB/s of reading, so it does not explain all of the shortfall. A slice also reads nothing while it writes a part.
+
+## Earlier runs
 
 All [four runs](../docs/data/backup.csv) were on a crowded machine, with the backup going to the nodes' own disk. Three of them missed 10 ms before the backup began.
 In one, p99 rose from 26 to 926 ms during the backup, and the cause was not found. The first suspect is that the syncs of parts hold up the log's on a shared file system.

@@ -29,12 +29,12 @@ use tokio::{runtime::Handle, task::block_in_place};
 const SENT_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// These are written to the disk that the log syncs on.
 const RECEIVED_BYTES_PER_SECOND: f64 = 160_000_000.0;
-/// Entries are logged, applied and compacted, where a snapshot is written once. This just makes up for
-/// three minutes at full load within one. Faster harms quiet writes, so the governor has no say.
+/// Entries are logged, applied and compacted, where a snapshot is written once. This makes up for
+/// three minutes at full load in about one. The governor has no say, since a steady pace harms less.
 const CAUGHT_UP_BYTES_PER_SECOND: f64 = 24_000_000.0;
 /// A smaller snapshot is neither interrupted nor resumed. A larger one is looked at this often.
 const STRIDE_BYTES: usize = 4 << 20;
-/// What backups, exports and listings may read together. Its least share stores 50 MB/s.
+/// What backups, exports and listings may read together.
 const ARCHIVE_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// Even a share of it reads a node of 240,000 full replicas within a day.
 const SCRUBBED_BYTES_PER_SECOND: f64 = 16_000_000.0;
