@@ -1,18 +1,35 @@
 # The long checks of version 0.2
 
-**Status:** passed, with one earlier failure of `quillmark chaos` that is not explained. No run lost an acknowledged write or gave a wrong answer.
+**Status:** passed, but for [one seed of the simulator](#the-seed-that-fails) that shows a needless wait, and one earlier failure of `quillmark chaos` that is not explained. No run lost an acknowledged write or gave a wrong answer.
 
 Unless a row says otherwise, each ran on virtual machines of 8 cores that did nothing else, from a build with the `quick` profile.
 
 | Check | Commit | Result |
 |---|---|---|
-| The simulator, seeds 0 to 299,999 | bd836a1, and again 4530426 | All pass. |
+| The simulator, seeds 0 to 299,999 | 263a3be | **One fails,** and the others pass. All had passed on bd836a1 and 4530426. |
 | The simulator, 20,000 seeds that damage copies | bd836a1 | All pass. |
-| `scripts/planted-bugs` | 4313edf | 29 of 29 are caught. |
+| `scripts/planted-bugs` | 263a3be | 29 of 29 are caught. |
 | `scripts/check-model` | 707730b | All 34 searches hold, and all 42 controls fail. |
 | `quillmark chaos`, 30 minutes with true power cuts | See [below](#chaos) | Five runs passed, each with at least 58 power cuts, and two failed. The last was on ea6190e, before some changes to the store. |
 
 ## The simulator
+
+On 263a3be the seeds had 2.4 million acknowledged removals, and about 2,100 of them ended early with two disks of a group at fault. A sixth of them ran on a shared machine.
+
+### The seed that fails
+
+**Seed 230970 shows a wait that [the fence](../18-fence.md) is meant to prevent. Nothing is lost, and it is not mended.** `simulate --replay 230970` on 263a3be repeats it.
+
+1. Node 4 restarts, and node 1, a member of the metadata group, dies about half a second later.
+2. The metadata group then grows from three members to five, and node 4 is one of the newcomers. Its new replica stays silent, and awaits node 1. By our reading, that is because
+   `settled_until` takes all five for voters, and node 4 cannot yet rule out that it held this replica before it restarted.
+3. The move that would take the metadata group off node 1 needs that replica, so it does not end. Node 1 is therefore never fenced, and nobody can mark it.
+4. Node 4 is stopped cleanly. After its restart, every group that it shares with node 1 waits.
+
+Our first guess was that node 4 left too early, since `may_stop` does not wait for a disk that is already awaited. Without that clause it waits its 7 s, and the seed fails all the same.
+The rule's code has not changed since 4530426. Changes to the replica shifted the timing of every seed, so the fault was most likely there before, and was not met.
+
+### Earlier runs
 
 On bd836a1 the 300,000 seeds had 508,202 rollbacks, 241,570 wipes, 43,024 clones and 2.4 million acknowledged removals. 2,151 of them ended early with two disks of a group at
 fault, and were checked for safety alone. A panic ends a `quick` build, so the seeds ran in batches of 250: `simulate --first N --seeds 250`.
@@ -37,6 +54,9 @@ that is now 2 to 3 s (1b4b9df). And repair was said never to call back a replica
 `a_move_on_four_nodes_ends_whichever_of_them_dies_and_whenever` passed without any change.
 
 ## Planted bugs
+
+On 263a3be all 29 were caught: 22 by a seed below 1,000, six by a staged test, and the store's by `the_kernel_fails_a_sync`. They were shared among three machines of 4 cores,
+with `SEEDS=2000`, and on each the script first found that nothing fails without a planted bug.
 
 The 28 of that time had all been caught on b8d0a6e. On 4313edf the script first stopped at its own check that nothing fails without a planted bug:
 `compaction_goes_on_around_a_file_with_a_bad_block` failed, because flushes waited for a merge that a damaged file ruled out. c2cbdb4 has since mended that.
