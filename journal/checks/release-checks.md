@@ -20,7 +20,7 @@ On 263a3be the seeds had 2.4 million acknowledged removals, and about 2,100 of t
 
 **Seed 230970 shows a wait that [the fence](../18-fence.md) is meant to prevent. Nothing is lost, and it is not mended.** `simulate --replay 230970` on 263a3be repeats it.
 
-1. Node 4 restarts, and node 1, a member of the metadata group, dies about half a second later.
+1. Node 4 restarts, and node 1, a member of the metadata group, dies 2.6 s later.
 2. The metadata group then grows from three members to five, and node 4 is one of the newcomers. Its new replica stays silent, and awaits node 1. By our reading, that is because
    `settled_until` takes all five for voters, and node 4 cannot yet rule out that it held this replica before it restarted.
 3. The move that would take the metadata group off node 1 needs that replica, so it does not end. Node 1 is therefore never fenced, and nobody can mark it.
