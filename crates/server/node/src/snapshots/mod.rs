@@ -31,7 +31,7 @@ const SENT_BYTES_PER_SECOND: f64 = 160_000_000.0;
 const RECEIVED_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// Entries are logged, applied and compacted, where a snapshot is written once. This makes up for
 /// three minutes at full load in about one. The governor has no say, since a steady pace harms less.
-const CAUGHT_UP_BYTES_PER_SECOND: f64 = 24_000_000.0;
+const CAUGHT_UP_BYTES_PER_SECOND: f64 = 28_000_000.0;
 /// A smaller snapshot is neither interrupted nor resumed. A larger one is looked at this often.
 const STRIDE_BYTES: usize = 4 << 20;
 /// What backups, exports and listings may read together.
