@@ -36,6 +36,10 @@ A mark does not count in a group that has another absent member, which may not k
 fenced disk again. That is no danger if any copy must also ask a member that does know. One of the three oldest members is enough for that, or two if this replica is a newcomer.
 The first version lacked this refinement, so a node that went away with two of its disks listed left its groups without marks. The model checks it, with the control `NewcomerTellsOne`.
 
+One simulator seed in 300,000, number 230970, found a node that stopped without its mark. It had itself just restarted, and while it was stopping it was given a metadata replica, which had to wait for the dead node.
+That made it think that staying would gain nothing. Staying did not help either, since the metadata group had chosen that silent replica when it shrank to three. Now it stays, and the group prefers
+members that are willing. Where there is no other node to choose, the wait remains, until the dead node returns or is repaired.
+
 ## Evidence and price
 
 In the coordinator's tests, on 4 to 8 nodes, each node is killed in turn from 10 s after a death, and has recovered within 3 s of starting. A node that is stopped at the

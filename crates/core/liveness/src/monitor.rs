@@ -4,7 +4,7 @@ use crate::{
     DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot, SUSPICION, Sighting,
     fitness::Condition, heartbeat::Report, peer::Peer,
 };
-use quillmark_model::{BootId, Disk, MapVersion, Moment, NodeId, Presence};
+use quillmark_model::{BootId, Disk, MapVersion, Moment, NodeId, Presence, Willingness};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -219,6 +219,13 @@ impl Monitor {
         let absent =
             self.peers.iter().filter(move |(_, peer)| peer.absent_since().is_some_and(long));
         absent.map(|(&node, _)| node)
+    }
+
+    /// The neighbours that are present, and want to hand everything over.
+    pub fn unwilling(&self) -> BTreeSet<NodeId> {
+        let is_unwilling = |it: Presence| it.willingness == Willingness::Unwilling;
+        let sightings = self.peers.values().map(|peer| peer.sighting(self.now));
+        sightings.filter(|it| it.presence.is_some_and(is_unwilling)).map(|it| it.node).collect()
     }
 
     /// The verdicts as of the last call to [`heartbeats`](Self::heartbeats).

@@ -13,6 +13,8 @@ pub const MAX_GROUPS_PER_COMMAND: usize = 100_000;
 pub struct Conditions {
     /// The nodes believed to be down.
     pub down: BTreeSet<NodeId>,
+    /// The nodes believed to be shutting down, or otherwise unwilling to lead.
+    pub unwilling: BTreeSet<NodeId>,
     /// The wall time, since the Unix epoch.
     pub now: Duration,
 }

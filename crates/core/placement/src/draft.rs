@@ -74,6 +74,10 @@ impl<'a> Draft<'a> {
             || self.map.node(node).is_some_and(NodeRecord::is_missing)
     }
 
+    pub(crate) fn is_unwilling(&self, node: NodeId) -> bool {
+        self.conditions.unwilling.contains(&node)
+    }
+
     /// Whether `node` can be given replicas or leaderships now.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
         self.standing(node) == Ok(NodeState::Active) && !self.is_down(node)

@@ -43,13 +43,13 @@ impl Draft<'_> {
         }
     }
 
-    /// Its members, those that are up first, and then the nodes that could become members.
+    /// Its members, those that are up and willing first, and then the nodes that could become members.
     fn metadata_candidates(&self) -> Vec<NodeId> {
         let metadata = &self.map.metadata;
         let members = metadata.wanted.iter().map(|id| id.node());
         let mut candidates: Vec<NodeId> =
             members.filter(|node| self.may_keep_metadata(*node)).collect();
-        candidates.sort_by_key(|&node| self.is_down(node));
+        candidates.sort_by_key(|&node| (self.is_down(node), self.is_unwilling(node)));
         let others = self.map.nodes.keys().copied();
         candidates.extend(
             others.filter(|&node| self.is_open(node) && wanted_on(metadata, node).is_none()),

@@ -64,6 +64,12 @@ fn five_hundred_seeds_replace_their_bad_copies() {
     }
 }
 
+/// A node that is stopping gets a metadata replica, which must wait for a member that has just died.
+#[test]
+fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group() {
+    assert_eq!(quillmark_sim::run_all(230_970..230_971, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

@@ -12,12 +12,15 @@ impl Coordinator {
     pub fn may_stop(&self) -> bool {
         let Some(view) = self.view().filter(|_| self.leaving) else { return self.leaving };
         let map = view.map();
+        // Staying gains nothing then. If it has answered, only a new replica awaits it, and the rest need a mark.
+        let is_awaited_since_start =
+            |disk| view.verdict().awaited.contains(&disk) && !self.recovery.has_answered(disk);
         let is_seen_to = |disk: Disk| {
             disk == self.disk
                 || self.monitor.has_heard_farewell(disk)
                 || self.recovery.marks.cover(disk, map, &self.monitor)
                 || view.is_destroyed(disk)
-                || view.verdict().awaited.contains(&disk) && !self.monitor.is_present(disk)
+                || is_awaited_since_start(disk) && !self.monitor.is_present(disk)
         };
         let nodes = map.neighbours(self.disk.node).into_iter().chain([self.disk.node]);
         let mut disks =

@@ -184,6 +184,7 @@ impl PlacementDriver {
         let missed_here = desk.monitor.absent_for(Duration::ZERO);
         let conditions = Conditions {
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
+            unwilling: desk.monitor.unwilling(),
             now: Duration::from_micros(desk.unix_micros),
         };
         let rebalances = desk.now >= self.next_rebalance;

@@ -67,6 +67,11 @@ impl Recovery {
         })
     }
 
+    /// Whether `disk` has answered at all in this boot.
+    pub(crate) fn has_answered(&self, disk: Disk) -> bool {
+        self.evidence.answers.contains_key(&disk)
+    }
+
     /// Weighs all that is known against the durable `map`, which admits this disk. `confirmed` is a
     /// version that the metadata group has called current in this boot.
     pub(crate) fn judge(&mut self, map: &Arc<Map>, confirmed: Option<MapVersion>) -> Arc<Verdict> {
