@@ -6,7 +6,8 @@ Unless a row says otherwise, each ran on virtual machines of 8 cores that did no
 
 | Check | Commit | Result |
 |---|---|---|
-| The simulator, seeds 0 to 299,999 | 263a3be | **One fails,** and the others pass. All had passed on bd836a1 and 4530426. |
+| The simulator, seeds 0 to 299,999 | 1b3a16b | All pass. |
+| The same, before that fix | 263a3be | **One failed,** and the others passed. All had passed on bd836a1 and 4530426. |
 | The simulator, 20,000 seeds that damage copies | bd836a1 | All pass. |
 | `scripts/planted-bugs` | 263a3be | 29 of 29 are caught. |
 | `scripts/check-model` | 707730b | All 34 searches hold, and all 42 controls fail. |
