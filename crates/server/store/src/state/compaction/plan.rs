@@ -15,6 +15,8 @@ pub(in crate::state) const LEVELS: i32 = 128;
 pub(in crate::state) const BOTTOM: i32 = LEVELS - 1;
 /// With this many runs that are not being merged, any merge is better than none.
 const MANY_RUNS: usize = 20;
+/// A step's overshoot grows with the square of its runs, so a merge takes no more than this many.
+const MAX_MERGED_RUNS: usize = 12;
 /// However short of room, the bottom is not rewritten for less than this part of itself.
 const MIN_GAIN: u64 = 64;
 /// A run is small beside others that are together so many times its size.
@@ -99,7 +101,11 @@ impl Stack {
             let choices = [(without_small(runs), growth), (runs, 2 * growth)];
             let all = choices.into_iter().find(|it| hides_too_much(it.0, it.1, spare_bytes));
             if let Some((all, _)) = all.filter(|_| !is_parted(oldest.level, BOTTOM)) {
-                return Some(all[0].level..=BOTTOM);
+                // Each small run would have to be cut into very many pieces, so they first become one.
+                return Some(match &all[..all.len() - without_small(all).len()] {
+                    small @ [_, .., last] => top_level(small)..=floor(last) - 1,
+                    _ => top_level(all)..=BOTTOM,
+                });
             }
             let upper = &runs[..runs.len() - usize::from(oldest.level == BOTTOM)];
             let due = match runs.len() {
@@ -113,13 +119,18 @@ impl Stack {
             // A single level is claimed only because it is damaged, and that may last.
             let beneath = claimed.iter().find(|it| *it.start() == floor && *it.end() > floor);
             let must_wait = beneath.is_some_and(|it| self.bytes_in(it) < 2 * bytes(chosen));
-            (!must_wait).then_some(chosen[0].level..=floor - 1)
+            (!must_wait).then_some(top_level(chosen)..=floor - 1)
         })
     }
 
     fn bytes_in(&self, levels: &Levels) -> u64 {
         self.0.iter().filter(|run| levels.contains(&run.level)).map(|run| run.bytes).sum()
     }
+}
+
+/// Where a merge of `runs` begins. If they are too many, the newest are left for another.
+fn top_level(runs: &[Run]) -> i32 {
+    runs[runs.len().saturating_sub(MAX_MERGED_RUNS)].level
 }
 
 fn bytes(runs: &[Run]) -> u64 {

@@ -33,9 +33,12 @@ pub(super) fn next_step<'a>(
     let fitting = starts.partition_point(|through| bytes(&step_through(through)) <= max_bytes);
     let through = *starts.get(fitting.saturating_sub(1))?;
     let files = step_through(through);
+    // However narrow it is cut, a file covers one file of each run, so that one does not count.
     let beneath = |file: &File| {
         let lower = runs.iter().filter(|run| run[0].level > file.level);
-        lower.flat_map(|run| overlapping(run, &file.first, &file.last)).map(|it| it.bytes).sum()
+        let covered =
+            lower.flat_map(|run| overlapping(run, &file.first, &file.last).iter().skip(1));
+        covered.map(|it| it.bytes).sum()
     };
     let widest = || files.iter().map(|&file| (beneath(file), file)).max_by_key(|it| it.0);
     // What lies beyond `through` is rewritten by the next step too, if there is one.
@@ -117,6 +120,12 @@ mod tests {
         let split = Step::Split(&files[0]);
         assert_eq!(next_step(&files, &(1..=2), &[], 8 * MIB), Some(split));
         assert_eq!(next_step(&files, &(1..=2), &[1], 8 * MIB), None);
+    }
+
+    #[test]
+    fn a_file_is_not_split_if_its_pieces_would_cover_as_much() {
+        let files: Vec<_> = run(1, 2).chain((2..=40).flat_map(|level| run(level, 240))).collect();
+        assert!(matches!(next_step(&files, &(1..=40), &[], 8 * MIB), Some(Step::Merge { .. })));
     }
 
     #[test]

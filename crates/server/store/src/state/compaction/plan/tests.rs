@@ -70,3 +70,24 @@ fn the_stack_does_not_creep_upwards_though_flushes_arrive_during_every_merge() {
         assert!(headroom > 20 && runs < 16.0, "{headroom} {runs}");
     }
 }
+
+#[test]
+fn a_tall_stack_is_merged_a_few_runs_at_a_time() {
+    for bottom_bytes in [1, 1 << 40] {
+        let run = |level, bytes| Run { level, bytes, entries: 1, deletions: 0 };
+        let upper = (BOTTOM - 43..BOTTOM).map(|level| run(level, 1 << 20));
+        let stack = Stack(upper.chain([run(BOTTOM, bottom_bytes)]).collect());
+        let levels = stack.pick(&[], Policy::LAZY, u64::MAX).expect("a merge is due");
+        assert!((2..=MAX_MERGED_RUNS).contains(&levels.count()));
+    }
+}
+
+#[test]
+fn small_runs_become_one_before_a_full_disk_has_them_merged_into_the_bottom() {
+    let run = |level, bytes| Run { level, bytes, entries: 1, deletions: 0 };
+    let pick = |upper: Vec<Run>| {
+        Stack([upper, vec![run(BOTTOM, 3 << 30)]].concat()).pick(&[], Policy::LAZY, 0)
+    };
+    assert_eq!(pick((120..125).map(|level| run(level, 12 << 20)).collect()), Some(120..=126));
+    assert_eq!(pick(vec![run(126, 60 << 20)]), Some(126..=BOTTOM));
+}
