@@ -48,9 +48,6 @@ const THREADS: [&[Table]; 6] = [
 const NICENESS: i32 = 4;
 /// A step overshoots, and the next rewrites that part again. With seven runs it is about 25 files.
 const FILES_PER_STEP: u64 = 128;
-/// Merges cut a table into about this many files, unless they would be smaller or larger than they may.
-const USUAL_FILES: u64 = 2_048;
-const SMALL_FILE_BYTES: u64 = 6 << 20;
 /// A table usually has up to this many runs, and so many more each time it grows fivefold.
 const USUAL_RUNS: f64 = 8.0;
 const RUNS_PER_TIER: f64 = 3.0;
@@ -65,7 +62,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Compaction {
     pub(super) filters: Filters,
-    /// The most that a file holds. A step is at most half of the disk's reserve, and a fifth of what is free.
+    /// The size of a file. A step is at most half of the disk's reserve, and a fifth of what is free.
     pub(super) file_bytes: u64,
     /// The size of a flush.
     run_bytes: u64,
@@ -127,12 +124,6 @@ impl Compaction {
         let usual = (USUAL_RUNS + RUNS_PER_TIER * tiers) as u32;
         let lacking = (USUAL_HEADROOM - Stack::of(files).headroom()).max(0) as u32;
         depth.saturating_sub(usual).max(lacking)
-    }
-
-    /// Until a step ends, the disk keeps all that was live when it began. So a small table has small steps.
-    fn merged_file_bytes(&self, files: &[File]) -> u64 {
-        let bytes: u64 = files.iter().map(|file| file.bytes).sum();
-        (bytes / USUAL_FILES).max(SMALL_FILE_BYTES).min(self.file_bytes)
     }
 
     pub(super) fn files(&self, table: Table) -> Arc<Vec<File>> {
@@ -246,8 +237,7 @@ impl State {
             let (files, speed) = (compaction.files(table), Speed::Table(table as usize));
             let promised_bytes = compaction.shared.lock().running_bytes;
             let free_bytes = self.room().free_bytes.saturating_sub(promised_bytes);
-            let file_bytes = compaction.merged_file_bytes(&files);
-            let max_bytes = (file_bytes * FILES_PER_STEP).min(free_bytes / 5);
+            let max_bytes = (compaction.file_bytes * FILES_PER_STEP).min(free_bytes / 5);
             match next_step(&files, levels, &done, max_bytes) {
                 None if has_skipped => return compaction.shared.pause(10 * RETRY_INTERVAL),
                 None => return Some(()),
@@ -259,7 +249,9 @@ impl State {
                 Some(Step::Merge { files, through }) => {
                     let is_skipped = step::bytes(&files) > free_bytes / 3;
                     has_skipped |= is_skipped;
-                    if is_skipped || self.compact(&files, *levels.end(), file_bytes, speed)? {
+                    if is_skipped
+                        || self.compact(&files, *levels.end(), compaction.file_bytes, speed)?
+                    {
                         done = through.to_vec();
                     }
                 }
