@@ -1,6 +1,6 @@
 # During a wave, merges wait for moves
 
-**Status:** in use (6b76cd9). It shortened the wave's tail on full groups, and brought the benchmark's disk use down. [The benchmarks](../docs/benchmarks.md#full-groups) have the present figures.
+**Status:** in use (6b76cd9). It shortened the wave's tail on full groups. Its smaller steps were removed again in 0b781c1. [The benchmarks](../docs/benchmarks.md#full-groups) have the present figures.
 
 ## The problem
 
@@ -40,6 +40,7 @@ No one of them is the cause, and each is worth about a fifth. The idle class is 
 - Hot groups get more than 55% of their bandwidth only while p99 is near what it was [before any group was hot](20-governor.md).
 - The least pace of moves fell from 35% to 30%.
 - A table of a few gigabytes is merged in steps of 768 MiB, in place of up to half of the disk's reserve. RocksDB keeps every file that was live when a step began, and slow steps had kept gigabytes.
+  This part was [taken back](#a-storm-of-splits).
 
 | Single runs on a slow host, cut 40 s after the wave | Hot | Wave | Cleanup | Each hot group in the wave, writes/s | Disk, GB |
 |---|---|---|---|---|---|
@@ -48,11 +49,23 @@ No one of them is the cause, and each is worth about a fifth. The idle class is 
 
 The price is paid by hot groups on a slow disk, and by compaction. With steps of 512 MiB it read 15% more during the fill, because every step overshoots, so they were made half as large again.
 
+## A storm of splits
+
+**The independent check then found a node that died of compaction.** It had been refilled on a disk of 8 GiB, and had 43 thin runs, 40 MB in all, above a bottom of 3 GB. Short of room, it chose to merge
+them all at once. Each thin file covered much of the bottom, so each was split, mostly down to single keys: 11,000 files, while flushes waited. It ran out of descriptors, and had to be rebuilt from an empty directory.
+Nothing was lost. Splitting is older than this decision, but merges that wait let runs pile up more often.
+
+Three rules now prevent it (7fbf38e). Small runs are merged with each other before they go to the bottom. A merge takes at most twelve runs. And a file is split only for what splitting can shed,
+since even one key covers a whole file of each run beneath it.
+
+That last flaw also made the smaller steps unsafe, because flushes still wrote large files: a few of those were already too much for one step. In the soak a node stood still for 23 s, and this is the suspect,
+though it was not shown. So the smaller steps went too (0b781c1). `storm-full` was measured with them, and without them it will again take more than its 50 GB.
+
 ## Wrong guesses
 
 - I expected the waiting of merges to be enough. With hot groups at their full rate, a node with 1 GiB flushes every three seconds, so the seven runs were used up in half of the wave.
 - An [earlier trial](20-governor.md) had cleared the hot groups of blame, on one run. They were a part of it.
-- In the switching run one node stalled for 5.9 s, and 54,000 quiet writes were missed. That build let merges be starved whatever their debt, which is the likely cause, and the reason for the limit of seven runs.
+- In the switching run one node stalled for 5.9 s, and 54,000 quiet writes were missed. That build let merges be starved whatever their debt, which I took for the cause. It may as well have been a storm of splits.
 
 ## What is left
 
