@@ -235,6 +235,10 @@ impl State {
         let (mut done, mut has_skipped) = (Vec::new(), false);
         loop {
             let (files, speed) = (compaction.files(table), Speed::Table(table as usize));
+            // Trying again would fail for ever, and the runs above would wait for this merge.
+            if self.damaged_levels(&files).any(|level| levels.contains(&level)) {
+                return Some(());
+            }
             let promised_bytes = compaction.shared.lock().running_bytes;
             let free_bytes = self.room().free_bytes.saturating_sub(promised_bytes);
             let max_bytes = (compaction.file_bytes * FILES_PER_STEP).min(free_bytes / 5);
