@@ -73,7 +73,7 @@ a wave's. At a fifth of the size that gave 108 MB/s at 5.8 ms. It was later chan
 | **A steady 24 MB/s** (49f2551) | 66 | 8.1 |
 
 I had guessed that the governor would stay at its floor, and set the second pace by that. The time shows that it hardly cut at all, presumably because it took the harm for the host's own.
-The third pace came from too low an estimate of the bytes. It is what limits the time now: 28 MB/s should give about 56 s, and has not been run.
+The third pace came from too low an estimate of the bytes. It is what limits the time now: 28 MB/s should give about 56 s. That is the pace since f9b69ab, and it has not been run.
 From the second row on, the spool is also read without the kernel's read-ahead, for [the usual reason](43-disk-requests.md). That was not measured by itself.
 
 **Clients waited for a returning node's campaigns.** In `merchant-restarts`, quiet p99 was 15 ms for about 7 s after each start, and only on that node's own groups. Clients went back to it as soon as it answered,

@@ -61,6 +61,8 @@ since even one key covers a whole file of each run beneath it.
 That last flaw also made the smaller steps unsafe, because flushes still wrote large files: a few of those were already too much for one step. In the soak a node stood still for 23 s, and this is the suspect,
 though it was not shown. So the smaller steps went too (0b781c1). `storm-full` was measured with them, and without them it will again take more than its 50 GB.
 
+The new choice of merges then failed a test, and showed an older fault. A merge that met a damaged file retried it for ever, and the runs above could wait for that merge until flushes stopped. It now ends (4b64aae).
+
 ## Wrong guesses
 
 - I expected the waiting of merges to be enough. With hot groups at their full rate, a node with 1 GiB flushes every three seconds, so the seven runs were used up in half of the wave.
