@@ -56,6 +56,7 @@ The third run, with that cure, passed. The fill took 203 s and each overwriting 
 ## Why `storm-full` misses
 
 **It no longer collapses, but its wave's p99 is still too high.** On 4530426 and a quiet Xeon, the wave gave 11.4 ms and the other windows 4.2 to 7.2, and the space was back 146 s after the wave.
+On 263a3be and an EPYC, [three runs](../docs/benchmarks.md#full-groups) gave 10.8 ms in the wave, and 20 and 29 while the host was crowded.
 What remained was [the sum of all work on a disk that four nodes share](46-sharing-the-disk.md).
 
 At f22489a, 12% of quiet requests were missed in the calm, and the wave

@@ -1,12 +1,24 @@
 # Against etcd
 
-**Status:** measured on both versions. Quiet writes alone have a p99 of about 2 ms, and 6.5 to 45 on etcd. Beside five hot groups ours is 3 to 4 ms.
-With [a careful client](#a-careful-client), etcd's is 17 to 49 ms there, depending on its version and settings.
+**Status:** measured on both versions. With [a careful client](#a-careful-client), etcd 3.5.1's quiet p99 was 6.9 and 15 ms alone, and 22 and 37 beside five hot groups.
+Ours was 2.2 to 6.1 and 3.4 to 9.5, and the hot groups got six or more times as much.
 
 etcd puts every key in one Raft group, so a quiet write queues behind the hot ones. How much does that cost?
 
     quillmark bench versus
     quillmark bench versus --against etcd
+
+## The last runs
+
+The two alternated on one 32-core EPYC VM, with Quillmark at 263a3be, and etcd 3.5.1 with the careful client and `--etcd-transactions 2`. There was no time for etcd's third run, or for 3.4.
+No answer was wrong, and no quiet write was missed ([all runs](../../docs/data/version-0.2.csv)).
+
+| | Calm p99, ms | Hot p99 | Hot postings/s | CPU a posting, calm / hot, ms | CPU that the host withheld, s |
+|---|---|---|---|---|---|
+| Quillmark | 2.2, 3.4, 6.1 | 3.4, 7.4, 9.5 | 62,500, 61,600, 34,600 | 0.58 to 0.60 / 0.09 to 0.13 | 1, 40, 63 |
+| etcd | 6.9, 15 | 22, 37 | 5,900, 4,600 | 0.55 to 0.56 / 0.36 to 0.38 | 0, 7 |
+
+Only the first pair had a quiet host. In the calm, etcd takes slightly less CPU for a posting than we do.
 
 ## A careful client
 
@@ -34,7 +46,7 @@ These are single short runs, on 26 cores with builds on the other six, so small 
 No limit gives etcd both a quiet p99 under 10 ms and a hot rate like ours, though 3.5.1 held the 10 ms in one calm run. The sections below are from before this client,
 when each posting was a transaction of its own.
 
-## Version 0.2
+## Version 0.2, with the earlier client
 
 The two alternated on one 32-core EPYC VM, with Quillmark at 4530426 and etcd 3.4.23, tuned as below. No answer was wrong ([all runs](../../docs/data/version-0.2.csv)).
 
