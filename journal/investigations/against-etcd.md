@@ -1,7 +1,7 @@
 # Against etcd
 
 **Status:** measured on both versions. With [a careful client](#a-careful-client), etcd 3.5.1's quiet p99 was 6.9 and 15 ms alone, and 22 and 37 beside five hot groups.
-Ours was 2.2 to 6.1 and 3.4 to 9.5, and the hot groups got six or more times as much.
+Ours was 2.2 to 6.1 and 3.4 to 9.5, and in the two pairs our hot groups got over ten times as much.
 
 etcd puts every key in one Raft group, so a quiet write queues behind the hot ones. How much does that cost?
 
