@@ -380,7 +380,7 @@ twins, and the five planted bugs that bear on syncs and boots are all still caug
 
 ## The files that were moved after c40fc44
 
-**No fault test and no check of the simulator was loosened between c40fc44 and 49f2551,** apart from that slight widening. A reader who had written none of it cancelled every line that had only moved
+**No fault test and no check of the simulator was loosened between c40fc44 and 4b64aae,** apart from that slight widening. A reader who had written none of it cancelled every line that had only moved
 in the simulator, `chaos`, the verifier and the model, and read what was left. That was imports, new names, and the one assertion [above](#answers-that-wait). The model's openings moved from a model to its check,
 and its controls still get them. No test was removed or newly ignored, two were renamed, and no planted bug was changed.
 

@@ -1,6 +1,6 @@
 # A second recorder and checker
 
-**Status:** a running record, oldest first. [The last entry](#version-02-on-full-groups-and-separate-machines) is of version 0.2. [The verifier](../../crates/lab/verifier/README.md) repeats the checks.
+**Status:** a running record, oldest first. [The last entry](#the-last-changes-to-version-02) is of the final node of version 0.2. [The verifier](../../crates/lab/verifier/README.md) repeats the checks.
 
 **The problem.** `quillmark chaos` shares its authors' blind spots. So someone who had not written the node listed the
 promises, and checked 58fab04 with a recorder and checker in Python that share no code with this repository, and are not
@@ -306,3 +306,69 @@ Two limits showed plainly. When all power was cut during a partition of two node
 And a node that was ousted and refilled again and again had 3,400 cleanups pending, with 1.2 GiB free. They were all done within minutes.
 
 **Not checked:** latency (promise 4), TLS, a full disk, clock jumps, torn blocks, growing and retiring, the contents of a restored backup, and a node of full size. Votes cannot be seen from outside.
+
+## The last changes to version 0.2
+
+**A further independent reviewer found two real faults, and both were fixed.** A restore could undo acknowledged writes, and compaction could stall a node for minutes and then stop it.
+The nodes lost no write and gave no wrong answer in any round. The check was repeated after each fix. One fault is open: `status` does not see that a leader's write buffer is full.
+
+The reviewer first read every change since c40fc44, and the verifier. That had three gaps. It never scanned backwards, or under load. It did not look inside a backup. And earlier runs gave the nodes two or three workers, with which
+none is reserved. All three are closed, and it caught each of 27 planted lies in three records. It also failed a restore that had really been left unfinished.
+
+Each round had two clusters of five 4-core virtual machines with 8 GiB disks, which met the same faults together. A *full* cluster had 2,000 groups of 2 MiB. A *wide* one had 40,000 groups, of which
+1,000 were used and 500 were full, with four workers, 1 ms added to each sync, a spool of 64 MiB, and twice the rate. The first round had a release build, and the others the `quick` profile.
+
+    quillmark node --memory 4GiB --repair-after 12s --scrub-every 60s --inject-delete-delay 50ms ...
+    quillmark-verifier record record.jsonl --used-groups 2000 --full-groups 2000 --hot-groups 5 --hot-rate 600 --rate 1500 \
+        --groups-per-move 30 --settle-timeout 240s ...
+
+In six minutes each cluster had nine power cuts: four of every machine, one of two, and four of one. It had two partitions, one of them one way, and a pause, all longer than the repair time. It had a lossy link, a backup,
+and an old disk that came up while two other nodes were down. From the second round on, two nodes were also stopped cleanly and started beside a dead one. In the second round both clusters then had a disk replaced,
+and the wide one also had a clock 5 s ahead, a disk with 300 MB left, a third partition, and four more power cuts.
+
+| | 263a3be, full and wide | 1b3a16b, full and wide | 0b781c1, both full |
+|---|---|---|---|
+| Postings that ran | 1,438,164 | 4,453,399 | 2,509,180 |
+| Answers | 2,670,556 | 8,546,908 | 4,684,076 |
+| Writes resent; refused or aborted; late | 1,133,051; 600,962; 28,359 | 1,467,133; 1,411,119; 51,617 | 794,132; 596,238; 20,721 |
+| Removals | 2,251 | 10,511 | 5,234 |
+| Breaches of durability, order, atomicity, running once, refusals, deadlines or removals | 0 | 0 | 0 |
+| Demands that every group serve; those missed | 12; 6, through [a faulty script](#the-other-alarms) | 19; 0 | 16; 0 |
+| `cluster wait` failed on a mended cluster | 0 | **1** | 0 |
+| `status` succeeded through a group's silence | 3, [none borne out](#the-other-alarms) | **106** | 5, [none borne out](#the-other-alarms) |
+| Nodes that exited unasked | 0 | **1,** twice | 0 |
+| Copies that the scrubber found to differ | 0 | 0 | 0 |
+| Episodes on one 8-core machine, with cuts; their postings; breaches | 74; 1,194,006; 0 | 67; 1,117,936; 0 | 37; 499,828; 0 |
+
+Thirty of the second round's episodes stopped and started nodes beside a dead one, and every group served within 2 s. An operator's mistakes were refused or harmless: a second `init`, `destroyed` for a running disk,
+a needless `recover` or `keep-copy`, and a restore over a live cluster.
+
+### A paused restore undid writes
+
+Restores had just been made resumable, and each write guarded only its first key. One restore was paused, and a second finished the job. Clients then deleted each account's first key, and debited its balance. When the first restore woke,
+**it undid 14 of 60 acknowledged debits.** Since cb4d5c7 every key is guarded, and the same test undoes none, whether the pause comes during the verifying or the writing. Such a command can still put back a run of keys
+that clients have wholly deleted, as [the manual](../../docs/backup.md#restoring) says.
+
+Two backups that were made under load and faults were then restored into clusters of other shapes, and every account was compared with the record. One restore, on 263a3be, was killed 25 times. The other, of 1.2 GB on 1b3a16b, was killed
+six times, and met a power cut of one machine and one of all. Each held every earlier posting, each group as of one moment, and no key of its own. A restore goes on slice by slice, so runs that are each shorter than a slice make no progress.
+
+### Compaction that only split files
+
+A minute after the last power cut of the second round, two nodes of the full cluster stopped taking snapshots and cleaning up. Each was 28 runs behind. On one, a single merge had taken 43 thin runs, 40 MB in all, straight into a bottom of 3 GB.
+Every thin file covered too much, so the merge first split them all, mostly into single keys, and made over 11,000 files.
+
+- One node got out by itself after four minutes. For longer than that, `cluster wait` did not succeed.
+- The other filled its write buffer. **Groups that it led then answered nobody for about 15 s, while `status` said that all could serve.** The verifier counted 106, of which four were read.
+- That node then ran out of descriptors and exited, and did so again when it was started. Its limit was 20,000, where the unit file gives a million. It was rebuilt from an empty directory.
+
+Since 98fa8b4 thin runs are first merged with each other, twelve at most. Given that node's own list of files, the old planner begins by splitting, and the new one leaves two runs after four small merges.
+The list lacks the counts of deletions, which were assumed. Under the same faults, no node of two clusters then fell more than 9 runs behind. The fault had come in only one of two such runs, so that alone proves little. Nothing was done about `status`, which still does not see a full write buffer.
+
+### The other alarms
+
+In the first round the reviewer's script mistook a process that had just lost power for a live one, and so left some nodes down. Service was then demanded three times of each cluster while a node or more was missing after a cut of all power, which is
+[a documented wait](../../docs/guarantees.md#the-waits). The script was mended, and the later rounds made the same demands. Three groups also seemed silent while `status` succeeded. They had been asked once or not at all in those 12 s.
+Five more did in the third round, so the verifier failed both of its clusters. Four had been asked five times or fewer, and mostly at the wrong node. The fifth was not asked for 10 s, and then its leader lost power.
+The rule was left as it is.
+
+**Not checked:** latency (promise 4), TLS, S3, clones, damaged or torn blocks, a clock that is behind, growing and retiring, and a node of full size. Votes cannot be seen from outside.
