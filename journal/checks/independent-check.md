@@ -343,6 +343,9 @@ and the wide one also had a clock 5 s ahead, a disk with 300 MB left, a third pa
 Thirty of the second round's episodes stopped and started nodes beside a dead one, and every group served within 2 s. An operator's mistakes were refused or harmless: a second `init`, `destroyed` for a running disk,
 a needless `recover` or `keep-copy`, and a restore over a live cluster.
 
+**On the final node, 4b64aae, every promise that the verifier judges held.** That round was shorter: one cluster of 600 full groups, for five minutes, with 508,409 postings and 2,210 removals. It had five power cuts of every machine
+and four of one, a partition and an empty disk. All six demands for service were met within 0.6 s. That commit changes only what a merge does at a damaged file, which was read and not tried.
+
 ### A paused restore undid writes
 
 Restores had just been made resumable, and each write guarded only its first key. One restore was paused, and a second finished the job. Clients then deleted each account's first key, and debited its balance. When the first restore woke,
