@@ -387,3 +387,9 @@ and its controls still get them. No test was removed or newly ignored, two were 
 Two unit tests follow a policy that changed on purpose, and neither is a fault test. The trickle that must count as quiet is half as fast, and the reclaimer's pauses are tried at two shares.
 
 The verifier's nodes now have four workers, where they had two, because with two none is reserved. Half of its reads are now scans, and its short test ends with an export. All that it demanded before, it still does.
+
+## Protocol 5
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_link_of_protocol_4_is_still_understood` became `a_link_of_protocol_5_is_still_understood`, and `notes_of_the_first_format_are_still_understood` became `notes_of_protocol_5_are_still_understood`. | No longer true. The fixes change what peers must say and do, so nodes of the two protocols refuse each other. Notes are never stored. | Yes. The same frames and notes are read under the new version, and the old link's sample must now be refused unread. |

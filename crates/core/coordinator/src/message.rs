@@ -118,10 +118,10 @@ mod tests {
     use super::{Body, Header};
     use crate::codec::{decode, encode};
 
-    /// Each line is a note that version 0.2 sent. A new format gets a sample of its own.
+    /// Each line is a note of protocol 5. A new version gets a sample of its own.
     #[test]
-    fn notes_of_the_first_format_are_still_understood() {
-        for line in include_str!("../tests/samples/notes-1.hex").lines() {
+    fn notes_of_protocol_5_are_still_understood() {
+        for line in include_str!("../tests/samples/notes-5.hex").lines() {
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
             let bytes: Vec<u8> = (0..line.len()).step_by(2).map(byte).collect();
             assert_eq!(encode(&decode::<(Header, Body)>(&bytes).expect(line)), bytes);

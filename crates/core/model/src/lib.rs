@@ -25,6 +25,6 @@ pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, Envelope, Urgency};
 pub use position::Position;
-pub use protocol::{PROTOCOL_VERSIONS, ProtocolVersion};
+pub use protocol::{MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion};
 pub use time::Moment;
 pub use world::{Bootstrap, Presence, Willingness, World};

@@ -19,7 +19,7 @@ pub type CommandId = [u8; 16];
 /// Where every replica belongs. Cheap to clone, and validated when it is decoded.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Map {
-    /// The version of the protocol that the cluster uses. It comes first in every format.
+    /// The version of the protocol that the cluster began with. It comes first in every format.
     pub(crate) protocol: ProtocolVersion,
     pub(crate) version: MapVersion,
     pub(crate) bootstrap: Arc<BootstrapRecord>,
