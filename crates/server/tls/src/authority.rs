@@ -3,7 +3,7 @@
 use crate::{
     Error, Holder, Role, SERVER_NAME,
     files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_pem},
-    holder::fingerprint,
+    fingerprint::fingerprint,
 };
 use quillmark_model::NodeId;
 use rcgen::{
@@ -13,7 +13,7 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use std::{
     fs,
-    io::Write,
+    io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -38,10 +38,17 @@ pub fn generate(directory: &Path, nodes: impl IntoIterator<Item = NodeId>) -> Re
 /// Adds the certificate at `path` to the list in `directory`, and returns where that list is.
 pub fn revoke(directory: &Path, path: &Path) -> Result<PathBuf, Error> {
     let (_, certificate) = read_pem::<CertificateDer>(path)?;
-    let (list, line) =
-        (directory.join(REVOKED), format!("{} {}\n", fingerprint(&certificate), path.display()));
-    let file = fs::File::options().append(true).create(true).open(&list);
-    file.and_then(|mut file| file.write_all(line.as_bytes())).map_err(Error::file(&list))?;
+    let list = directory.join(REVOKED);
+    let append = || {
+        let mut file = fs::File::options().read(true).append(true).create(true).open(&list)?;
+        // Only the first word of a line counts, and an editor may have dropped the last newline.
+        let earlier = io::read_to_string(&file)?;
+        let gap = if earlier.is_empty() || earlier.ends_with('\n') { "" } else { "\n" };
+        let comment = path.display().to_string().replace('\n', " ");
+        file.write_all(format!("{gap}{} {comment}\n", fingerprint(&certificate)).as_bytes())?;
+        sync(&file, &list)
+    };
+    append().map_err(Error::file(&list))?;
     Ok(list)
 }
 
@@ -52,7 +59,7 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// The authority in `directory`, which is made if there is none.
+    /// The authority in `directory`, which is made if there is none. Its key is never replaced.
     pub fn open(directory: &Path) -> Result<Authority, Error> {
         let now = OffsetDateTime::now_utc();
         let mut parameters = parameters(AUTHORITY, Vec::new(), now + AUTHORITY_LIFETIME)?;
@@ -63,6 +70,9 @@ impl Authority {
             KeyPair::from_pem(&read(&key_path(directory, AUTHORITY))?)?
         } else {
             fs::create_dir_all(directory).map_err(Error::file(directory))?;
+            if key_path(directory, AUTHORITY).symlink_metadata().is_ok() {
+                return Err(Error::KeyAlone(directory.into()));
+            }
             let key = KeyPair::generate()?;
             save(directory, AUTHORITY, &parameters.self_signed(&key)?, &key)?;
             key
@@ -117,6 +127,10 @@ impl Authority {
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
+        // A file that is merely overwritten would keep its old permissions.
+        for earlier in [certificate_path(folder, &name), key_path(folder, &name)] {
+            let _ = fs::remove_file(earlier);
+        }
         save(folder, &name, &parameters.signed_by(&key, &self.issuer)?, &key)
     }
 }
@@ -144,9 +158,18 @@ fn save(
     write(&certificate_path(directory, name), &certificate.pem(), 0o644)
 }
 
+/// Fails if the file exists.
 fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
-    // A file that is merely overwritten would keep its old permissions.
-    let _ = fs::remove_file(path);
-    let file = fs::File::options().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(Error::file(path))
+    let create = || {
+        let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        sync(&file, path)
+    };
+    create().map_err(Error::file(path))
+}
+
+/// Makes both the contents and the name durable.
+fn sync(file: &fs::File, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    fs::File::open(path.with_file_name("."))?.sync_all()
 }

@@ -22,6 +22,11 @@ pub enum Error {
         "{0} already has a certificate; revoke that and delete its folder, or choose another name"
     )]
     Taken(String),
+    #[error(
+        "{0} holds authority.key without authority.crt; copy that here from any node. Delete the \
+         key only if the command that made it was interrupted, and it has signed nothing"
+    )]
+    KeyAlone(PathBuf),
     #[error("line {line} of {path} does not begin with a fingerprint")]
     Revocation { path: PathBuf, line: usize },
     #[error("cannot make a certificate: {0}")]

@@ -1,5 +1,6 @@
 //! When a certificate runs out. The TLS library checks that date, but does not show it.
 
+use crate::der::fields;
 use yasna::{ASN1Result, BERReader, Tag, tags::TAG_UTCTIME};
 
 /// In Unix seconds. A certificate that cannot be read counts as having run out long ago.
@@ -14,11 +15,6 @@ pub(crate) fn expiry(certificate: &[u8]) -> u64 {
         yasna::parse_der(validity.get(1)?, unix_seconds).ok()?.try_into().ok()
     };
     read().unwrap_or(0)
-}
-
-/// The members of a sequence, still encoded.
-fn fields(sequence: BERReader<'_, '_>) -> ASN1Result<Vec<Vec<u8>>> {
-    sequence.collect_sequence_of(|field| field.read_der())
 }
 
 fn unix_seconds(time: BERReader<'_, '_>) -> ASN1Result<i64> {

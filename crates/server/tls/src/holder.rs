@@ -1,7 +1,11 @@
 //! Who holds a certificate, beyond its role.
 
-use crate::{Error, Role, role::DOMAIN, role_of};
-use ring::digest::{SHA256, digest};
+use crate::{
+    Error, Role,
+    fingerprint::{aliases, fingerprint},
+    role::DOMAIN,
+    role_of,
+};
 use rustls::pki_types::CertificateDer;
 use std::fmt;
 
@@ -20,6 +24,8 @@ pub struct Holder {
     pub is_read_only: bool,
     /// The certificate's SHA-256, in hexadecimal.
     pub fingerprint: String,
+    /// The other fingerprints that the same certificate can have.
+    pub(crate) aliases: Vec<String>,
 }
 
 impl Holder {
@@ -32,6 +38,7 @@ impl Holder {
             name: labels().find_map(|label| label.strip_suffix(HOLDER)).map(Into::into),
             is_read_only: labels().any(|label| label == READ_ONLY),
             fingerprint: fingerprint(&chain[0]),
+            aliases: aliases(&chain[0]),
         })
     }
 
@@ -54,8 +61,4 @@ impl fmt::Display for Holder {
         let name = self.name.as_deref().unwrap_or("unnamed");
         write!(formatter, "{name} ({}, {})", self.role, &self.fingerprint[..12])
     }
-}
-
-pub(crate) fn fingerprint(certificate: &[u8]) -> String {
-    digest(&SHA256, certificate).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }

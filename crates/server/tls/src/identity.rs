@@ -151,7 +151,7 @@ impl Files {
     }
 
     fn revokes(&self, holder: &Holder) -> bool {
-        self.revoked.contains(&holder.fingerprint)
+        holder.aliases.iter().chain([&holder.fingerprint]).any(|it| self.revoked.contains(it))
     }
 }
 

@@ -7,9 +7,11 @@
 
 pub mod audit;
 mod authority;
+mod der;
 mod error;
 mod expiry;
 mod files;
+mod fingerprint;
 mod holder;
 mod identity;
 mod role;
