@@ -393,3 +393,9 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_link_of_protocol_4_is_still_understood` became `a_link_of_protocol_5_is_still_understood`, and `notes_of_the_first_format_are_still_understood` became `notes_of_protocol_5_are_still_understood`. | No longer true. The fixes change what peers must say and do, so nodes of the two protocols refuse each other. Notes are never stored. | Yes. The same frames and notes are read under the new version, and the old link's sample must now be refused unread. |
+
+## Web pages
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The gateway's tests ask for pages as `localhost`, where they said `node`. | No longer true. A plain loopback port refuses other names ([bug 69](../bugs/69-calls-from-web-pages.md)). | Yes. No assertion changed, and the refusal has a test of its own. |

@@ -28,6 +28,8 @@ pub use options::Options;
 pub use replies::ticket::Ticket;
 
 use admin::AdminService;
+use axum::middleware::{from_fn, from_fn_with_state};
+use connection::cross_site::{guard_calls, guard_pages};
 use monitoring::health::Readiness;
 use monitoring::surveyor::Surveyor;
 use peers::Peers;
@@ -62,6 +64,11 @@ pub async fn serve<B: Backend>(
         LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
     let admin = Arc::new(AdminService::new(backend.clone(), shared, surveyor));
 
+    let is_plain_loopback = options.tls.is_none()
+        && listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
+    let pages = monitoring::web::routes(admin.clone())
+        .route_layer(from_fn_with_state(is_plain_loopback, guard_pages));
+
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -76,7 +83,8 @@ pub async fn serve<B: Backend>(
         .add_service(reflection().build_v1alpha().expect("the descriptors are valid"))
         .into_axum_router()
         .merge(ledger.routes())
-        .merge(monitoring::web::routes(admin.clone()))
+        .route_layer(from_fn(guard_calls))
+        .merge(pages)
         .fallback(monitoring::web::not_found);
 
     let accepting =

@@ -1,6 +1,7 @@
 //! Accepting connections, and choosing the thread that serves each.
 
 pub(crate) mod caller;
+pub(crate) mod cross_site;
 pub(crate) mod listener;
 pub(crate) mod round_trip;
 pub(crate) mod seat;

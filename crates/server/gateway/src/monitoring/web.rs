@@ -1,6 +1,6 @@
 //! Plain HTTP: metrics, probes, and the status page with its data.
 
-use crate::{Backend, admin::AdminService};
+use crate::{Backend, admin::AdminService, connection::cross_site::is_grpc};
 use axum::{
     Router,
     extract::State,
@@ -41,10 +41,7 @@ pub(crate) fn routes<B: Backend>(admin: Arc<AdminService<B>>) -> Router {
 }
 
 pub(crate) async fn not_found(headers: HeaderMap) -> Response {
-    if headers
-        .get(CONTENT_TYPE)
-        .is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
-    {
+    if is_grpc(&headers) {
         return tonic::Status::unimplemented("no such method").into_http();
     }
     (StatusCode::NOT_FOUND, "Try /, /status.json, /metrics, /livez, /healthz or /readyz.\n")

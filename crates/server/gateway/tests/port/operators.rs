@@ -26,7 +26,7 @@ use tonic_reflection::pb::v1 as reflection;
 
 async fn get(port: &Port, path: &str) -> (u16, String) {
     let mut socket = TcpStream::connect(port.address).await.unwrap();
-    let request = format!("GET {path} HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\r\n");
+    let request = format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
     socket.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();
     soon(socket.read_to_string(&mut response)).await.unwrap();
