@@ -12,7 +12,7 @@ pub struct Options {
     pub tls: Option<Identity>,
     /// How much work it lets in.
     pub credits: Credits,
-    /// Further connections are closed at once.
+    /// A further connection takes the place of one whose handshake is unfinished, or else is closed.
     pub connections: usize,
     /// Further `Pipeline` calls are refused as busy.
     pub pipelines: usize,

@@ -12,12 +12,16 @@ mod error;
 mod expiry;
 mod files;
 mod fingerprint;
+mod handshakes;
 mod holder;
 mod identity;
+mod lobby;
 mod role;
 
 pub use authority::{Authority, generate, revoke};
 pub use error::Error;
+pub use handshakes::shake_hands;
 pub use holder::Holder;
 pub use identity::Identity;
+pub use lobby::{Guest, Lobby};
 pub use role::{Role, SERVER_NAME, role_of};

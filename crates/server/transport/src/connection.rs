@@ -10,7 +10,7 @@ use crate::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_model::NodeId;
-use quillmark_tls::{Role, audit};
+use quillmark_tls::{Role, audit, shake_hands};
 use socket2::SockRef;
 use std::{io, time::Duration};
 use tokio::{
@@ -68,7 +68,8 @@ async fn introduce(socket: TcpStream, hello: Hello, options: &Options) -> io::Re
         Some(identity) => {
             let connector = TlsConnector::from(identity.client_config());
             let (twin, to) = (SockRef::from(&socket).try_clone()?, socket.peer_addr()?);
-            let stream = connector.connect(Role::Node(hello.to).server_name(), socket).await?;
+            let name = Role::Node(hello.to).server_name();
+            let stream = shake_hands(async move { connector.connect(name, socket).await }).await?;
             let holder = identity.admit(stream.get_ref().1.peer_certificates());
             let holder = holder
                 .inspect_err(|why| audit::refusal("peer", to, why))
@@ -96,7 +97,8 @@ pub(crate) async fn identify(
         None => (Box::new(socket), None),
         Some(identity) => {
             let from = socket.peer_addr()?;
-            let stream = TlsAcceptor::from(identity.server_config()).accept(socket).await;
+            let stream =
+                shake_hands(TlsAcceptor::from(identity.server_config()).accept(socket)).await;
             let stream =
                 stream.inspect_err(|error| audit::handshake_failure("peer", from, error))?;
             let holder =

@@ -9,6 +9,7 @@ use crate::{
     wire::hello::Purpose,
 };
 use quillmark_model::NodeId;
+use quillmark_tls::{Guest, Lobby};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -30,6 +31,7 @@ struct Acceptor {
 pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let slots = Arc::new(Semaphore::new(shared.options.connection_limit));
     let acceptor = Acceptor { shared, bulk_slots: Arc::new(Semaphore::new(BULK_LIMIT)) };
+    let lobby = Lobby::default();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -39,13 +41,14 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
                 continue;
             }
         };
-        let Ok(slot) = slots.clone().try_acquire_owned() else {
+        if slots.available_permits() == 0 && !lobby.evict_one() {
             acceptor.shared.metrics.refusals.add(1);
             continue;
-        };
-        let acceptor = acceptor.clone();
+        }
+        let slot = slots.clone().acquire_owned().await.expect("it is never closed");
+        let (acceptor, guest) = (acceptor.clone(), lobby.enter(address.ip()));
         tokio::spawn(async move {
-            if let Err(error) = acceptor.serve(socket).await {
+            if let Err(error) = acceptor.serve(socket, guest).await {
                 let refused = matches!(
                     error.kind(),
                     io::ErrorKind::InvalidData | io::ErrorKind::ResourceBusy
@@ -59,10 +62,10 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 }
 
 impl Acceptor {
-    async fn serve(&self, socket: TcpStream) -> io::Result<()> {
+    async fn serve(&self, socket: TcpStream, guest: Guest) -> io::Result<()> {
         let options = &self.shared.options;
-        let identified = identify(socket, self.shared.node, options);
-        let (mut stream, hello) = timeout(options.handshake_timeout, identified).await??;
+        let identified = guest.prove(identify(socket, self.shared.node, options));
+        let (mut stream, hello) = timeout(options.handshake_timeout, identified).await???;
         let bulk_slot = (hello.purpose == Purpose::Bulk)
             .then(|| self.bulk_slots.clone().try_acquire_owned())
             .transpose()

@@ -18,7 +18,8 @@ pub struct Options {
     pub handshake_timeout: Duration,
     /// A bulk stream fails when a send or a receive makes no progress for this long.
     pub bulk_timeout: Duration,
-    /// The most incoming connections at once. Any more are closed unread.
+    /// The most incoming connections at once. Another takes the place of one that has yet to prove
+    /// who it is, or else is closed unread.
     pub connection_limit: usize,
 }
 

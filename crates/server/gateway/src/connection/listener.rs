@@ -13,7 +13,7 @@ use hyper_util::{
     server::conn::auto::Builder,
 };
 use quillmark_telemetry::Telemetry;
-use quillmark_tls::{Identity, audit};
+use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
     error::Error,
     future::pending,
@@ -59,7 +59,7 @@ pub(crate) async fn accept(
     let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
     let tls = options.tls.clone();
     let server = Server { routes, tls, stall_timeout: options.stall_timeout, closing };
-    let mut connections = JoinSet::new();
+    let (mut connections, lobby) = (JoinSet::new(), Lobby::default());
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
     let poller = options.poller.clone().map(Poller::new).map(Arc::new);
     for id in 0.. {
@@ -71,8 +71,14 @@ pub(crate) async fn accept(
             accepted = listener.accept() => accepted,
         };
         match accepted {
-            Ok(_) if connections.len() >= options.connections => refused.add(1),
+            Ok(_) if connections.len() >= options.connections && !lobby.evict_one() => {
+                refused.add(1)
+            }
             Ok((socket, address)) => {
+                if connections.len() >= options.connections {
+                    connections.join_next().await;
+                }
+                let guest = options.tls.is_some().then(|| lobby.enter(address.ip()));
                 let server = server.clone();
                 let home = runtimes.next().unwrap_or(&own_runtime).clone();
                 let seat = Seat::new(home, poller.clone());
@@ -80,7 +86,7 @@ pub(crate) async fn accept(
                 let caller = Caller { connection: id, address, round_trip, holder: None };
                 let (socket, its_seat) = (socket.into_std(), seat.clone());
                 let serve = async move {
-                    let served = async { server.greet(socket?, caller, its_seat).await };
+                    let served = async { server.greet(socket?, caller, guest, its_seat).await };
                     if let Err(error) = served.await {
                         tracing::debug!(%address, %error, "a client's connection failed");
                     }
@@ -110,13 +116,17 @@ impl Server {
         &self,
         socket: net::TcpStream,
         mut caller: Caller,
+        guest: Option<Guest>,
         seat: Seat,
     ) -> Result<(), Failure> {
         socket.set_nodelay(true)?;
         let socket = Socket::new(socket, seat.clone())?;
-        let Some(identity) = &self.tls else { return self.converse(socket, caller, seat).await };
+        let Some((identity, guest)) = self.tls.as_ref().zip(guest) else {
+            return self.converse(socket, caller, seat).await;
+        };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
-        let stream = timeout(self.stall_timeout, tls.accept(socket)).await?;
+        let stream =
+            timeout(self.stall_timeout, guest.prove(shake_hands(tls.accept(socket)))).await??;
         let stream = stream.inspect_err(|error| audit::handshake_failure("client", from, error))?;
         let holder = identity.admit(stream.get_ref().1.peer_certificates());
         let holder = Arc::new(holder.inspect_err(|why| audit::refusal("client", from, why))?);

@@ -172,6 +172,25 @@ async fn strangers_are_not_served() {
 }
 
 #[tokio::test]
+async fn silent_strangers_give_way_to_a_client() {
+    let certificates = tempfile::tempdir().unwrap();
+    quillmark_tls::generate(certificates.path(), [1]).unwrap();
+    let tls = Some(Identity::load(certificates.path(), Role::Node(1)).unwrap());
+    let stall_timeout = std::time::Duration::from_secs(3_600);
+    let port =
+        Port::with(Options { tls, connections: 8, stall_timeout, ..Options::default() }).await;
+    let mut early = ClusterClient::new(dial_as(&port, certificates.path(), Role::Client));
+    early.get_map(GetMapRequest::default()).await.unwrap();
+    let mut strangers =
+        try_join_all((0..20).map(|_| TcpStream::connect(port.address))).await.unwrap();
+    let late = ClusterClient::new(dial_as(&port, certificates.path(), Role::Client));
+    for mut client in [late, early] {
+        soon(client.get_map(GetMapRequest::default())).await.unwrap();
+    }
+    assert_eq!(soon(strangers[0].read(&mut [0])).await.unwrap(), 0);
+}
+
+#[tokio::test]
 async fn forwarding_works_under_tls() {
     let certificates = tempfile::tempdir().unwrap();
     let mut leader = secure_port(certificates.path(), 1).await;

@@ -11,7 +11,9 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 use std::{
+    fs,
     io::{Read, Write},
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -174,4 +176,39 @@ fn connections_are_accepted_up_to_the_limit_and_no_further() {
     assert!(admitted(1).is_none());
     open.pop();
     eventually(|| admitted(1).is_some());
+}
+
+#[test]
+fn silent_strangers_give_way_to_a_peer() {
+    let directory = certificates();
+    let handshake_timeout = Duration::from_secs(3_600);
+    let crowded =
+        Options { connection_limit: 8, handshake_timeout, ..secured(&directory, Role::Node(2)) };
+    let (dialer, acceptor) = pair(secured(&directory, Role::Node(1)), crowded);
+    let strangers: Vec<_> = (0..20).map(|_| connect(&acceptor)).collect();
+    dialer.runtime.block_on(dialer.transport.open_bulk(2)).unwrap();
+    assert_eq!(last_words(&strangers[0]), b"");
+}
+
+/// In a node, the thread that serves the links is the poller.
+#[test]
+fn handshakes_are_not_computed_by_the_thread_that_serves_the_links() {
+    let directory = certificates();
+    let (dialer, acceptor) =
+        pair(secured(&directory, Role::Node(1)), secured(&directory, Role::Node(2)));
+    let nanos_of = |thread: &Path| -> u64 {
+        let figures = fs::read_to_string(thread.join("schedstat")).unwrap();
+        figures.split(' ').next().unwrap().parse().unwrap()
+    };
+    for _ in 0..200 {
+        dialer.runtime.block_on(dialer.transport.open_bulk(2)).unwrap();
+    }
+    let threads = fs::read_dir("/proc/self/task").unwrap().map(|it| it.unwrap().path());
+    let is_for_handshakes =
+        |thread: &PathBuf| fs::read(thread.join("comm")).is_ok_and(|it| it == b"handshake\n");
+    let apart: u64 = threads.filter(is_for_handshakes).map(|it| nanos_of(&it)).sum();
+    let serving = acceptor.runtime.spawn(async move { nanos_of(Path::new("/proc/thread-self")) });
+    let serving = acceptor.runtime.block_on(serving).unwrap();
+    let dialing = nanos_of(Path::new("/proc/thread-self"));
+    assert!(apart > serving && apart > dialing, "{apart} ns apart, {serving} and {dialing} not");
 }

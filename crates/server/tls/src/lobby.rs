@@ -1,0 +1,106 @@
+//! Connections that have yet to prove who they are. When a port is full, these give way.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    io,
+    net::{IpAddr, Ipv6Addr},
+    sync::{Arc, Mutex, MutexGuard},
+};
+use tokio::sync::oneshot;
+
+/// One port's connections that have yet to prove who they are.
+#[derive(Clone, Default)]
+pub struct Lobby(Arc<Mutex<Guests>>);
+
+#[derive(Default)]
+struct Guests {
+    arrivals: u64,
+    /// In the order of their arrival. Dropping a sender turns its guest out.
+    by_host: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>,
+}
+
+/// A place in a [`Lobby`].
+pub struct Guest {
+    lobby: Lobby,
+    host: IpAddr,
+    arrival: u64,
+    eviction: oneshot::Receiver<()>,
+}
+
+impl Lobby {
+    /// A connection has come from this address.
+    pub fn enter(&self, from: IpAddr) -> Guest {
+        let host = match from.to_canonical() {
+            // One host commonly has a whole /64.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        let (mut guests, (place, eviction)) = (self.guests(), oneshot::channel());
+        guests.arrivals += 1;
+        let arrival = guests.arrivals;
+        guests.by_host.entry(host).or_default().insert(arrival, place);
+        Guest { lobby: self.clone(), host, arrival, eviction }
+    }
+
+    /// Turns out the oldest guest of the host that has most, unless there is none.
+    pub fn evict_one(&self) -> bool {
+        let mut guests = self.guests();
+        let oldest = guests
+            .by_host
+            .iter()
+            .filter_map(|(&host, its)| Some((its.len(), Reverse(*its.first_key_value()?.0), host)));
+        oldest.max().is_some_and(|(_, Reverse(arrival), host)| guests.remove(host, arrival))
+    }
+
+    fn guests(&self) -> MutexGuard<'_, Guests> {
+        self.0.lock().expect("no panic is survived")
+    }
+}
+
+impl Guests {
+    fn remove(&mut self, host: IpAddr, arrival: u64) -> bool {
+        let Some(its) = self.by_host.get_mut(&host) else { return false };
+        let was_there = its.remove(&arrival).is_some();
+        if its.is_empty() {
+            self.by_host.remove(&host);
+        }
+        was_there
+    }
+}
+
+impl Guest {
+    /// Leaves the lobby with the outcome of `proof`. A guest that was evicted always fails.
+    pub async fn prove<T>(mut self, proof: impl Future<Output = T>) -> io::Result<T> {
+        let outcome = tokio::select! {
+            biased;
+            _ = &mut self.eviction => None,
+            outcome = proof => Some(outcome),
+        };
+        let kept_its_place = self.lobby.guests().remove(self.host, self.arrival);
+        outcome.filter(|_| kept_its_place).ok_or(io::ErrorKind::ResourceBusy.into())
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        self.lobby.guests().remove(self.host, self.arrival);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_oldest_guest_of_the_host_with_most_gives_way() {
+        let lobby = Lobby::default();
+        let guests = ["192.0.2.1", "2001:db8::1", "2001:db8::2"];
+        let guests = guests.map(|address| lobby.enter(address.parse().unwrap()));
+        assert!(lobby.evict_one());
+        for (guest, stays) in guests.into_iter().zip([true, false, true]) {
+            assert_eq!(guest.prove(async {}).await.is_ok(), stays);
+        }
+        assert!(!lobby.evict_one());
+    }
+}
