@@ -6,9 +6,9 @@
 //! drops what has been applied, and saves the rest in the state store. Once that is flushed, the
 //! log is cut. Starting up is reading the checkpoint and replaying the rest of the log.
 //!
-//! The two halves vouch for each other. Each log entry says how far the state store had been
-//! flushed, and each write to the state store says how far the log had been synced, so neither can
-//! go back in time without the other showing it.
+//! The two halves vouch for each other. Each log entry says how far the state store had got, by
+//! flushes and incoming copies alike, and each flush says how far the log had been synced. So neither
+//! can go back in time without the other showing it.
 //!
 //! Apart from both, the [`Spool`] keeps committed entries for members that lag.
 

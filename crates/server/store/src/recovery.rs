@@ -47,11 +47,11 @@ pub(crate) fn recover(
     if state.flushed() < last.flushed {
         return Err(OpenError::damaged("the state store is older than the log"));
     }
+    state.note_synced(stream.last());
     stream.close_gap()?;
     recovery.replay(stream, checkpointer)?;
     let mut found = recovery.found;
 
-    state.note_synced(stream.last());
     state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
     destroy_tombstoned(state, &mut found);
     Ok(found)
@@ -64,7 +64,7 @@ impl Recovery {
         checkpointer: &mut Checkpointer,
     ) -> Result<(), OpenError> {
         self.checkpoint = state.read(Key::Checkpoint)?.unwrap_or(1);
-        self.synced = self.checkpoint;
+        self.synced = self.checkpoint.max(state.synced_at_last_flush()?);
         state.read_all(Records::Current, |key, current: Current| {
             self.synced = self.synced.max(current.synced);
             self.found.groups.entry(Key::group(key)).or_default().applied = Some(current.applied);

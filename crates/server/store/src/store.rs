@@ -8,6 +8,7 @@ use crate::{
     ownership::SPOOL,
     recovery::recover,
     signal::{self, Signal},
+    state::cut_torn_end,
 };
 use parking_lot::Mutex;
 use quillmark_telemetry::Telemetry;
@@ -43,6 +44,10 @@ impl Store {
         telemetry: Arc<Telemetry>,
     ) -> Result<(Store, Recovered), OpenError> {
         let directory = Directory::open(directory.as_ref(), &options)?;
+        cut_torn_end(&directory.state(), || {
+            let stream = Stream::open(&directory, &options)?;
+            Ok(stream.read(stream.last())?.flushed)
+        })?;
         let state = State::open(&directory, &options)?;
         let stream = Arc::new(Stream::open(&directory, &options)?);
         if directory.is_new {

@@ -8,18 +8,48 @@
 mod fixture;
 
 use fixture::*;
+use quillmark_model::CopyId;
 use quillmark_store::{FATAL_EXIT_CODE, Options};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
-use std::{env, path::Path, process::Command, thread};
+use std::{
+    env, fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
+use tempfile::TempDir;
 
-/// Runs `victim` in a child process, which must die with `message`.
-fn assert_fatal(message: &str, victim: impl FnOnce(&Path)) {
+/// Whether to fail the next sync of the manifest that adds incoming files to the state store.
+static FAILS_INGESTION: AtomicBool = AtomicBool::new(false);
+
+/// Takes the place of the C library's. A filter in the kernel could not tell the calls apart.
+#[expect(unsafe_code, reason = "RocksDB has no other way to have a single sync fail")]
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: i32) -> i32 {
+    let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+    let is_linked_in = |file: &_| fs::metadata(file).is_ok_and(|it| it.nlink() == 2);
+    if path.to_string_lossy().contains("/MANIFEST-")
+        && files(path.parent().unwrap(), ".sst").iter().any(is_linked_in)
+        && FAILS_INGESTION.swap(false, Relaxed)
+    {
+        nix::errno::Errno::EIO.set();
+        return -1;
+    }
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::syscall(libc::SYS_fdatasync, descriptor) as i32 }
+}
+
+/// Runs `victim` in a child process, which must die with `message`. Returns the directory that it left.
+fn assert_fatal(message: &str, victim: impl FnOnce(&Path)) -> TempDir {
     const VICTIM: &str = "QUILLMARK_TEST_VICTIM";
     if let Some(directory) = env::var_os(VICTIM) {
-        return victim(directory.as_ref());
+        victim(directory.as_ref());
+        panic!("the victim has survived");
     }
     let directory = tempfile::tempdir().unwrap();
     let mut child = Command::new(env::current_exe().unwrap());
@@ -27,6 +57,7 @@ fn assert_fatal(message: &str, victim: impl FnOnce(&Path)) {
     let output = child.output().unwrap();
     assert_eq!(output.status.code(), Some(FATAL_EXIT_CODE), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains(message), "{output:?}");
+    directory
 }
 
 /// Makes writes past `bytes` into any file fail, as on a full disk.
@@ -97,4 +128,23 @@ fn no_room_for_the_state() {
         node.fill(1, 20_000);
         node.flush();
     });
+}
+
+/// The record is in the file although its sync has failed, so its tables must stay.
+#[test]
+fn a_failed_sync_of_the_manifest_costs_only_a_restart() {
+    let directory = assert_fatal("Input/output error", |directory| {
+        let node = Node::open(directory);
+        node.fill(1, 100);
+        node.flush();
+        node.append(1, 3, 10);
+        FAILS_INGESTION.store(true, Relaxed);
+        node.fill(2, 100);
+        node.flush();
+    });
+    // Another test's child may briefly share the lock of a store that this process has open, so
+    // the store is opened here only once.
+    let node = Node::open(&directory);
+    assert_eq!(node.contents(1, CopyId::BOOTSTRAP).len(), 100);
+    assert_eq!(node.recovered_tail(1).entries.len(), 1);
 }

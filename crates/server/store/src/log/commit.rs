@@ -16,7 +16,7 @@ pub(super) type LaneId = u64;
 pub(crate) struct Commit {
     /// The last commit that was known to be synced when this one was written.
     pub(crate) synced: u64,
-    /// How far the state store was known to be flushed.
+    /// How far the state store's history was known to be durable.
     pub(crate) flushed: u64,
     pub(crate) writes: Vec<Write>,
 }

@@ -68,6 +68,7 @@ impl Writer {
         telemetry: Arc<Telemetry>,
     ) -> Writer {
         let index = stream.last();
+        state.note_synced(index);
         let begun = Mutex::new(Begun { index, at: Instant::now() });
         let finished = Signal::<Finished>::default();
         finished.lock().index = index;

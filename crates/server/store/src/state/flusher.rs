@@ -3,13 +3,12 @@
 use super::{
     Key, State,
     buffer::{Change, in_order},
-    encode,
+    history,
     ingest::Ingestion,
 };
 use crate::signal::{self, Signal};
 use std::{
     hint, mem,
-    sync::atomic::{AtomicU64, Ordering},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -28,8 +27,6 @@ const IDLE_FLUSH_BYTES: usize = 8 << 20;
 #[derive(Default)]
 pub(super) struct Flusher {
     waiters: Signal<Waiters>,
-    /// How many flushes the store has ever completed.
-    generation: AtomicU64,
 }
 
 #[derive(Default)]
@@ -48,10 +45,6 @@ impl Flusher {
         let _waiters = self.waiters.lock();
         self.waiters.notify();
     }
-
-    pub(super) fn resume(&self, generation: u64) {
-        self.generation.store(generation, Ordering::Release);
-    }
 }
 
 impl State {
@@ -61,11 +54,6 @@ impl State {
         waiters.deadline = Some(waiters.deadline.map_or(deadline, |other| other.min(deadline)));
         waiters.callbacks.push(Box::new(then));
         self.0.flusher.waiters.notify();
-    }
-
-    /// A number that the state store can never again fall below.
-    pub(crate) fn flushed(&self) -> u64 {
-        self.0.flusher.generation.load(Ordering::Acquire)
     }
 
     /// Waiters may hold handles on the state store, which would keep it open for ever.
@@ -106,10 +94,11 @@ impl State {
 
     /// Only one may be under way.
     pub(super) fn flush(&self) {
-        let (buffer, generation) = (&self.0.buffer, self.flushed() + 1);
-        let (key, record) = (Key::Generation, encode(&generation));
-        buffer.write(key.owner(), |stripe| stripe.set(&key.encode(), Some(&record)));
+        let (buffer, stamp_key) = (&self.0.buffer, Key::Generation.encode());
+        // This only keeps the stamp's place, since a stamp must be made after all that it covers.
+        buffer.write(Key::Generation.owner(), |stripe| stripe.set(&stamp_key, Some(&[])));
         let frozen = buffer.freeze();
+        let stamp = history::stamp(self.synced());
         let layers: Vec<_> = frozen.iter().map(|layer| &**layer).collect();
         let (mut changes, mut slice) = (in_order(&layers).peekable(), Vec::new());
         let mut ingestion = Ingestion::new(self, &self.0.flush_options, "flush the state store");
@@ -120,7 +109,7 @@ impl State {
             fetch(&slice);
             for &(key, value) in &slice {
                 bytes += key.len() + value.map_or(0, <[u8]>::len);
-                ingestion.add(key, value);
+                ingestion.add(key, if key == stamp_key { Some(&stamp) } else { value });
             }
             self.0.compaction.note_flushed(slice[0].0[0], bytes);
             let share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
@@ -130,7 +119,6 @@ impl State {
         }
         drop(changes);
         ingestion.commit();
-        self.0.flusher.resume(generation);
         buffer.release(frozen);
     }
 }

@@ -53,7 +53,8 @@ impl<'a> Ingestion<'a> {
         self.cut();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.state.0.database.ingest_external_file_opts(&options, self.files).or_fatal(self.action);
+        let ingest = || self.state.0.database.ingest_external_file_opts(&options, self.files);
+        self.state.add_to_history(ingest).or_fatal(self.action);
         self.state.list_files();
     }
 

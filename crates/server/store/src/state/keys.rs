@@ -32,7 +32,7 @@ pub(crate) enum Key<'a> {
     Store,
     /// How many times it has been opened.
     Boot,
-    /// How many times it has been flushed.
+    /// What its last flush knew of the log.
     Generation,
     /// The last commit that the checkpoint includes.
     Checkpoint,

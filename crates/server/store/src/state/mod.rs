@@ -18,8 +18,11 @@ mod damage;
 mod data;
 mod flusher;
 mod garbage;
+mod history;
 mod ingest;
 mod keys;
+mod listener;
+mod manifest;
 mod merge;
 mod metrics;
 mod reads;
@@ -36,6 +39,7 @@ mod window;
 pub use chunk::ChunkBuilder;
 pub use garbage::Origin;
 pub(crate) use keys::{Key, Records};
+pub(crate) use manifest::cut_torn_end;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 
@@ -52,6 +56,7 @@ use damage::Damage;
 use dashmap::DashMap;
 use flusher::Flusher;
 use garbage::Garbage;
+use history::History;
 use keys::COPY_PREFIX_BYTES;
 use quillmark_model::{Applied, Data, GroupId, ReplicaId, section};
 use reclaimer::Reclaimer;
@@ -91,6 +96,7 @@ struct Inner {
     /// The owner and applied index of each copy written in this boot, for checkpoints.
     progress: DashMap<GroupId, (ReplicaId, u64), FxBuildHasher>,
     flusher: Flusher,
+    history: History,
     /// Each snapshot that reads ahead holds one, which is how they are counted.
     readers_ahead: Arc<()>,
     arrivals: Arrivals,
@@ -122,6 +128,7 @@ impl State {
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
         let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
+        listener::stop_if_manifest_fails(&mut options);
         let buffer = Buffer::new(sizes.buffer_bytes);
         let compaction = Compaction::new(filters, sizes.reserve_bytes, buffer.flush_bytes() as u64);
         let state = State(Arc::new(Inner {
@@ -134,6 +141,7 @@ impl State {
             buffer,
             progress: DashMap::default(),
             flusher: Flusher::default(),
+            history: History::default(),
             readers_ahead: Arc::default(),
             arrivals: Arrivals::new(sizes.buffer_bytes / 4),
             appointments: Appointments::default(),
@@ -153,7 +161,7 @@ impl State {
             return Err(OpenError::damaged("the state store comes from another disk"));
         }
         ingest::remove_leftovers(&directory.state())?;
-        state.0.flusher.resume(state.read(Key::Generation)?.unwrap_or(0));
+        state.resume_history()?;
         Ok(state)
     }
 

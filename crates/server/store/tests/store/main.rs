@@ -7,6 +7,7 @@ mod directory;
 mod fixture;
 mod lanes;
 mod log;
+mod manifest;
 mod model;
 mod recovery;
 mod snapshots;

@@ -1,0 +1,27 @@
+# 12. One failed sync of the manifest, or one torn record, cost the whole store
+
+**Status:** fixed.
+
+## How it showed
+
+Three nodes each had one sync fail. At their next start all three set their data aside, and confirmed balances were gone. A node whose last record had lost a sector did the same.
+
+## Cause
+
+After a failed sync RocksDB unlinked the tables that the record adds, though the record was in the file. And it forgives a last record that is short, but not one that fails its checksum.
+
+## Fix
+
+A listener ends the process as soon as a write to the manifest fails, before RocksDB undoes anything (`state/listener.rs`).
+
+At start-up the manifest is cut back to its sound records, if the log has vouched for nothing beyond them (`state/manifest.rs`). That rests on [bug 2](02-lost-ingestion.md).
+If the log has, the store is damaged, and is set aside before RocksDB can delete the tables of the lost records.
+
+## Test
+
+`a_failed_sync_of_the_manifest_costs_only_a_restart` and `a_torn_write_to_the_manifest_costs_nothing`. Both fail without the fix.
+
+## Cost
+
+Start-up reads the manifest twice, a few megabytes at most. We now read RocksDB's framing of records and one field of them, which an upgrade of RocksDB must keep.
+Damage to a last flush that no commit has followed now passes for a torn write, and the log is replayed in its place.
