@@ -1,6 +1,6 @@
-//! A disk that goes away for a while still counts when it returns. No operator steps in.
+//! A disk that goes away for a while still counts when it returns.
 
-use crate::harness::{Cluster, Load, TIMEOUT, until};
+use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, until};
 use std::time::Duration;
 
 /// Part of the fault, and not a wait for anything.
@@ -44,5 +44,58 @@ async fn two_nodes_start_on_empty_directories_and_then_on_their_own() {
         cluster.nodes.restart(node).await.unwrap();
     }
     cluster.nodes.wait_ready(TIMEOUT).await.unwrap();
+    load.finish().await;
+}
+
+/// Waits until `quillmark status` says `words`, whatever its verdict.
+async fn await_status(cluster: &Cluster, words: &str) {
+    until(&format!("the status says `{words}`"), async || {
+        let output = cluster.command("status").output().await.unwrap();
+        String::from_utf8_lossy(&output.stdout).contains(words)
+    })
+    .await;
+}
+
+/// Starts nodes 1 and 2 on empty directories, and lets the first be rebuilt before the second.
+async fn fail_two_mounts_in_turn(cluster: &mut Cluster) {
+    for node in [1, 2] {
+        cluster.nodes.restart_unmounted(node).await.unwrap();
+        until("the directory is admitted", async || {
+            cluster.inspect(3).await.nodes[node as usize - 1].disks.len() == 2
+        })
+        .await;
+        cluster.shell("cluster wait").await.succeeds();
+    }
+}
+
+#[tokio::test]
+async fn two_interim_directories_that_were_rebuilt_can_be_discarded_together() {
+    let mut cluster = Cluster::start(5).await;
+    let load = Load::everywhere(&cluster);
+    load.advance().await;
+    fail_two_mounts_in_turn(&mut cluster).await;
+    await_status(&cluster, "is provisional, and 0 of its groups have a majority").await;
+    for node in [1, 2] {
+        cluster.kill(node).await;
+    }
+    load.advance().await;
+    for node in [1, 2] {
+        cluster.nodes.restart(node).await.unwrap();
+    }
+    cluster.shell("cluster wait").await.succeeds();
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn on_three_nodes_the_status_says_when_the_next_old_disk_may_be_put_back() {
+    let mut cluster = Cluster::start(3).await;
+    let load = Load::everywhere(&cluster);
+    load.advance().await;
+    fail_two_mounts_in_turn(&mut cluster).await;
+    await_status(&cluster, &format!("and {} of its groups have a majority", GROUPS + 1)).await;
+    cluster.restart(1).await;
+    await_status(&cluster, "and 0 of its groups have a majority").await;
+    cluster.restart(2).await;
+    cluster.shell("cluster wait").await.succeeds();
     load.finish().await;
 }

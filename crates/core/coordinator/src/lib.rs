@@ -31,3 +31,4 @@ pub use metadata::job::{Computed, Job};
 pub use quillmark_liveness::{DiskReport, Gate, Health};
 pub use removals::{RemovalReport, RemovalWatch, Word};
 pub use view::View;
+pub use waiting::notices;

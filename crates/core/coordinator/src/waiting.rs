@@ -45,6 +45,34 @@ pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
     reasons
 }
 
+/// What an operator should know of this node's disks, even while every group serves.
+pub fn notices(view: &View) -> Vec<String> {
+    let (map, own @ Disk { node, .. }) = (view.map(), view.disk());
+    let Some(record) = map.node(node) else { return Vec::new() };
+    let may_return = |&id: &_| !view.is_destroyed(Disk { node, id });
+    let mut notices = Vec::new();
+    if let Some(earlier) = record.predecessors(own.id).find(may_return) {
+        notices.push(format!(
+            "disk {} is provisional, and {} of its groups have a majority on such disks (start the \
+             node on disk {earlier}, or if that is gone for good, run \
+             `quillmark cluster destroyed {node} --yes --disk {earlier}`)",
+            own.id,
+            map.groups_exposed(own)
+        ));
+    }
+    let others: BTreeSet<_> =
+        record.disks().filter(|&id| id != own.id).filter(may_return).collect();
+    for id in others {
+        let groups = map.groups_listing(Disk { node, id });
+        if groups > 0 {
+            notices.push(format!(
+                "{groups} groups still list disk {id}, which the node no longer runs on; keep it"
+            ));
+        }
+    }
+    notices
+}
+
 fn describe(view: &View, disks: &BTreeSet<Disk>) -> String {
     let name = |&Disk { node, id }: &Disk| match view.running_disk(node) {
         Some(running) if running == id => format!("disk {id} of node {node}, which is running"),

@@ -43,6 +43,7 @@ impl Survey {
                 *rest.conditions.entry(condition.clone()).or_default() += count;
             }
             rest.awaited.extend(&census.awaited);
+            rest.notices.extend(census.notices.iter().map(|what| format!("node {node}: {what}")));
             rest.waiting.extend(census.waiting.iter().map(|why| format!("node {node}: {why}")));
         }
         let newest = censuses.values().max_by_key(|census| census.map_version);

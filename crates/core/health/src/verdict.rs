@@ -66,7 +66,7 @@ impl Verdict {
         ];
         let lists = lists.into_iter().filter(|(_, items)| !items.is_empty());
         let lines = lists.map(|(title, items)| format!("{title}: {items}"));
-        lines.chain(health.waiting.iter().cloned()).collect()
+        lines.chain(health.waiting.iter().chain(&health.notices).cloned()).collect()
     }
 }
 

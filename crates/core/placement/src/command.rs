@@ -172,6 +172,12 @@ pub enum Refused {
     TooFewNodes,
     #[error("no node can take a replica of group {0}")]
     NowhereToPut(GroupId),
+    #[error(
+        "group {group} would depend on the provisional disks of nodes {node} and {other}; start one \
+         of them on its earlier disk, or if that is gone for good, say so with \
+         `quillmark cluster destroyed`"
+    )]
+    Provisional { group: GroupId, node: NodeId, other: NodeId },
 }
 
 impl Refused {

@@ -6,7 +6,8 @@
 use crate::{
     DiskState, Location, NodeRecord, NodeState, Refused, Span,
     draft::{Draft, wanted_on},
-    survey::Survey,
+    quorum::has_majority,
+    survey::{Survey, others, trio},
     validate::is_admissible,
 };
 use quillmark_model::{Assignment, DiskId, MapVersion, NodeId, ReplicaId};
@@ -71,17 +72,38 @@ impl Draft<'_> {
 
     /// Moves up to `room` groups from other disks of `node` to its current one, and leaves to the
     /// rebalancer what is too much for one edit. Returns whether there was any to move.
+    ///
+    /// A group that would so gain a second provisional replica goes elsewhere if it can: as an
+    /// ordinary repair if that would take it, and otherwise at once.
     pub(crate) fn rebuild_in_place(&mut self, node: NodeId, mut room: u64) -> bool {
         let rebuilt = |assignment: &Assignment| {
             let stranded = wanted_on(assignment, node).filter(|&id| !self.map.is_current(id));
             stranded.map(|_| self.replacing(assignment, node, node))
         };
-        let (mut edits, mut is_needed) = (Vec::new(), false);
+        let (mut edits, mut is_needed, mut is_diverted) = (Vec::new(), false, false);
+        let mut survey = None;
         for span in self.map.spans_of(node) {
             let Some(assignment) = rebuilt(&span.assignment) else { continue };
+            let is_risky = self.leaving_on(&span.assignment, node).is_none()
+                && self.provisional_beside(node, others(trio(&span.assignment), node)).is_some();
+            let survey = is_risky.then(|| survey.get_or_insert_with(|| Survey::of(self)));
+            let diverting = survey.filter(|it| {
+                it.has_sound_successor(span, node) || it.sound_way_back(span, node).is_some()
+            });
+            is_diverted |= diverting.is_some();
+            if diverting.is_some()
+                && span.assignment.moving.is_none()
+                && has_majority(&span.assignment, |id| self.is_sound(id))
+            {
+                continue;
+            }
             is_needed = true;
-            if room == 0 || edits.len() == MAX_SPANS_PER_EDIT {
+            if room == 0 || edits.len() >= MAX_SPANS_PER_EDIT {
                 break;
+            }
+            if let Some(survey) = diverting {
+                edits.extend(survey.redirect(span, node));
+                continue;
             }
             let edit = Span { assignment, ..span.clone().take_front(room) };
             room -= edit.count();
@@ -90,7 +112,7 @@ impl Draft<'_> {
         if let Some(metadata) = rebuilt(&self.map.metadata) {
             self.map.metadata = metadata;
         }
-        self.map.rebalancer.has_work |= edits.len() == MAX_SPANS_PER_EDIT;
+        self.map.rebalancer.has_work |= is_diverted || edits.len() >= MAX_SPANS_PER_EDIT;
         self.overwrite(edits);
         is_needed
     }
@@ -155,12 +177,7 @@ impl Draft<'_> {
         let mut edits = Vec::new();
         let moving = self.map.moving_spans();
         for span in moving.filter(|span| wanted_on(&span.assignment, node).is_some()) {
-            if survey.successor(span, node).is_some() {
-                let scattered = survey.scatter(span.clone(), node, survey.piece());
-                edits.extend(scattered.expect("there is a successor"));
-            } else if let Some(to) = self.recallable(&span.assignment) {
-                edits.push(survey.transfer(span.clone(), node, to));
-            }
+            edits.extend(survey.redirect(span, node));
         }
         self.overwrite(edits);
     }
@@ -190,7 +207,7 @@ impl Draft<'_> {
 
     /// A node that the group is leaving, and could go back to. In a small cluster it may be the
     /// only one left.
-    fn recallable(&self, assignment: &Assignment) -> Option<NodeId> {
+    pub(crate) fn recallable(&self, assignment: &Assignment) -> Option<NodeId> {
         let leaving = assignment.leaving.iter().filter(|&&id| self.map.is_current(id));
         leaving.map(|id| id.node()).find(|&node| self.map.nodes[&node].stays())
     }

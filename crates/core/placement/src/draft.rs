@@ -93,7 +93,7 @@ impl<'a> Draft<'a> {
         wanted_on(assignment, node).is_none() && self.leaving_on(assignment, node).is_none()
     }
 
-    fn leaving_on(&self, assignment: &Assignment, node: NodeId) -> Option<ReplicaId> {
+    pub(crate) fn leaving_on(&self, assignment: &Assignment, node: NodeId) -> Option<ReplicaId> {
         assignment.leaving.iter().copied().find(|&id| id.node() == node && self.map.is_current(id))
     }
 

@@ -28,6 +28,7 @@ mod node;
 mod pages;
 mod partitioning;
 mod plan;
+mod provisional;
 mod quorum;
 mod rebalance;
 mod span;

@@ -8,9 +8,13 @@ use crate::{
 };
 use quillmark_model::{NodeId, Replicas};
 
+fn size_among(candidates: &[NodeId]) -> usize {
+    if candidates.len() >= 5 { 5 } else { REPLICAS }
+}
+
 /// Five of `candidates`, or three if there are fewer: zones apart first, and then in order.
 pub(crate) fn choose(zones: &Zones, mut candidates: Vec<NodeId>) -> Vec<NodeId> {
-    let size = if candidates.len() >= 5 { 5 } else { REPLICAS };
+    let size = size_among(&candidates);
     let mut chosen: Vec<NodeId> = Vec::new();
     while chosen.len() < size {
         let company =
@@ -28,10 +32,14 @@ impl Draft<'_> {
     /// Brings the metadata group to its full size on nodes that stay, changing as little as it can.
     pub(crate) fn mend_metadata(&mut self) {
         let old = &self.map.metadata;
-        if old.moving.is_some() && old.wanted.iter().all(|&id| self.may_keep_metadata(id.node())) {
+        let members: Vec<NodeId> = old.wanted.iter().map(|id| id.node()).collect();
+        let chosen = choose(&Zones::of(&self.map.nodes), self.prudent_candidates());
+        if old.moving.is_some()
+            && members.iter().all(|&node| self.may_keep_metadata(node))
+            && (!self.are_most_provisional(&members) || self.are_most_provisional(&chosen))
+        {
             return;
         }
-        let chosen = choose(&Zones::of(&self.map.nodes), self.metadata_candidates());
         let kept = old.wanted.iter().copied().filter(|id| chosen.contains(&id.node()));
         let added = chosen.iter().filter(|&&node| wanted_on(old, node).is_none());
         let wanted: Replicas = kept.chain(added.map(|&node| self.replica_for(old, node))).collect();
@@ -41,6 +49,21 @@ impl Draft<'_> {
                 self.map.metadata = new;
             }
         }
+    }
+
+    fn are_most_provisional(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().filter(|&&node| self.is_provisional(node)).count() * 2 > nodes.len()
+    }
+
+    /// The candidates, with too few provisional disks among them for a majority, if enough are left.
+    fn prudent_candidates(&self) -> Vec<NodeId> {
+        let all = self.metadata_candidates();
+        let (size, mut prudent, mut provisional) = (size_among(&all), all.clone(), 0);
+        prudent.retain(|&node| {
+            provisional += usize::from(self.is_provisional(node));
+            !self.is_provisional(node) || provisional * 2 < size
+        });
+        if prudent.len() >= size { prudent } else { all }
     }
 
     /// Its members, those that are up and willing first, and then the nodes that could become members.

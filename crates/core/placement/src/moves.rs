@@ -5,7 +5,7 @@ use crate::{
     census::is_arriving,
     draft::{Draft, wanted_on},
     quorum::wants_majority,
-    survey::Survey,
+    survey::{Survey, others, trio},
 };
 use quillmark_model::{
     Assignment, GroupId, METADATA_GROUP, MapVersion, NodeId, ReplicaId, Replicas,
@@ -165,6 +165,9 @@ impl Draft<'_> {
         }
         if self.map.nodes[&to].given_up {
             return Err(Refused::GivenUp(to));
+        }
+        if let Some(other) = self.provisional_beside(to, others(trio(&edit.assignment), to)) {
+            return Err(Refused::Provisional { group, node: to, other });
         }
         let safe = |span: &Span| wants_majority(&span.assignment, |id| self.is_sound(id));
         if safe(self.span_of(group)) && !safe(edit) {

@@ -18,6 +18,10 @@ pub fn plan(
         Ok(outcome)
     };
     let answers = commands.iter().map(&mut attempt).collect();
+    // Two provisional disks may have kept each other from their shares, and one no longer does.
+    let provisional = map.provisional_nodes();
+    draft.map.rebalancer.has_work |=
+        provisional.len() > 1 && !provisional.is_subset(&draft.map.provisional_nodes());
     draft.finish_departures();
     draft.raise_fences();
     (draft.into_delta(), answers)

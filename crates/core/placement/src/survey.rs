@@ -113,9 +113,49 @@ impl<'a> Survey<'a> {
         let best = candidates.min_by_key(|&(node, tally)| {
             let Fit { spread, excess, burden } = self.fit(*node, others);
             let strains_giver = !giver_has_room && !contacts.contains(node);
-            (!tally.open, Reverse(spread), excess, span.pins.contains(node), strains_giver, burden)
+            let unfit = (!tally.open, !self.is_prudent(*node, others));
+            (unfit, Reverse(spread), excess, span.pins.contains(node), strains_giver, burden)
         });
         best.map(|(&node, _)| node)
+    }
+
+    /// Whether `node`, which must be one that stays, gives a group no second provisional replica.
+    /// Once it has twice its share it is no better than one that does, since the last few nodes
+    /// whose disks are not provisional would otherwise be given every group.
+    fn is_prudent(&self, node: NodeId, others: [NodeId; 2]) -> bool {
+        !others.into_iter().any(|other| self.draft.is_provisional(other))
+            || !self.draft.is_provisional(node)
+                && self.nodes[&node].replicas <= 2 * self.share.max(1)
+    }
+
+    /// Whether `span` can leave `from` for a node that is open and prudent.
+    pub(crate) fn has_sound_successor(&self, span: &Span, from: NodeId) -> bool {
+        let others = others(trio(&span.assignment), from);
+        let is_sound = |to| self.nodes[&to].open && self.is_prudent(to, others);
+        self.successor(span, from).is_some_and(is_sound)
+    }
+
+    /// A node that `span` is leaving, and that it could go back to in place of `from` without
+    /// gaining a second provisional replica.
+    pub(crate) fn sound_way_back(&self, span: &Span, from: NodeId) -> Option<NodeId> {
+        let others = others(trio(&span.assignment), from);
+        let back = self.draft.recallable(&span.assignment);
+        back.filter(|&back| self.draft.provisional_beside(back, others).is_none())
+    }
+
+    /// Sends a move that is under way to another node than `from`, or else calls it off. Returns
+    /// no edit if neither is possible.
+    pub(crate) fn redirect(&mut self, span: &Span, from: NodeId) -> Vec<Span> {
+        let others = others(trio(&span.assignment), from);
+        let back = match self.successor(span, from) {
+            Some(to) if self.is_prudent(to, others) => None,
+            Some(_) => self.sound_way_back(span, from),
+            None => self.draft.recallable(&span.assignment),
+        };
+        match back {
+            Some(back) => vec![self.transfer(span.clone(), from, back)],
+            None => self.scatter(span.clone(), from, self.piece()).unwrap_or_default(),
+        }
     }
 
     /// Moves all of `span` off `from`, choosing the successor afresh every `piece` groups.

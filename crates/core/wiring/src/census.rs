@@ -1,6 +1,6 @@
 //! A look at every replica that the map places on this node.
 
-use quillmark_coordinator::View;
+use quillmark_coordinator::{View, notices};
 use quillmark_model::{Condition, GroupId, METADATA_GROUP, World};
 use quillmark_proto::Census;
 
@@ -11,6 +11,7 @@ pub fn census(view: &View, condition_of: impl Fn(GroupId) -> Option<Condition>) 
     let conditions = own.map(|group| (group, condition_of(group).unwrap_or(Condition::Recovering)));
     Census {
         awaited: view.awaited().iter().copied().collect(),
+        notices: notices(view),
         map_version: view.map().version(),
         ..quillmark_health::census(conditions)
     }

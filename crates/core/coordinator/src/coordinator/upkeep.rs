@@ -77,9 +77,12 @@ impl Coordinator {
 
     /// Whether this node has had other disks, and no group lists one of them any more.
     fn has_replaced_other_disks(&self, map: &Map) -> bool {
-        let (node, moving) = (self.disk.node, map.moving_spans().map(|span| &span.assignment));
+        // A span that still waits for its repair lists the old disk without moving. But those that
+        // move are quicker to find, and usually settle the question.
+        let node = self.disk.node;
+        let spans = map.moving_spans().chain(map.spans_of(node)).map(|span| &span.assignment);
         let mut replicas =
-            moving.chain([map.metadata()]).flat_map(|assignment| assignment.replicas());
+            [map.metadata()].into_iter().chain(spans).flat_map(|assignment| assignment.replicas());
         map.node(node).is_some_and(|own| own.disk() == self.disk.id && own.disks().count() > 1)
             && !replicas.any(|replica| replica.node() == node && !map.is_current(replica))
     }

@@ -164,6 +164,7 @@ impl Step<'_> {
         }
         let fit = self.survey.fit(to, others(trio, from));
         let allowed = !trio.contains(&to)
+            && self.survey.draft.provisional_beside(to, others(trio, from)).is_none()
             && fit.spread >= self.survey.zones.spread(trio)
             && fit.excess <= self.survey.peer_limit() / 2;
         allowed.then_some((

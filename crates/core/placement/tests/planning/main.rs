@@ -5,4 +5,5 @@ mod cluster;
 mod invariants;
 mod moves;
 mod nodes;
+mod provisional;
 mod rebalancing;

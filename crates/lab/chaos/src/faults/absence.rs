@@ -3,10 +3,9 @@
 use super::Nemesis;
 use crate::{Violation, clients::sweeps, subject::REPAIR_AFTER};
 use anyhow::Result;
-use quillmark_proto::change_request::Change;
 use rand::{Rng, seq::IteratorRandom};
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 /// A node that is killed sooner than this after another has died may have to wait for it.
 const KILLED_AFTER: Duration = Duration::from_secs(10);
@@ -59,8 +58,7 @@ impl Nemesis {
         Ok(true)
     }
 
-    /// Moves are held back, the rebalancer's too, since one could give both short-lived disks a vote
-    /// in the same group. No group of three survives the loss of two.
+    /// Moves and the rebalancer go on, and must not give both short-lived disks a vote in one group.
     pub(super) async fn fail_two_mounts(&mut self, node: u32) -> Result<bool> {
         let run = self.run.clone();
         let others = self.members.iter().filter(|&&other| other != node);
@@ -68,8 +66,6 @@ impl Nemesis {
         if !self.await_whole().await {
             return Ok(false);
         }
-        let Ok(_held) = timeout(run.patience(), run.moves.write()).await else { return Ok(false) };
-        self.is_rebalancer_paused = self.change(Change::PauseRebalancer(true)).await;
         run.say(format_args!("  and node {other}"));
         self.rebuilding = true;
         run.lost_disks.lock().extend([node, other]);

@@ -83,6 +83,7 @@ impl Nemesis {
                 self.cluster.kill(node).await?;
                 self.cluster.wipe(node).await?;
                 self.note_loss(&[node]);
+                self.wiped = Some(node);
             }
             Fault::Rollback => self.roll_back(node).await?,
             Fault::Drain => {

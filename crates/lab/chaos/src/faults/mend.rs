@@ -28,9 +28,6 @@ impl Nemesis {
         if let Some(node) = self.drained.take() {
             self.change(Change::Resume(node)).await;
         }
-        if std::mem::take(&mut self.is_rebalancer_paused) {
-            self.change(Change::PauseRebalancer(false)).await;
-        }
         if let Some(node) = self.retiring {
             self.await_retirement(node).await?;
         }

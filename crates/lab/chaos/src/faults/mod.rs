@@ -65,7 +65,8 @@ pub(crate) struct Nemesis {
     paused: BTreeSet<u32>,
     slowed: BTreeSet<u32>,
     drained: Option<u32>,
-    is_rebalancer_paused: bool,
+    /// The node whose disk was wiped, until that disk has been declared destroyed.
+    wiped: Option<u32>,
     retiring: Option<u32>,
     /// The node that was told to fail a sync, and so may exit.
     doomed: Option<u32>,
@@ -102,7 +103,7 @@ impl Nemesis {
             paused: BTreeSet::new(),
             slowed: BTreeSet::new(),
             drained: None,
-            is_rebalancer_paused: false,
+            wiped: None,
             retiring: None,
             doomed: None,
             rebuilding: false,
@@ -134,6 +135,7 @@ impl Nemesis {
         if fault.loses_data() && self.rebuilding && !self.await_whole().await {
             return Ok(());
         }
+        self.finish_replacement().await?;
         self.hurt_since = Some(Instant::now());
         let took_place = self.inject(fault, victims[0]).await?;
         if let Some(second) = second {

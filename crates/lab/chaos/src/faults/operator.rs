@@ -1,4 +1,4 @@
-//! The one case in which the guarantees call for an operator.
+//! What the manual asks of an operator, and the one case in which the guarantees call for one.
 //!
 //! A node that restarts before a lost disk has been replaced cannot tell that from a failed mount,
 //! so it may wait for that disk until `quillmark cluster destroyed` says that it is gone.
@@ -36,6 +36,15 @@ impl Nemesis {
             self.wait(200..300).await;
         }
         Ok(())
+    }
+
+    /// Ends the replacement of a disk as the manual does, once the cluster has got over it unaided.
+    /// Otherwise every node would in time be provisional, and all moves would be refused.
+    pub(super) async fn finish_replacement(&mut self) -> Result<()> {
+        match self.wiped.take_if(|_| !self.rebuilding) {
+            Some(node) => self.declare_destroyed(node).await,
+            None => Ok(()),
+        }
     }
 
     async fn is_anyone_waiting(&self) -> bool {

@@ -21,7 +21,6 @@ impl Cluster {
             ("serve", _) => self.recorder.demand("with a majority of every group connected").await,
             ("settle", _) => drop(self.recorder.settle().await),
             ("export", _) => self.recorder.export().await?,
-            ("hold-moves", _) => drop(self.recorder.hold_moves().await),
             ("must", _) => self.command(rest, Some(true), COMMAND_TIMEOUT).await,
             ("must-not", _) => self.command(rest, Some(false), REFUSAL_TIMEOUT).await,
             ("may", _) => self.command(rest, None, COMMAND_TIMEOUT).await,

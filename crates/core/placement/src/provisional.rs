@@ -1,0 +1,75 @@
+//! Disks that may only be standing in for one that failed to mount.
+//!
+//! A node on an empty directory looks the same whether its disk was replaced or is merely unmounted.
+//! In the second case the directory will be thrown away, and so may several at once. Hence a disk is
+//! *provisional* while an earlier disk of its node has not been declared destroyed, and no group is
+//! given a second replica on such a disk, unless it needs repair and has nowhere else to go.
+
+use crate::{DiskState, Map, NodeRecord, draft::Draft};
+use quillmark_model::{Assignment, Disk, DiskId, NodeId, ReplicaId};
+use std::collections::BTreeSet;
+
+impl NodeRecord {
+    /// The disks that came before `disk` and may yet return. It is provisional if there are any.
+    pub fn predecessors(&self, disk: DiskId) -> impl Iterator<Item = DiskId> {
+        let earlier = self.disks().take_while(move |&other| other != disk);
+        earlier.filter(|other| self.states.get(other) != Some(&DiskState::Destroyed))
+    }
+
+    /// Whether the current disk is provisional.
+    pub fn is_provisional(&self) -> bool {
+        self.predecessors(self.disk()).next().is_some()
+    }
+}
+
+impl Map {
+    /// The nodes whose current disks are provisional.
+    pub(crate) fn provisional_nodes(&self) -> BTreeSet<NodeId> {
+        self.nodes.iter().filter(|(_, it)| it.is_provisional()).map(|(&node, _)| node).collect()
+    }
+
+    /// How many groups, the metadata group among them, list a replica on `disk`.
+    pub fn groups_listing(&self, disk: Disk) -> u64 {
+        self.count_groups_on(disk, |_| true)
+    }
+
+    /// How many of those have a majority on provisional disks, or are about to.
+    pub fn groups_exposed(&self, disk: Disk) -> u64 {
+        self.count_groups_on(disk, |assignment| self.is_exposed(assignment))
+    }
+
+    fn count_groups_on(&self, disk: Disk, counts: impl Fn(&Assignment) -> bool) -> u64 {
+        let data = self.spans_of(disk.node).map(|span| (&span.assignment, span.count()));
+        let lists = |it: &Assignment| it.replicas().any(|id| self.disk_of(id) == Some(disk));
+        let all = data.chain([(&self.metadata, 1)]);
+        all.filter(|(it, _)| lists(it) && counts(it)).map(|(_, groups)| groups).sum()
+    }
+
+    fn is_exposed(&self, assignment: &Assignment) -> bool {
+        let most = |replicas: &[ReplicaId], are: &dyn Fn(ReplicaId) -> bool| {
+            replicas.iter().filter(|&&id| are(id)).count() * 2 > replicas.len()
+        };
+        let provisional = |id| {
+            let disk = self.disk_of(id);
+            disk.is_some_and(|it| self.nodes[&it.node].predecessors(it.id).next().is_some())
+        };
+        // A move that has begun can end only if most of the voters from before it are running.
+        let mut voters: Vec<_> = assignment.replicas().collect();
+        voters.sort_unstable_by_key(|id| id.version());
+        voters.truncate(assignment.wanted.len());
+        most(&voters, &provisional)
+            || most(&assignment.wanted, &provisional) && most(&voters, &|id| self.is_current(id))
+    }
+}
+
+impl Draft<'_> {
+    pub(crate) fn is_provisional(&self, node: NodeId) -> bool {
+        self.map.nodes[&node].is_provisional()
+    }
+
+    /// If `node` and one of `others` both run on provisional disks, that one.
+    pub(crate) fn provisional_beside(&self, node: NodeId, others: [NodeId; 2]) -> Option<NodeId> {
+        let other = others.into_iter().find(|&other| self.is_provisional(other));
+        other.filter(|_| self.is_provisional(node))
+    }
+}
