@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     node: u32,
-    /// Which of its disks, if several are absent and still hold replicas
+    /// Which of its disks, if it has had several
     #[arg(long, value_parser = |text: &str| u64::from_str_radix(text, 16))]
     disk: Option<u64>,
     /// Do not ask first
@@ -20,64 +20,84 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Target) -> Result<()> {
     let client = target.connect().await?;
-    let (reachable, disks) = survey(target, &client, node).await;
+    let (_, disks) = survey(target, &client, node).await;
     for id in choose(node, &disks, disk)? {
         let stakes = format!(
             "Disk {id:016x} of node {node} will never be let in again. If another disk has meanwhile \
              lost a write that only the two of them held, that write is gone."
         );
         confirm(&stakes, yes)?;
-        let request = ChangeRequest { change: Some(Change::Destroyed(DiskName { node, id })) };
-        let tell = |to| target.ask(&client, to, async |it| it.admin().change(request).await);
-        // One node goes first, so that a disk which has just come back is refused everywhere.
+        // The disk may have come back while the question was open, or a silent node was awaited.
+        let (reachable, disks) = survey(target, &client, node).await;
+        let is_back = disks.iter().any(|disk| disk.id == id && disk.running);
+        ensure!(!is_back, "that disk of node {node} is running; nothing was changed");
+        let change = Some(Change::Destroyed(DiskName { node, id }));
+        let request = ChangeRequest { change, is_checked: true, ..Default::default() };
+        let tell =
+            |to| target.ask(&client, to, async |it| it.admin().change(request.clone()).await);
+        // The node that is best placed to hear the disk goes first, and its refusal stops the rest.
         let (first, others) = reachable.split_first().context("no node answers")?;
         tell(*first).await?;
-        let told =
-            1 + join_all(others.iter().copied().map(tell)).await.into_iter().flatten().count();
+        let answers = join_all(others.iter().copied().map(tell)).await;
+        let told = 1 + answers.iter().flatten().count();
         println!(
             "Disk {id:016x} of node {node} is destroyed. {told} nodes know, and tell the rest."
         );
+        for (other, answer) in others.iter().zip(answers) {
+            if let Err(error) = answer {
+                eprintln!("Node {other} has yet to learn it: {error}");
+            }
+        }
     }
     Ok(())
 }
 
-/// The nodes that answer, and all that they know between them of the disks of `node`.
+/// The nodes that answer, with `node` itself and then its peers first, and all that they know
+/// between them of its disks.
 async fn survey(target: &Target, client: &Client, node: u32) -> (Vec<u32>, Vec<DiskView>) {
     let inspect =
         |id| target.ask(client, id, async |it| it.admin().inspect(InspectRequest {}).await);
     let inspections = join_all(client.map().nodes().iter().map(|it| inspect(it.id))).await;
     let (mut reachable, mut disks) = (Vec::new(), BTreeMap::<u64, DiskView>::new());
-    for inspection in inspections.into_iter().flatten() {
-        reachable.extend((!inspection.nodes.is_empty()).then_some(inspection.id));
-        for seen in inspection.nodes.into_iter().filter(|it| it.id == node).flat_map(|it| it.disks)
-        {
+    for inspection in inspections.into_iter().flatten().filter(|it| !it.nodes.is_empty()) {
+        let view = inspection.nodes.into_iter().find(|it| it.id == node);
+        let is_peer = view.as_ref().is_some_and(|it| it.health != "unknown");
+        reachable.push((inspection.id != node, !is_peer, inspection.id));
+        for seen in view.into_iter().flat_map(|it| it.disks) {
             let known = disks.entry(seen.id).or_insert(seen);
             known.running |= seen.running;
             known.listed |= seen.listed;
-            known.destroyed &= seen.destroyed;
+            known.destroyed |= seen.destroyed;
         }
     }
-    (reachable, disks.into_values().collect())
+    reachable.sort_unstable();
+    (reachable.into_iter().map(|(.., id)| id).collect(), disks.into_values().collect())
 }
 
-/// The disks that the operator means. It never guesses between two that hold replicas, since the one
-/// that is merely unmounted may have the only copy of a write.
+/// The disks that the operator means. It never guesses where a wrong guess would cost a sound disk:
+/// one that is merely unmounted, or the replacement of the one that was meant, while it restarts.
 fn choose(node: u32, disks: &[DiskView], named: Option<u64>) -> Result<Vec<u64>> {
     ensure!(!disks.is_empty(), "there is no node {node}, or no node answers");
     let absent = disks.iter().filter(|disk| !disk.running && named.is_none_or(|id| id == disk.id));
     let (done, open): (Vec<&DiskView>, Vec<_>) = absent.partition(|disk| disk.destroyed);
     let ids = |disks: &[&DiskView]| disks.iter().map(|disk| disk.id).collect::<Vec<_>>();
     let listed: Vec<_> = open.iter().copied().filter(|disk| disk.listed).collect();
-    match listed[..] {
-        [only] => Ok(vec![only.id]),
-        [] if !open.is_empty() => Ok(ids(&open)),
-        [] if !done.is_empty() => Ok(ids(&done)),
-        [] => bail!("node {node} has no such absent disk; one that is running cannot be destroyed"),
-        _ => bail!(
-            "node {node} has several absent disks, {:016x?}; name one with --disk",
-            ids(&listed)
-        ),
+    let may_be_repeat = named.is_none() && disks.iter().any(|disk| disk.destroyed);
+    let may_be_restarting = open.len() > 1 && !disks.iter().any(|disk| disk.running);
+    if open.is_empty() {
+        let refusal = "has no such absent disk; one that is running cannot be destroyed";
+        ensure!(!done.is_empty(), "node {node} {refusal}");
+        return Ok(ids(&done));
     }
+    if may_be_repeat || may_be_restarting || listed.len() > 1 {
+        let why =
+            if may_be_repeat { "a disk that is destroyed already" } else { "several absent disks" };
+        let names: String = open.iter().map(|disk| format!(" {:016x}", disk.id)).collect();
+        bail!(
+            "node {node} has {why}; if one of these is gone for good, name it with --disk:{names}"
+        );
+    }
+    Ok(ids(if listed.is_empty() { &open } else { &listed }))
 }
 
 #[cfg(test)]
@@ -97,5 +117,18 @@ mod tests {
         let both = [disk(1, false, true), disk(2, false, true)];
         assert!(choose(4, &both, None).is_err());
         assert_eq!(choose(4, &both, Some(2)).unwrap(), [2]);
+    }
+
+    #[test]
+    fn a_replacement_is_never_taken_for_the_disk_before_it() {
+        let (gone, restarting) = (disk(1, false, false), disk(2, false, true));
+        let destroyed = DiskView { destroyed: true, ..gone };
+        for disks in [[gone, restarting], [destroyed, restarting]] {
+            assert!(choose(4, &disks, None).is_err());
+            assert_eq!(choose(4, &disks, Some(1)).unwrap(), [1]);
+            assert_eq!(choose(4, &disks, Some(2)).unwrap(), [2]);
+        }
+        assert!(choose(4, &[destroyed, restarting, disk(3, true, true)], None).is_err());
+        assert_eq!(choose(4, &[destroyed, disk(2, true, true)], None).unwrap(), [1]);
     }
 }

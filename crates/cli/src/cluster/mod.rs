@@ -78,10 +78,13 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
     }
 }
 
-/// Returns the version of the map that holds the change. Recording one twice does no harm.
+/// Returns the version of the map that holds the change. Several nodes may be asked, and each
+/// passes it on for some seconds, so all the copies have one id.
 async fn record(target: &Target, change: Change) -> Result<u64> {
-    let (client, request) = (target.connect().await?, ChangeRequest { change: Some(change) });
-    let reply = target.ask_any(&client, async |node| node.admin().change(request).await).await?;
+    let (client, id) = (target.connect().await?, rand::random::<[u8; 16]>().to_vec().into());
+    let request = ChangeRequest { change: Some(change), id, ..Default::default() };
+    let reply =
+        target.ask_any(&client, async |node| node.admin().change(request.clone()).await).await?;
     println!("Recorded in map version {}.", reply.map_version);
     Ok(reply.map_version)
 }

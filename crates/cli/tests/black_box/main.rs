@@ -3,6 +3,7 @@
 
 mod absence;
 mod backup;
+mod changes;
 mod commands;
 mod degraded;
 mod examples;

@@ -55,8 +55,9 @@ async fn a_client_may_use_the_ledger_and_not_change_the_cluster() {
     node.cluster().get_map(GetMapRequest::default()).await.unwrap();
     node.admin().inspect(InspectRequest {}).await.unwrap();
 
-    let pause = ChangeRequest { change: Some(Change::PauseRebalancer(true)) };
-    let destroyed = ChangeRequest { change: Some(Change::Destroyed(Default::default())) };
+    let pause = ChangeRequest { change: Some(Change::PauseRebalancer(true)), ..Default::default() };
+    let destroyed =
+        ChangeRequest { change: Some(Change::Destroyed(Default::default())), ..pause.clone() };
     let refusals = [
         Move::new(&[0], 1, 0).ask(node.clone()).await.unwrap_err(),
         node.admin().change(pause).await.unwrap_err(),

@@ -80,6 +80,11 @@ impl View {
         self.facts.liveness_snapshot.get(node)?.disk
     }
 
+    /// Whether this node would hear `disk` if it ran, or knows already that it is destroyed.
+    pub fn can_judge(&self, disk: Disk) -> bool {
+        self.facts.liveness_snapshot.get(disk.node).is_some() || self.is_destroyed(disk)
+    }
+
     /// Whether an operator has declared `disk` destroyed.
     pub fn is_destroyed(&self, disk: Disk) -> bool {
         self.verdict().is_destroyed(disk)

@@ -78,7 +78,7 @@ fn describe(view: &View, disks: &BTreeSet<Disk>) -> String {
         Some(running) if running == id => format!("disk {id} of node {node}, which is running"),
         running => format!(
             "disk {id} of node {node} ({}, or if that disk is gone for good, run \
-             `quillmark cluster destroyed {node} --yes`)",
+             `quillmark cluster destroyed {node} --yes --disk {id}`)",
             if running.is_some() {
                 "the node runs on another; start it on this one"
             } else {

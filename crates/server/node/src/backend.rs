@@ -1,15 +1,13 @@
 //! The node as its client port sees it.
 
-use crate::admin::{init, moves, revival, status};
+use crate::admin::{changes, init, moves, revival, status};
 use crate::{Node, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals};
-use quillmark_model::{Disk, DiskId, ReplicaId};
-use quillmark_placement::{Change, Command};
+use quillmark_model::ReplicaId;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, DiskName,
-    GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, MoveRequest, NodeStatus, ReadGroupsRequest, Request,
-    Survivor, Survivors, change_request::Change as Asked,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, GetDigestRequest,
+    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection, ListAccountsReply,
+    ListAccountsRequest, MoveRequest, NodeStatus, ReadGroupsRequest, Request, Survivor, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -68,21 +66,7 @@ impl Backend for Front {
     }
 
     async fn change(&self, request: ChangeRequest) -> Result<ChangeReply, Status> {
-        let asked =
-            request.change.ok_or_else(|| Status::invalid_argument("no change was named"))?;
-        let command = match asked {
-            Asked::Drain(node) => Change::Drain(node).into(),
-            Asked::Resume(node) => Change::Resume(node).into(),
-            Asked::Retire(node) => Change::Retire(node).into(),
-            Asked::PauseRebalancer(paused) => Change::PauseRebalancer(paused).into(),
-            Asked::Destroyed(DiskName { node, id }) => {
-                Command::Destroy(vec![Disk { node, id: DiskId(id) }])
-            }
-        };
-        let recorded = self.0.control.command(command).await?;
-        let committed =
-            recorded.map_err(|refused| Status::failed_precondition(refused.to_string()))?;
-        Ok(ChangeReply { map_version: committed.version })
+        changes::record(&self.0, request).await
     }
 
     fn survivors(&self, start: u64) -> Option<Survivors> {

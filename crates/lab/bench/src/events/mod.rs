@@ -131,7 +131,9 @@ impl Director<'_> {
         let mut admin = self.subject.node(self.plan.stressed).await?.admin();
         self.subject.retiring.lock().extend(&added);
         for &id in &added {
-            admin.change(ChangeRequest { change: Some(Change::Retire(id)) }).await?;
+            admin
+                .change(ChangeRequest { change: Some(Change::Retire(id)), ..Default::default() })
+                .await?;
         }
         let is_done = |node: &NodeView| !added.contains(&node.id) || node.standing == "retired";
         self.await_placement(|nodes| nodes.iter().all(is_done)).await

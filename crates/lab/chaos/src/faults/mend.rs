@@ -53,9 +53,11 @@ impl Nemesis {
     /// Asks the members in turn for an edit to the map. Returns whether it was allowed.
     pub(super) async fn change(&mut self, change: Change) -> bool {
         let (end, mut last_error) = (Instant::now() + self.run.patience(), None);
+        let id = rand::random::<[u8; 16]>().to_vec().into();
+        let request = ChangeRequest { change: Some(change), id, ..Default::default() };
         for id in self.members.iter().cycle().take_while(|_| Instant::now() < end) {
             let Some(node) = self.run.nodes.get(*id) else { continue };
-            match briefly(node.admin().change(ChangeRequest { change: Some(change) })).await {
+            match briefly(node.admin().change(request.clone())).await {
                 Ok(_) => return true,
                 Err(status) if status.code() == Code::FailedPrecondition => {
                     self.run.say(format_args!("  {change:?} was refused: {}", status.message()));

@@ -6,7 +6,7 @@
 use super::{Loss, Nemesis};
 use crate::Violation;
 use anyhow::Result;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
 /// A node that restarted this recently may still have been waiting for the disk's answer.
@@ -56,6 +56,19 @@ impl Nemesis {
         false
     }
 
+    /// The node's disks that nobody hears and that are not yet destroyed, if any node answers.
+    async fn lost_disks_of(&self, subject: u32) -> Option<Vec<u64>> {
+        let mut disks = Vec::new();
+        for node in self.members.iter().filter_map(|&id| self.run.nodes.get(id)) {
+            let views = node.inspect().await.map(|it| it.nodes).unwrap_or_default();
+            disks.extend(views.into_iter().filter(|it| it.id == subject).flat_map(|it| it.disks));
+        }
+        let mut lost: BTreeSet<u64> =
+            disks.iter().filter(|disk| !disk.destroyed).map(|disk| disk.id).collect();
+        lost.retain(|&id| !disks.iter().any(|disk| disk.id == id && disk.running));
+        (!disks.is_empty()).then(|| lost.into_iter().collect())
+    }
+
     async fn declare_destroyed(&mut self, id: u32) -> Result<()> {
         self.run.say(format_args!("  quillmark cluster destroyed {id} --yes"));
         self.run.count("disks declared destroyed", 1);
@@ -64,12 +77,19 @@ impl Nemesis {
             // Until the node is up, its present disk would pass for the absent one.
             if let Some(node) = self.run.nodes.get(id)
                 && node.status(Vec::new()).await.is_ok()
+                && let Some(lost) = self.lost_disks_of(id).await
             {
-                let output = self.cluster.command(&format!("cluster destroyed {id} --yes")).await?;
-                if output.status.success() {
+                refusal.clear();
+                for disk in lost {
+                    let line = format!("cluster destroyed {id} --yes --disk {disk:016x}");
+                    let output = self.cluster.command(&line).await?;
+                    if !output.status.success() {
+                        refusal = output.stderr;
+                    }
+                }
+                if refusal.is_empty() {
                     return Ok(());
                 }
-                refusal = output.stderr;
             }
             self.wait(500..1000).await;
         }

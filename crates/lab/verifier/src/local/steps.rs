@@ -90,7 +90,24 @@ impl Cluster {
             "init" => &format!("init --cluster {}", self.file.display()),
             _ => line,
         };
-        self.recorder.command(line, must_succeed, limit).await;
+        let disks = self.disks_to_name(line).await;
+        if disks.is_empty() {
+            self.recorder.command(line, must_succeed, limit).await;
+        }
+        for disk in disks {
+            self.recorder.command(&format!("{line} --disk {disk}"), must_succeed, limit).await;
+        }
+    }
+
+    /// The disks among which `cluster destroyed` will not choose, as after earlier episodes on that
+    /// node. Those that an episode has discarded never return. Without `--yes` it changes nothing.
+    async fn disks_to_name(&self, line: &str) -> Vec<String> {
+        let question = line.strip_suffix(" --yes").filter(|it| it.starts_with("cluster destroyed"));
+        let Some(question) = question else { return Vec::new() };
+        let (_, answer) =
+            self.recorder.run(&format!("{question} --timeout 1s"), COMMAND_TIMEOUT).await;
+        let names = answer.split_once("with --disk:").map_or("", |(_, names)| names);
+        names.split_whitespace().map(String::from).collect()
     }
 
     fn expect(&self, held: bool, step: &str) {

@@ -201,17 +201,7 @@ impl Recorder {
         limit: Duration,
     ) -> bool {
         let started = now();
-        let mut command = tokio::process::Command::new(&self.options.quillmark);
-        command.args(line.split(' ')).env("QUILLMARK_ADDRESS", &self.addresses);
-        let (succeeded, output) =
-            match timeout(limit, command.stdin(Stdio::null()).kill_on_drop(true).output()).await {
-                Ok(Ok(run)) => (
-                    run.status.success(),
-                    String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned(),
-                ),
-                Ok(Err(error)) => (false, error.to_string()),
-                Err(_) => (false, format!("still running after {limit:?}")),
-            };
+        let (succeeded, output) = self.run(line, limit).await;
         self.log(&Event::Command(Command {
             line: line.into(),
             started,
@@ -221,6 +211,20 @@ impl Recorder {
             output,
         }));
         succeeded
+    }
+
+    /// Whether a command succeeded, and what it printed. Nothing is recorded.
+    pub(crate) async fn run(&self, line: &str, limit: Duration) -> (bool, String) {
+        let mut command = tokio::process::Command::new(&self.options.quillmark);
+        command.args(line.split(' ')).env("QUILLMARK_ADDRESS", &self.addresses);
+        match timeout(limit, command.stdin(Stdio::null()).kill_on_drop(true).output()).await {
+            Ok(Ok(run)) => (
+                run.status.success(),
+                String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned(),
+            ),
+            Ok(Err(error)) => (false, error.to_string()),
+            Err(_) => (false, format!("still running after {limit:?}")),
+        }
     }
 
     pub(crate) fn log(&self, event: &Event) {

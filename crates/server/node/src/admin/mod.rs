@@ -1,5 +1,6 @@
 //! What operators ask of a node: bootstrap, moves, and its status.
 
+pub(crate) mod changes;
 pub(crate) mod init;
 pub(crate) mod moves;
 pub(crate) mod removals;

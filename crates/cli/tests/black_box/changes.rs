@@ -1,0 +1,86 @@
+//! An operator's command does what was meant, to what was meant, and once.
+
+use crate::harness::{Cluster, TIMEOUT, quillmark, run, until};
+use quillmark_proto::{ChangeRequest, DiskName, change_request::Change};
+use std::{process::Stdio, time::Duration};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tonic::Code;
+
+/// How long a node goes on passing a command to the metadata group. Nothing shows when it stops.
+const PASSED_ON_FOR: Duration = Duration::from_secs(11);
+
+async fn is_heard(cluster: &Cluster, node: u32) -> bool {
+    for witness in cluster.nodes.running() {
+        let views = cluster.inspect(witness).await.nodes;
+        if views.iter().any(|it| it.id == node && it.disks.iter().any(|disk| disk.running)) {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+async fn a_disk_that_returns_while_the_question_is_open_is_not_destroyed() {
+    let mut cluster = Cluster::start(10).await;
+    let views = cluster.inspect(1).await.nodes;
+    let stranger = views.iter().rfind(|it| it.health == "unknown" && it.replicas > 0).unwrap();
+    let (node, id) = (stranger.id, stranger.disks[0].id);
+    let change = Some(Change::Destroyed(DiskName { node, id }));
+    let blind = ChangeRequest { change, ..Default::default() };
+    let refusal = cluster.connect(1).await.admin().change(blind).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::FailedPrecondition, "{refusal}");
+
+    cluster.kill(node).await;
+    until("its disk is missed", async || !is_heard(&cluster, node).await).await;
+    let mut command = cluster.command(&format!("cluster destroyed {node}"));
+    let mut asking = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(asking.stderr.take().unwrap()).lines();
+    assert!(said.next_line().await.unwrap().unwrap().contains("never be let in again"));
+    cluster.restart(node).await;
+    asking.stdin.take().unwrap().write_all(b"yes\n").await.unwrap();
+    let exit = tokio::time::timeout(TIMEOUT, asking.wait()).await.unwrap().unwrap();
+    assert_eq!(exit.code(), Some(1));
+    assert!(said.next_line().await.unwrap().unwrap().contains("is running"));
+    cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn declaring_a_disk_destroyed_again_spares_its_replacement() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(3).await;
+    cluster.nodes.wipe(3).await.unwrap();
+    until("its disk is missed", async || !is_heard(&cluster, 3).await).await;
+    cluster.shell("cluster destroyed 3 --yes").await.succeeds();
+    cluster.restart(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.shell("cluster destroyed 3 --yes").await.succeeds();
+
+    cluster.kill(3).await;
+    until("its disk is missed", async || !is_heard(&cluster, 3).await).await;
+    cluster.shell("cluster destroyed 3 --yes").await.fails_with("--disk");
+    cluster.restart(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_command_does_not_undo_a_later_one() {
+    let cluster = Cluster::launch(4, |options| options.proxied = true).await;
+    for other in 2..=4 {
+        cluster.nodes.network().cut(1, other);
+        cluster.nodes.network().cut(other, 1);
+    }
+    let change = async |paused| {
+        let change = Some(Change::PauseRebalancer(paused));
+        let request = ChangeRequest { change, ..Default::default() };
+        cluster.connect(2).await.admin().change(request).await.is_ok()
+    };
+    until("the others can edit the map", async || change(false).await).await;
+
+    // Node 1 is asked first, and still holds its copy when the command succeeds through another.
+    let pause = format!("cluster pause-rebalancer --timeout 2s --address {}", cluster.address(2));
+    until("it succeeds", async || run(&mut quillmark(&pause)).await.is_success()).await;
+    until("it is undone", async || change(false).await).await;
+    cluster.nodes.network().heal_all();
+    tokio::time::sleep(PASSED_ON_FOR).await;
+    assert!(!cluster.inspect(2).await.rebalancer_paused);
+}

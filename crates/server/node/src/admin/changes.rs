@@ -1,0 +1,32 @@
+//! `Admin.Change`: an operator's edit to the map.
+
+use crate::Node;
+use quillmark_model::{Disk, DiskId};
+use quillmark_placement::{Change, Command, CommandId};
+use quillmark_proto::{ChangeReply, ChangeRequest, DiskName, change_request::Change as Asked};
+use tonic::Status;
+
+pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<ChangeReply, Status> {
+    let ChangeRequest { change, id, is_checked } = request;
+    let id = (!id.is_empty()).then(|| CommandId::try_from(&id[..])).transpose();
+    let id = id.map_err(|_| Status::invalid_argument("an id must be empty or 16 bytes"))?;
+    let once = |change| Command::Change { change, id };
+    let command = match change.ok_or_else(|| Status::invalid_argument("no change was named"))? {
+        Asked::Drain(node) => once(Change::Drain(node)),
+        Asked::Resume(node) => once(Change::Resume(node)),
+        Asked::Retire(node) => once(Change::Retire(node)),
+        Asked::PauseRebalancer(paused) => once(Change::PauseRebalancer(paused)),
+        Asked::Destroyed(DiskName { node: owner, id }) => {
+            let disk = Disk { node: owner, id: DiskId(id) };
+            if !is_checked && !node.view.load().as_ref().is_some_and(|view| view.can_judge(disk)) {
+                return Err(Status::failed_precondition(format!(
+                    "this node is no peer of node {owner}, and cannot tell whether that disk is running"
+                )));
+            }
+            Command::Destroy(vec![disk])
+        }
+    };
+    let recorded = node.control.command(command).await?;
+    let committed = recorded.map_err(|refused| Status::failed_precondition(refused.to_string()))?;
+    Ok(ChangeReply { map_version: committed.version })
+}
