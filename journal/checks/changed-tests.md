@@ -399,3 +399,12 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The gateway's tests ask for pages as `localhost`, where they said `node`. | No longer true. A plain loopback port refuses other names ([bug 69](../bugs/69-calls-from-web-pages.md)). | Yes. No assertion changed, and the refusal has a test of its own. |
+
+## Provisional disks and operators' commands
+
+| Change | Why the old one was wrong | As strict? |
+|---|---|---|
+| `two-failed-mounts`, in `chaos` and in the verifier, no longer holds back moves or pauses the rebalancer. | Those were taken out because [bug 11](../bugs/11-provisional-disks.md) made it fail. | Stricter. |
+| `chaos` declares a wiped disk destroyed, as the manual now says, but only once the cluster has been seen whole without that. | Every node would in time be provisional, and its moves would all be refused. | Yes. The rebuild must still need no operator. |
+| `chaos` and the verifier name the disks that they declare destroyed. | The command [no longer guesses](../bugs/13-destroyed-hits-a-sound-disk.md) a node's second lost disk. | Yes. They name only disks that they have discarded. |
+| Two tests of the coordinator expect `--disk` in the command that `status` offers. | Without it the advice could hit a replacement. | Stricter. |

@@ -1,0 +1,23 @@
+# 35. A command that had succeeded took effect twice
+
+**Status:** fixed.
+
+## How it showed
+
+The first node that `cluster pause-rebalancer` asked was cut off, so the command succeeded through the second. It was undone, the cut healed, and the rebalancer was paused again.
+
+## Cause
+
+Each node that was asked gave the command an id of its own, and passed it on for up to 10 s.
+
+## Fix
+
+`ChangeRequest` has an `id`. The command line draws one for all the nodes that it asks, and so does `chaos`. Moves had one already.
+
+## Test
+
+`a_late_copy_of_a_command_does_not_undo_a_later_one`.
+
+## Cost
+
+One new field in the API.
