@@ -32,10 +32,7 @@ pub(crate) async fn run(Arguments { location, id, no_wait, target }: Arguments) 
         eprintln!("Going on with an unfinished restore of this backup.");
     }
     let (verified, _) = check(backup).await.context("nothing was written")?;
-    let (restored, done) =
-        follow("Restoring", &tally, restore(&reader, &verified, &tally)).await.context(
-            "the cluster holds only some of the backup; the same command goes on from there",
-        )?;
+    let (restored, done) = follow("Restoring", &tally, restore(&reader, &verified, &tally)).await?;
     let window = restored.resend_window();
     if !no_wait && !window.is_zero() {
         let seconds = window.as_secs_f64();

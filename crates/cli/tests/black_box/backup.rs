@@ -22,13 +22,13 @@ use tokio::{
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/samples/backup-1");
 
 /// Gives every group an account with an entry and a number.
-async fn populate(cluster: &Cluster) {
+pub(crate) async fn populate(cluster: &Cluster) {
     let ops = |group| [Op::put("entry", vec![group as u8 * 4; 900]), Op::add("balance", 7, None)];
     let write = |group| cluster.client.execute(account_in(group, "shop"), ops(group));
     try_join_all((0..GROUPS).map(write)).await.unwrap();
 }
 
-async fn export(cluster: &Cluster) -> String {
+pub(crate) async fn export(cluster: &Cluster) -> String {
     cluster.shell("export").await.succeeds()
 }
 
@@ -51,14 +51,14 @@ fn balances(export: &str) -> BTreeMap<String, u64> {
 }
 
 /// The files of a backup whose paths have `words` in them.
-fn files(directory: &Path, words: &str) -> Vec<PathBuf> {
+pub(crate) fn files(directory: &Path, words: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let all = paths.flat_map(|path| if path.is_dir() { files(&path, "") } else { vec![path] });
     all.filter(|path| path.to_string_lossy().contains(words)).collect()
 }
 
 /// Stops `cluster` first, so that no test waits for room while it holds some.
-async fn replace(cluster: Cluster, nodes: u32, groups: u64) -> Cluster {
+pub(crate) async fn replace(cluster: Cluster, nodes: u32, groups: u64) -> Cluster {
     drop(cluster);
     let flags = vec![UNTHROTTLED.into()];
     Cluster::launch(nodes, |options| (options.groups, options.node_arguments) = (groups, flags))
@@ -252,14 +252,14 @@ async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
 }
 
 /// An S3 server, which ends when this is dropped.
-struct S3 {
-    endpoint: String,
+pub(crate) struct S3 {
+    pub(crate) endpoint: String,
     _server: Child,
 }
 
 impl S3 {
     /// Given a directory, it serves HTTPS, and leaves `authority.pem` there.
-    async fn start(directory: Option<&Path>) -> S3 {
+    pub(crate) async fn start(directory: Option<&Path>) -> S3 {
         let mut server = python("crates/cli/tests/black_box/s3_server.py");
         server.args(directory).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut server = server.spawn().unwrap();
@@ -268,7 +268,7 @@ impl S3 {
         S3 { endpoint, _server: server }
     }
 
-    fn command(&self, cluster: &Cluster, line: &str) -> Command {
+    pub(crate) fn command(&self, cluster: &Cluster, line: &str) -> Command {
         let mut command = cluster.command(&format!("{line} s3://ledger/nightly"));
         command.env("AWS_ENDPOINT_URL", &self.endpoint).env("AWS_ACCESS_KEY_ID", "operator");
         command.env("AWS_SECRET_ACCESS_KEY", "hush-hush");

@@ -3,6 +3,7 @@
 
 mod absence;
 mod backup;
+mod backup_faults;
 mod changes;
 mod commands;
 mod degraded;
@@ -21,6 +22,7 @@ mod python;
 mod python_client;
 mod recovery;
 mod removal;
+mod restore_faults;
 mod resumption;
 mod revival;
 mod scrub;

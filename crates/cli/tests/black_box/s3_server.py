@@ -1,6 +1,9 @@
 """Serves S3 on a free port, with the bucket `ledger`. Prints its URL, and ends when its input does.
 
 Given a directory, it serves HTTPS, and leaves there the certificate to trust, as authority.pem.
+
+Two access keys are treated badly. For `slow`, each write of an index waits until someone gets /release, and
+a get of /held waits until one does. For `careless`, the conditions on writes are ignored.
 """
 
 import logging
@@ -30,7 +33,24 @@ if len(sys.argv) > 1:
     trust.load_verify_locations(authority)
 
 logging.getLogger("werkzeug").setLevel(logging.ERROR)
-application = DomainDispatcherApplication(create_backend_app)
+s3 = DomainDispatcherApplication(create_backend_app)
+held, released = threading.Event(), threading.Event()
+
+
+def application(request, respond):
+    path, signature = request["PATH_INFO"], request.get("HTTP_AUTHORIZATION", "")
+    if path in ("/held", "/release"):
+        held.wait() if path == "/held" else released.set()
+        respond("204 No Content", [])
+        return []
+    if "Credential=slow/" in signature and request["REQUEST_METHOD"] == "PUT" and "/index/" in path:
+        held.set()
+        released.wait()
+    if "Credential=careless/" in signature:
+        request.pop("HTTP_IF_NONE_MATCH", None)
+    return s3(request, respond)
+
+
 server = make_server("127.0.0.1", 0, application, threaded=True, ssl_context=identity)
 threading.Thread(target=server.serve_forever, daemon=True).start()
 url = f"{'https' if identity else 'http'}://127.0.0.1:{server.port}"

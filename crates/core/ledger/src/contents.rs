@@ -21,7 +21,7 @@ pub fn revision(summary: &[u8]) -> Revision {
     }
     let Summary { version, changed_unix_micros, resendable_until_unix_micros, .. } =
         format::decode("a group's summary", summary);
-    Revision { version, changed_unix_micros, resendable_until_unix_micros }
+    Revision { version, changed_unix_micros, resendable_until_unix_micros, ..Revision::default() }
 }
 
 /// A place in a copy that does not change. Accounts come by hash, and their keys ascending.

@@ -1,40 +1,42 @@
-//! How far a restore has got. It is kept in the cluster itself, so that the command can be run
-//! again from anywhere.
+//! How far a restore has got, and which command is carrying it out. It is kept in the cluster
+//! itself, so that the command can be run again from anywhere.
 //!
-//! It is an account, with one key that names the backup and one more for each slice that is in. It is
-//! deleted at the end.
+//! It is an account, with one key that names the backup, one more for each slice that is in, and
+//! two for its [`Claim`](crate::claim::Claim). It is deleted at the end.
 
 use crate::{Reader, list_accounts};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use quillmark_client::{Op, Page};
-use quillmark_proto::limits::OPERATIONS;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-const ACCOUNT: Bytes = Bytes::from_static(b"quillmark/unfinished-restore");
+pub(crate) const ACCOUNT: &str = "quillmark/unfinished-restore";
 /// Another version might divide a backup into other writes.
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Where the restore of one backup begins, or goes on.
 pub struct Bookmark {
-    /// Its first key, and the beginning of all the others.
-    name: String,
-    keys: BTreeSet<Bytes>,
+    /// Its first key, and the beginning of those for slices.
+    pub(crate) name: Bytes,
+    pub(crate) keys: BTreeMap<Bytes, Bytes>,
+    /// That of its group, before the keys were read.
+    pub(crate) version: u64,
 }
 
 impl Bookmark {
     /// Fails unless the cluster is empty, or holds an unfinished restore of `backup`. It writes nothing.
     pub async fn find(reader: &Reader, backup: &str) -> Result<Bookmark> {
-        let (name, keys) = (format!("{backup} (by version {VERSION})"), read_keys(reader).await?);
-        match keys.first() {
-            _ if keys.contains(name.as_bytes()) => {}
+        let name = Bytes::from(format!("{backup} (by version {VERSION})"));
+        let (version, keys) = (read_version(reader).await?, read_keys(reader).await?);
+        match keys.keys().next() {
+            _ if keys.contains_key(&name) => {}
             Some(other) => bail!(
                 "the cluster holds some of backup {}. Finish that restore, or use a new cluster",
                 other.escape_ascii()
             ),
             None => ensure_empty(reader).await?,
         }
-        Ok(Bookmark { name, keys })
+        Ok(Bookmark { name, keys, version })
     }
 
     /// Whether an earlier command began this restore.
@@ -42,60 +44,59 @@ impl Bookmark {
         !self.keys.is_empty()
     }
 
-    pub(crate) async fn begin(&self, reader: &Reader) -> Result<()> {
-        execute(reader, &[Op::put(self.name.clone(), "")]).await
-    }
-
     pub(crate) fn has(&self, slice: u64) -> bool {
-        self.keys.contains(&self.key(slice))
+        self.keys.contains_key(&self.key(slice))
     }
 
-    /// It fails if another command has finished the restore.
-    pub(crate) async fn add(&self, reader: &Reader, slice: u64) -> Result<()> {
-        execute(reader, &[Op::expect(self.name.clone(), ""), Op::put(self.key(slice), "")]).await
-    }
-
-    /// Its name goes last, so that this too may be interrupted.
-    pub(crate) async fn delete(self, reader: &Reader) -> Result<()> {
-        let keys = read_keys(reader).await?.into_iter().rev();
-        let own = keys.filter(|key| key.starts_with(self.name.as_bytes()));
-        for ops in own.map(Op::delete).collect::<Vec<_>>().chunks(OPERATIONS) {
-            execute(reader, ops).await?;
-        }
-        Ok(())
-    }
-
-    fn key(&self, slice: u64) -> Bytes {
-        format!("{} {slice:016x}", self.name).into()
+    pub(crate) fn key(&self, slice: u64) -> Bytes {
+        [&self.name, format!(" {slice:016x}").as_bytes()].concat().into()
     }
 }
 
-async fn execute(reader: &Reader, ops: &[Op]) -> Result<()> {
-    reader.execute(ACCOUNT, ops).await.map(drop).context("cannot record the restore's progress")
+/// It rises whenever a restore begins or ends.
+pub(crate) async fn read_version(reader: &Reader) -> Result<u64> {
+    let read = reader.execute(ACCOUNT.into(), &[Op::get("barrier")]).await;
+    Ok(read.context("cannot look for an unfinished restore")?.version)
 }
 
-async fn read_keys(reader: &Reader) -> Result<BTreeSet<Bytes>> {
-    let (mut keys, mut next) = (BTreeSet::new(), Some(Bytes::new()));
+pub(crate) async fn read_keys(reader: &Reader) -> Result<BTreeMap<Bytes, Bytes>> {
+    let (mut keys, mut next) = (BTreeMap::new(), Some(Bytes::new()));
     while let Some(start) = next {
-        let read = reader.execute(ACCOUNT, &[Op::scan(start, "", 0)]).await;
+        let read = reader.execute(ACCOUNT.into(), &[Op::scan(start, "", 0)]).await;
         let mut results = read.context("cannot look for an unfinished restore")?.results;
         let page = Page::from(results.pop().context("a scan had no result")?);
-        keys.extend(page.entries.into_iter().map(|entry| entry.key));
+        keys.extend(page.entries.into_iter().map(|entry| (entry.key, entry.value)));
         next = page.next;
     }
     Ok(keys)
 }
 
-async fn ensure_empty(reader: &Reader) -> Result<()> {
+/// Any account but the bookmark.
+pub(crate) async fn other_account(reader: &Reader) -> Result<Option<Bytes>> {
     let mut next = Some(0);
     while let Some(first_hash) = next {
         let accounts;
         (accounts, next) = list_accounts(reader, first_hash, 1).await?;
-        ensure!(
-            accounts.is_empty(),
-            "the cluster is not empty: it has the account `{}`. Restore into a new cluster",
-            accounts[0].escape_ascii()
-        );
+        if let Some(account) = accounts.into_iter().find(|account| account != ACCOUNT) {
+            return Ok(Some(account));
+        }
     }
+    Ok(None)
+}
+
+pub(crate) async fn ensure_empty(reader: &Reader) -> Result<()> {
+    let Some(account) = other_account(reader).await? else { return Ok(()) };
+    bail!(
+        "the cluster is not empty: it has the account `{}`. Restore into a new cluster",
+        account.escape_ascii()
+    )
+}
+
+pub(crate) async fn ensure_no_restore(reader: &Reader) -> Result<()> {
+    ensure!(
+        read_keys(reader).await?.is_empty(),
+        "the cluster is being restored, as its account `{ACCOUNT}` shows, so it holds only part of \
+         the ledger. Finish that restore first"
+    );
     Ok(())
 }

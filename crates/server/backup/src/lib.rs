@@ -7,21 +7,27 @@
 //!
 //! ```text
 //! listing, export, save -> walk -> reader (barriers) -> any replica's server -> pack -> repository
-//! bookmark <- restore <- verify <- repository
+//! save -> series -> repository
+//! bookmark <- claim <- restore <- verify <- repository
 //! ```
 //!
 //! `archive.proto` describes the calls and the format.
 
 mod block;
 mod bookmark;
+mod claim;
+mod contents;
+mod copies;
 mod export;
 mod listing;
 mod local;
 mod pack;
+mod patience;
 mod reader;
 mod repository;
 mod restore;
 mod save;
+mod series;
 mod server;
 mod tally;
 mod verify;

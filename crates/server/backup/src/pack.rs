@@ -2,7 +2,7 @@
 //!
 //! A node does this with its own blocks if it can reach the repository, and the command otherwise.
 
-use crate::{Pieces, Repository, repository::new_part_name};
+use crate::{Pieces, Repository, patience::Patience, repository::new_part_name};
 use futures::{StreamExt, stream};
 use quillmark_proto::{Block, Extent, Piece, piece::Kind};
 use std::mem;
@@ -13,9 +13,15 @@ use xxhash_rust::xxh3::xxh3_64;
 const PART_BYTES: u64 = 8 << 20;
 
 /// Replaces each block by its extent, and passes nothing on before the blocks up to it are durable.
-pub(crate) fn pack(pieces: Pieces, repository: Repository, backup: String) -> Pieces {
-    let parts = stream::unfold((pieces.fuse(), repository, backup), async |mut state| {
-        let (pieces, repository, backup) = &mut state;
+/// With `patience`, it fails if a part takes too long.
+pub(crate) fn pack(
+    pieces: Pieces,
+    repository: Repository,
+    backup: String,
+    patience: Option<Patience>,
+) -> Pieces {
+    let parts = stream::unfold((pieces.fuse(), repository, backup, patience), async |mut state| {
+        let (pieces, repository, backup, patience) = &mut state;
         let (mut held, mut bytes) = (Vec::new(), 0);
         while let Some(piece) = pieces.next().await {
             if let Ok(Piece { kind: Some(Kind::Block(block)) }) = &piece {
@@ -28,7 +34,7 @@ pub(crate) fn pack(pieces: Pieces, repository: Repository, backup: String) -> Pi
             }
         }
         if bytes > 0
-            && let Err(error) = store(&mut held, bytes, repository, backup).await
+            && let Err(error) = store(&mut held, bytes, repository, backup, patience.as_ref()).await
         {
             held = vec![Err(Status::failed_precondition(format!("{error:#}")))];
         }
@@ -42,6 +48,7 @@ async fn store(
     part_bytes: u64,
     repository: &Repository,
     backup: &str,
+    patience: Option<&Patience>,
 ) -> anyhow::Result<()> {
     let (part, mut blocks, mut offset) = (new_part_name(backup), Vec::new(), 0);
     for piece in pieces.iter_mut().flatten() {
@@ -53,5 +60,10 @@ async fn store(
         offset += length;
         blocks.push(data);
     }
-    repository.put_part(&part, blocks).await
+    let repository = repository.clone();
+    let put = async move { repository.put_part(&part, blocks).await };
+    match patience {
+        Some(patience) => patience.wait_for(put).await,
+        None => put.await,
+    }
 }

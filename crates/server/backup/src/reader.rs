@@ -24,7 +24,7 @@ const AVOIDANCE: Duration = Duration::from_secs(10);
 /// A connection to a cluster, for listing, export, backup and restore.
 pub struct Reader {
     pub(crate) client: Client,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     /// For each group, a number whose bytes name an account there.
     probes: Vec<u32>,
     failures: Mutex<BTreeMap<u32, Instant>>,

@@ -4,7 +4,7 @@ use crate::{FORMAT, local};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
+    Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
     local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use prost::Message;
@@ -86,34 +86,70 @@ impl Repository {
         let folders = listing.with_context(|| format!("cannot list {}", self.location))?;
         let names = folders.common_prefixes.iter().map(Path::to_string);
         let mut ids: Vec<_> = names.filter(|name| serial_of(name).is_some()).collect();
-        ids.sort_by_key(|id| serial_of(id));
+        ids.sort_by(|a, b| place_of(a).cmp(&place_of(b)));
         Ok(ids)
     }
 
     pub(crate) async fn put_part(&self, name: &str, blocks: Vec<Bytes>) -> Result<()> {
         let Some(root) = directory(&self.location) else {
-            return self.put(name, blocks.into_iter().collect()).await;
+            let written = self.store.put(&name.into(), blocks.into_iter().collect()).await;
+            return written
+                .map(drop)
+                .with_context(|| format!("cannot write {}", self.path_of(name)));
         };
-        // The name comes in part from the caller, so it must not lead out of the directory.
-        let path = LocalFileSystem::new_with_prefix(root)?.path_to_filesystem(&name.into())?;
-        let written = spawn_blocking(move || local::write_gently(&path, &blocks)).await?;
+        let (root, part) = (root.to_owned(), Path::from(name));
+        let write = move || {
+            // The name comes in part from the caller, so it must not lead out of the directory.
+            let path = LocalFileSystem::new_with_prefix(root)?.path_to_filesystem(&part)?;
+            anyhow::Ok(local::write_gently(&path, &blocks)?)
+        };
+        let written = spawn_blocking(write).await?;
         written.with_context(|| format!("cannot write {}", self.path_of(name)))
     }
 
-    async fn put(&self, name: &str, contents: PutPayload) -> Result<()> {
-        let written = self.store.put(&name.into(), contents).await;
-        written.map(drop).with_context(|| format!("cannot write {}", self.path_of(name)))
-    }
-
-    /// Stores a message with a checksum, and returns that.
-    pub(crate) async fn write(&self, name: &str, message: &impl Message) -> Result<u64> {
+    /// Stores a message with a checksum, unless the file exists, so that no command changes what
+    /// another relies on. Returns the checksum of whichever was first.
+    pub(crate) async fn write_once<M: Message + Default>(
+        &self,
+        name: &str,
+        message: &M,
+    ) -> Result<u64> {
         let mut bytes = [MAGIC, &[FORMAT], &message.encode_to_vec()].concat();
         let checksum = xxh3_64(&bytes);
         bytes.extend(checksum.to_le_bytes());
-        self.put(name, bytes.into()).await.map(|()| checksum)
+        if self.put_new(name, bytes).await? {
+            return Ok(checksum);
+        }
+        let first = self.read::<M>(name).await?;
+        Ok(first.with_context(|| format!("{} is missing", self.path_of(name)))?.1)
     }
 
-    /// The reverse, or `None` if there is no such file.
+    /// Tries that on an empty file, since some stores ignore the condition.
+    pub(crate) async fn refuses_to_overwrite(&self, name: &str) -> Result<bool> {
+        self.put_new(name, Vec::new()).await?;
+        Ok(!self.put_new(name, Vec::new()).await?)
+    }
+
+    /// False if the file exists.
+    async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
+        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            written => written.map(|_| true).with_context(|| {
+                let means = directory(&self.location).map_or("conditional write", |_| "hard link");
+                format!("cannot write {}, which takes a {means}", self.path_of(name))
+            }),
+        }
+    }
+
+    /// Makes durable the names in a folder and those that lead to it, whichever command made them.
+    pub(crate) async fn sync(&self, folder: &str) -> Result<()> {
+        let Some(root) = directory(&self.location) else { return Ok(()) };
+        let path = std::path::Path::new(root).join(folder);
+        let synced = spawn_blocking(move || local::sync_path(&path)).await?;
+        synced.with_context(|| format!("cannot sync {}", self.path_of(folder)))
+    }
+
+    /// Reads a message and its checksum, or `None` if there is no such file.
     pub(crate) async fn read<M: Message + Default>(&self, name: &str) -> Result<Option<(M, u64)>> {
         let bytes = match async { self.store.get(&name.into()).await?.bytes().await }.await {
             Err(Error::NotFound { .. }) => return Ok(None),
@@ -190,6 +226,11 @@ fn bucket(address: &str, settings: &BTreeMap<String, String>) -> Result<impl Obj
 pub(crate) fn id_after(latest: Option<&String>) -> String {
     let serial = latest.and_then(|id| serial_of(id)).unwrap_or(0) + 1;
     format!("{serial:06}-{:08x}", rand::random::<u32>())
+}
+
+/// What the series is ordered by.
+pub(crate) fn place_of(id: &str) -> (Option<u64>, &str) {
+    (serial_of(id), id)
 }
 
 fn serial_of(id: &str) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! Loading a backup, by ordinary writes. So the cluster may have any number of nodes and groups,
 //! and paces the work as it would any other.
 
-use crate::{Bookmark, Reader, Tally, Verified, block::Record};
+use crate::{Reader, Tally, Verified, block::Record, claim::Claim, contents::Contents};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use quillmark_client::{Error, Op};
@@ -39,31 +39,62 @@ impl Restored {
     }
 }
 
-/// Writes all of the backup that the cluster lacks.
+/// Writes all of the backup that the cluster lacks. If this succeeds, the cluster has been read and
+/// found to hold just the backup's keys, and no command that came before can write to it any more.
 pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Result<Restored> {
-    let Verified { ref backup, resendable_until_unix_micros } = *verified;
-    // Verifying takes long, and another command may have finished the restore meanwhile.
-    let bookmark = Bookmark::find(reader, &backup.id).await?;
-    bookmark.begin(reader).await?;
+    let Verified { ref backup, resendable_until_unix_micros, .. } = *verified;
+    let claim = Claim::take(reader, &backup.id).await?;
+    match load(reader, &claim, verified, tally).await {
+        Ok(()) => Ok(Restored { resendable_until_unix_micros }),
+        Err(_) if claim.is_lost().await => {
+            bail!("another command has taken this restore over, so this one has stopped")
+        }
+        Err(error) if error.is::<Disturbed>() => Err(error),
+        Err(error) => {
+            Err(error.context("the restore is unfinished; the same command goes on from there"))
+        }
+    }
+}
+
+/// The cluster holds what no restore has put there.
+#[derive(Debug, thiserror::Error)]
+#[error("something else has written to it, so start again with a new cluster")]
+struct Disturbed;
+
+async fn load(
+    reader: &Reader,
+    claim: &Claim<'_>,
+    verified: &Verified,
+    tally: &Tally,
+) -> Result<()> {
+    let Verified { backup, contents, .. } = verified;
     let mut slices = backup.slices.clone();
-    slices.retain(|&(first_hash, _)| !bookmark.has(first_hash));
+    slices.retain(|&(first_hash, _)| !claim.bookmark.has(first_hash));
     tally.update(|counts| counts.slices = slices.len() as u64);
     // Neighbouring slices mostly have one leader.
     slices.shuffle(&mut rand::rng());
     let at_once = (reader.client.map().nodes().len() * SLICES_PER_NODE).min(MAX_SLICES_AT_ONCE);
     let load = async |slice @ (first_hash, _)| {
-        backup.read_slice(slice, tally, async |records| write(reader, records).await).await?;
-        bookmark.add(reader, first_hash).await
+        backup
+            .read_slice(slice, tally, async |records| write(reader, claim, records).await)
+            .await?;
+        claim.add(first_hash).await
     };
     stream::iter(slices).map(Ok).try_for_each_concurrent(at_once, load).await?;
-    bookmark.delete(reader).await?;
-    Ok(Restored { resendable_until_unix_micros })
+    claim.outlast_strays().await?;
+    let found = Contents::of_cluster(reader).await?;
+    if found != *contents {
+        let (found, saved) = (found.keys, contents.keys);
+        let how = format!("the cluster's {found} keys are not the backup's {saved}");
+        return Err(Disturbed).context(how);
+    }
+    claim.release().await
 }
 
-async fn write(reader: &Reader, records: Vec<Record>) -> Result<()> {
+async fn write(reader: &Reader, claim: &Claim<'_>, records: Vec<Record>) -> Result<()> {
     let send = async |records: Vec<Record>, bytes: usize| {
         let account = &records[0].account;
-        let written = write_once(reader, &records).await;
+        let written = write_once(reader, claim, &records).await;
         written
             .map(|()| bytes)
             .with_context(|| format!("cannot write `{}`", account.escape_ascii()))
@@ -91,17 +122,18 @@ async fn write(reader: &Reader, records: Vec<Record>) -> Result<()> {
 }
 
 /// Writes keys of one account, unless any is there already. A backup is always divided into the
-/// same writes, so a late copy of one, or a command that was only paused, overwrites nothing.
-async fn write_once(reader: &Reader, records: &[Record]) -> Result<()> {
-    let Record { account, value, .. } = &records[0];
+/// same writes, so if one is there, all must be.
+async fn write_once(reader: &Reader, claim: &Claim<'_>, records: &[Record]) -> Result<()> {
+    let account = &records[0].account;
     let guards = records.iter().map(|it| Op::expect_missing(it.key.clone()));
     let puts = records.iter().map(|it| Op::put(it.key.clone(), it.value.clone()));
-    let ops: Vec<Op> = guards.chain(puts).collect();
-    match reader.execute(account.clone(), &ops).await {
-        Err(Error::Aborted { op: 0, current, .. }) if current.as_ref() == Some(value) => Ok(()),
-        Err(Error::Aborted { .. }) => {
-            bail!("something else has written to it, so start again with a new cluster")
-        }
-        written => Ok(written.map(drop)?),
+    match claim.write(account, &guards.chain(puts).collect::<Vec<_>>()).await? {
+        Err(Error::Aborted { .. }) => {}
+        written => return Ok(written?),
+    }
+    let all = records.iter().map(|it| Op::expect(it.key.clone(), it.value.clone()));
+    match reader.execute(account.clone(), &all.collect::<Vec<_>>()).await {
+        Err(Error::Aborted { .. }) => bail!(Disturbed),
+        found => Ok(found.map(drop)?),
     }
 }

@@ -1,13 +1,15 @@
 //! Making a backup: a plan, then each slice's parts and index, and last the manifest.
 
 use crate::{
-    Reader, Repository, Tally,
-    repository::{id_after, index_name, manifest_name, plan_name},
+    Reader, Repository, Tally, bookmark,
+    repository::{index_name, manifest_name, plan_name},
+    series::{self, Place},
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use prost::Message;
 use quillmark_proto::{
     BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, HashRange, ReadGroupsRequest,
     piece::Kind, unix_micros,
@@ -20,6 +22,7 @@ const USUAL_SLICES: u64 = 256;
 const MAX_SLICE_GROUPS: u64 = 1024;
 /// So that a node reads for one slice while it uploads for another.
 const SLICES_PER_NODE: usize = 3;
+const CHECKS_AT_ONCE: usize = 16;
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What to make of the backups that a repository already has.
@@ -40,46 +43,34 @@ pub async fn back_up(
     mode: Mode,
     tally: &Tally,
 ) -> Result<String> {
-    let (cluster, mut earlier) = (announce(reader, repository).await?, repository.backups().await?);
-    let (id, plan, plan_checksum) = match mode {
-        Mode::Resume => {
-            let id = earlier.pop().context("there is no backup to resume")?;
-            let plan = repository.read::<BackupPlan>(&plan_name(&id)).await?;
-            let (plan, checksum) = plan.with_context(|| format!("backup {id} has no plan"))?;
-            ensure!(plan.cluster == cluster, "backup {id} is of another cluster");
-            ensure!(!is_complete(repository, &id).await, "backup {id} is complete already");
-            (id, plan, checksum)
-        }
-        Mode::Incremental | Mode::Full => {
-            let (id, plan) = (id_after(earlier.last()), plan(reader, cluster, mode));
-            let checksum = repository.write(&plan_name(&id), &plan).await?;
-            (id, plan, checksum)
-        }
+    let cluster = announce(reader, repository).await?;
+    // In this order, since a restore makes its bookmark before it writes any account.
+    let was_empty = bookmark::other_account(reader).await?.is_none();
+    bookmark::ensure_no_restore(reader).await?;
+    ensure!(
+        !was_empty || !series::is_of_another(repository, &cluster).await?,
+        "this cluster is empty, and the backups at {} are of another. A backup of it would hide \
+         them from `restore`, so restore first, or back up to another location",
+        repository.path_of("")
+    );
+    let place = &match mode {
+        Mode::Resume => Place::resume(repository, &cluster).await?,
+        _ => Place::begin(repository, plan(reader, cluster, mode)).await?,
     };
-    let mut bases = Vec::new();
-    for base in earlier.into_iter().rev().filter(|_| !plan.full) {
-        let is_last = is_complete(repository, &base).await;
-        bases.push(base);
-        if is_last {
-            break;
-        }
-    }
-    tally.update(|counts| counts.slices = plan.slices.len() as u64);
-    let saver = Saver { reader, repository, id: &id, bases, mode, tally };
-    let index_checksums = saver.save_all(&plan.slices).await?;
-    let manifest = BackupManifest { plan_checksum, index_checksums };
-    repository.write(&manifest_name(&id), &manifest).await?;
-    Ok(id)
+    tally.update(|counts| counts.slices = place.plan.slices.len() as u64);
+    let saver = Saver { reader, repository, place, mode, was_empty, tally };
+    let index_checksums = saver.save_all(&place.plan.slices).await?;
+    bookmark::ensure_no_restore(reader).await?;
+    let finished = saver.finish(index_checksums).await;
+    finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
+    Ok(place.id.clone())
 }
 
 fn plan(reader: &Reader, cluster: Bytes, mode: Mode) -> BackupPlan {
     let size = reader.groups().div_ceil(USUAL_SLICES).min(MAX_SLICE_GROUPS);
     let slices = (0..).map_while(|slice| reader.first_hash(slice * size)).collect();
-    BackupPlan { cluster, began_unix_micros: unix_micros(), slices, full: mode == Mode::Full }
-}
-
-async fn is_complete(repository: &Repository, id: &str) -> bool {
-    matches!(repository.read::<BackupManifest>(&manifest_name(id)).await, Ok(Some(_)))
+    let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
+    BackupPlan { cluster, began_unix_micros, slices, full, floor: String::new() }
 }
 
 /// Tells the first node that answers, and returns the cluster's id.
@@ -103,10 +94,10 @@ async fn announce(reader: &Reader, repository: &Repository) -> Result<Bytes> {
 struct Saver<'a> {
     reader: &'a Reader,
     repository: &'a Repository,
-    id: &'a str,
-    /// The backups that this one may refer to, newest first.
-    bases: Vec<String>,
+    place: &'a Place,
     mode: Mode,
+    /// Whether the cluster had no account at first, so that a restore could begin at any moment.
+    was_empty: bool,
     tally: &'a Tally,
 }
 
@@ -129,14 +120,45 @@ impl Saver<'_> {
         Ok(saved.into_values().collect())
     }
 
+    /// Writes the manifest, if all that it vouches for is still there. A backup takes hours, in which
+    /// a mount may go away, or folders be deleted.
+    async fn finish(&self, index_checksums: Vec<u64>) -> Result<()> {
+        let Saver { repository, place: Place { id, plan, plan_checksum, .. }, .. } = *self;
+        let check = async |(&first_hash, &checksum)| {
+            let index: BackupIndex = self.read_back(&index_name(id, first_hash), checksum).await?;
+            let extents = index.ranges.iter().flat_map(|range| &range.extents);
+            for (part, extent) in extents.map(|it| (&it.part, it)).collect::<BTreeMap<_, _>>() {
+                ensure!(self.place.may_refer_to(extent), "{part} is from before a full backup");
+                repository.check_part(extent).await?;
+            }
+            Ok(())
+        };
+        let slices = stream::iter(plan.slices.iter().zip(&index_checksums));
+        slices.map(Ok).try_for_each_concurrent(CHECKS_AT_ONCE, check).await?;
+        repository.sync(&format!("{id}/index")).await?;
+        let manifest = BackupManifest { plan_checksum: *plan_checksum, index_checksums };
+        let checksum = repository.write_once(&manifest_name(id), &manifest).await?;
+        repository.sync(id).await?;
+        let written: BackupManifest = self.read_back(&manifest_name(id), checksum).await?;
+        ensure!(written == manifest, "another command has given it another manifest");
+        self.read_back::<BackupPlan>(&plan_name(id), *plan_checksum).await.map(drop)
+    }
+
+    async fn read_back<M: Message + Default>(&self, name: &str, checksum: u64) -> Result<M> {
+        let (found, path) = (self.repository.read(name).await?, self.repository.path_of(name));
+        let (message, found) = found.with_context(|| format!("{path} is missing"))?;
+        ensure!(found == checksum, "{path} has been replaced");
+        Ok(message)
+    }
+
     async fn save_slice(&self, groups: Range<u64>) -> Result<u64> {
         let Saver { reader, repository, tally, .. } = *self;
         let first_of = |group| reader.first_hash(group).expect("the group exists");
         let hashes_of =
             |group| (first_of(group), reader.first_hash(group + 1).map_or(u64::MAX, |it| it - 1));
-        let name = index_name(self.id, first_of(groups.start));
+        let name = index_name(&self.place.id, first_of(groups.start));
         if self.mode == Mode::Resume
-            && let Ok(Some((_, checksum))) = repository.read::<BackupIndex>(&name).await
+            && let Some((_, checksum)) = repository.read::<BackupIndex>(&name).await?
         {
             return Ok(checksum);
         }
@@ -145,7 +167,7 @@ impl Saver<'_> {
         for wanted in &mut groups {
             wanted.known = known.get(&hashes_of(wanted.group)).and_then(|range| range.revision);
         }
-        let destination = Some(repository.destination(self.id));
+        let destination = Some(repository.destination(&self.place.id));
         let request = ReadGroupsRequest { groups, destination, ..<_>::default() };
         let mut walk = Walk::new(reader, request, Some(repository.clone()));
         let (mut ranges, mut extents) = (Vec::new(), Vec::new());
@@ -157,22 +179,29 @@ impl Saver<'_> {
                     let ((first, last), extents) = (hashes_of(group), mem::take(&mut extents));
                     ranges.push(HashRange { first, last, revision: Some(revision), extents });
                 }
-                Step::Piece(group, Kind::Unchanged(_)) => {
-                    ranges.push(known.remove(&hashes_of(group)).context("a node skipped a group")?);
+                Step::Piece(group, Kind::Unchanged(revision)) => {
+                    let range =
+                        known.remove(&hashes_of(group)).context("a node skipped a group")?;
+                    ranges.push(HashRange { revision: Some(revision), ..range });
                     tally.update(|counts| counts.unchanged_groups += 1);
                 }
                 Step::Piece(_, Kind::Block(_)) => unreachable!("the walk stores every block"),
                 Step::Restart(_) => extents.clear(),
             }
         }
-        repository.write(&name, &BackupIndex { ranges }).await
+        ensure!(
+            !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),
+            "the cluster was empty a moment ago, so a restore may be filling it. Back up again"
+        );
+        repository.write_once(&name, &BackupIndex { ranges }).await
     }
 
-    /// What the latest earlier index of a slice holds, but for what has lost a part since.
+    /// What the latest earlier index of a slice holds, but for what has lost a part, or may soon.
     async fn reusable(&self, first_hash: u64) -> BTreeMap<(u64, u64), HashRange> {
-        for base in &self.bases {
+        for base in &self.place.bases {
             let index = self.repository.read(&index_name(base, first_hash)).await;
             let Ok(Some((BackupIndex { mut ranges }, _))) = index else { continue };
+            ranges.retain(|range| range.extents.iter().all(|it| self.place.may_refer_to(it)));
             let mut is_present = BTreeMap::new();
             for extent in ranges.iter().flat_map(|range| &range.extents) {
                 if !is_present.contains_key(&extent.part) {

@@ -1,18 +1,20 @@
 //! The node's side: sending its copies, and listing accounts for a caller.
 
 use crate::{
-    Pieces, Reader, Repository, block::BlockBuilder, list_accounts, pack::pack,
+    Pieces, Reader, Repository,
+    copies::{Call, send_group},
+    list_accounts,
+    pack::pack,
+    patience::Patience,
     repository::plan_name,
 };
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Options};
-use quillmark_ledger::{Cursor, Scanner, revision};
 use quillmark_proto::{
-    BackupDestination, BackupPlan, Block, ListAccountsReply, ListAccountsRequest, Piece,
-    ReadGroupsRequest, WantedGroup, piece::Kind,
+    BackupDestination, BackupPlan, ListAccountsReply, ListAccountsRequest, Piece, ReadGroupsRequest,
 };
-use std::{cell::Cell, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::{
     runtime::Handle,
     sync::{OnceCell, Semaphore, mpsc},
@@ -31,9 +33,6 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// For each answer that a listing needs. It leaves time to try another replica.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
-/// What a seek in the store counts as, in pacing.
-const SEEK_BYTES: usize = 1 << 10;
-const NAMES_PER_BLOCK: usize = 128;
 const DEFAULT_PAGE_ACCOUNTS: u32 = 1_000;
 /// With the longest names, a reply is still under 1 MiB.
 const MAX_PAGE_ACCOUNTS: u32 = 3_000;
@@ -49,10 +48,13 @@ pub trait Source: Send + Sync + 'static {
     /// Whether the replica that owns `copy` is still in the map. A removed one must not serve.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;
 
+    /// Differs for each copy of a group that this node has had.
+    fn id(copy: &Self::Copy) -> u64;
+
     /// The ledger's summary.
     fn summary(copy: &Self::Copy) -> &[u8];
 
-    /// A [`Scanner`] of `copy`. May block.
+    /// A [`Scanner`](quillmark_ledger::Scanner) of `copy`. May block.
     fn scan(
         copy: &Self::Copy,
         start: &[u8],
@@ -70,6 +72,9 @@ pub trait Source: Send + Sync + 'static {
 /// Answers the calls, on a runtime whose threads may block.
 pub struct Server {
     runtime: Handle,
+    /// A random number.
+    process: u64,
+    patience: Patience,
     reads: Arc<Semaphore>,
     packers: Arc<Semaphore>,
     listings: Arc<Semaphore>,
@@ -82,7 +87,8 @@ impl Server {
     pub fn new(runtime: Handle) -> Server {
         let [reads, packers, listings] =
             [MAX_READS, MAX_PACKERS, MAX_LISTINGS].map(|count| Arc::new(Semaphore::new(count)));
-        Server { runtime, reads, packers, listings, reader: Arc::default() }
+        let (process, patience) = (rand::random(), Patience::new());
+        Server { runtime, process, patience, reads, packers, listings, reader: Arc::default() }
     }
 
     /// `Archive.ReadGroups`.
@@ -93,11 +99,11 @@ impl Server {
     ) -> Result<Pieces, Status> {
         let room = self.reads.clone().try_acquire_owned().map_err(|_| busy())?;
         let ReadGroupsRequest { groups, first_hash, names_only, destination } = request;
-        let groups = stream::iter(groups)
-            .then(move |it| send_group(source.clone(), it, first_hash, names_only));
+        let call = Call { process: self.process, first_hash, names_only };
+        let groups = stream::iter(groups).then(move |it| send_group(source.clone(), it, call));
         let mut pieces = groups.try_flatten().boxed();
         if let Some(destination) = destination {
-            let packed = store_at(destination, pieces, self.packers.clone());
+            let packed = store_at(destination, pieces, self.packers.clone(), self.patience.clone());
             pieces = stream::once(packed).try_flatten().boxed();
         }
         let (sender, receiver) = mpsc::channel(2);
@@ -158,81 +164,19 @@ async fn store_at(
     destination: BackupDestination,
     pieces: Pieces,
     packers: Arc<Semaphore>,
+    patience: Patience,
 ) -> Result<Pieces, Status> {
-    let room = packers.acquire_owned().await;
-    let open = async {
+    let (room, backup) = (packers.acquire_owned().await, destination.backup.clone());
+    let open = async move {
         let repository = block_in_place(|| Repository::at(&destination))?;
         let plan = repository.read::<BackupPlan>(&plan_name(&destination.backup)).await?;
         plan.map(|_| repository).context("it does not see the same directory")
     };
+    let repository = patience.wait_for(open).await;
     let repository =
-        open.await.map_err(|error| Status::failed_precondition(format!("{error:#}")))?;
-    let packed = pack(pieces, repository, destination.backup).inspect(move |_| {
+        repository.map_err(|error| Status::failed_precondition(format!("{error:#}")))?;
+    let packed = pack(pieces, repository, backup, Some(patience)).inspect(move |_| {
         let _held_until_the_call_ends = &room;
     });
     Ok(packed.boxed())
-}
-
-async fn send_group<S: Source>(
-    source: Arc<S>,
-    WantedGroup { group, min_version, known }: WantedGroup,
-    first_hash: u64,
-    names_only: bool,
-) -> Result<Pieces, Status> {
-    let absent = move || Status::unavailable(format!("it has no replica of group {group}"));
-    let piece = |kind| Piece { kind: Some(kind) };
-    source.pace(SEEK_BYTES).await;
-    let copy = block_in_place(|| source.freeze(group));
-    let copy = copy.filter(|copy| source.may_serve(group, copy)).ok_or_else(absent)?;
-    let revision = revision(S::summary(&copy));
-    if revision.version < min_version {
-        return Err(Status::unavailable(format!("its replica of group {group} is behind")));
-    }
-    if known == Some(revision) {
-        return Ok(stream::iter([Ok(piece(Kind::Unchanged(revision)))]).boxed());
-    }
-    let blocks =
-        stream::try_unfold((source, copy, Cursor::at(first_hash)), move |mut state| async move {
-            let (source, copy, cursor) = &mut state;
-            if cursor.is_at_end() {
-                return Ok(None);
-            }
-            let (block, cost) = block_in_place(|| next_block::<S>(cursor, copy, names_only))
-                .map_err(|it| {
-                    Status::unavailable(format!("its copy of group {group} cannot be read: {it}"))
-                })?;
-            source.pace(cost).await;
-            if !source.may_serve(group, copy) {
-                return Err(absent());
-            }
-            Ok(Some((Piece { kind: block.map(Kind::Block) }, state)))
-        });
-    Ok(blocks.chain(stream::iter([Ok(piece(Kind::End(revision)))])).boxed())
-}
-
-/// The block, and what reading it counts as.
-fn next_block<S: Source>(
-    cursor: &mut Cursor,
-    copy: &S::Copy,
-    names_only: bool,
-) -> io::Result<(Option<Block>, usize)> {
-    let failure = Cell::new(None);
-    let scan: Scanner<'_> = &|start, end, visit| {
-        if let Err(error) = S::scan(copy, start, end, visit) {
-            failure.set(Some(error));
-        }
-    };
-    let (mut block, mut seeks) = (BlockBuilder::default(), 0);
-    if names_only {
-        while seeks < NAMES_PER_BLOCK
-            && let Some(account) = cursor.skip_account(scan)
-        {
-            block.add(&account, &[], &[]);
-            seeks += 1;
-        }
-    } else {
-        cursor.visit(scan, |account, key, value| block.add(account, key, value));
-    }
-    let cost = block.bytes() + seeks * SEEK_BYTES;
-    failure.take().map_or(Ok((block.finish(), cost)), Err)
 }

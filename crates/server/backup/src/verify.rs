@@ -3,6 +3,8 @@
 use crate::{
     Repository, Tally,
     block::{self, Record},
+    bookmark::ACCOUNT,
+    contents::Contents,
     repository::{index_name, manifest_name, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -26,6 +28,7 @@ pub struct Backup {
 /// A backup of which every byte has been read and found right.
 pub struct Verified {
     pub(crate) backup: Backup,
+    pub(crate) contents: Contents,
     pub(crate) resendable_until_unix_micros: u64,
 }
 
@@ -62,10 +65,25 @@ impl Backup {
     /// Reads all of it, including what it shares with earlier backups.
     pub async fn verify(self, tally: &Tally) -> Result<Verified> {
         tally.update(|counts| counts.slices = self.slices.len() as u64);
-        let slices = stream::iter(&self.slices);
-        let reads = slices.map(|&slice| self.read_slice(slice, tally, async |_| Ok(())));
-        let latest = reads.buffer_unordered(SLICES_AT_ONCE).try_fold(0, async |a, b| Ok(b.max(a)));
-        Ok(Verified { resendable_until_unix_micros: latest.await?, backup: self })
+        let read = async |slice| {
+            let mut contents = Contents::default();
+            let take = async |records: Vec<Record>| {
+                ensure!(
+                    records.iter().all(|record| record.account != ACCOUNT),
+                    "backup {} was made during a restore, as its account `{ACCOUNT}` shows, so it \
+                     holds only part of the ledger. Name an earlier one with --id",
+                    self.id
+                );
+                records.iter().for_each(|record| contents.add(record));
+                Ok(())
+            };
+            let resendable_until = self.read_slice(slice, tally, take).await?;
+            anyhow::Ok((contents, resendable_until))
+        };
+        let reads = stream::iter(self.slices.clone()).map(read).buffer_unordered(SLICES_AT_ONCE);
+        let sum = async |a: (Contents, u64), b: (Contents, u64)| Ok((a.0.and(b.0), a.1.max(b.1)));
+        let (contents, resendable_until_unix_micros) = reads.try_fold(<_>::default(), sum).await?;
+        Ok(Verified { contents, resendable_until_unix_micros, backup: self })
     }
 
     /// Checks each block of a slice, and passes its records to `take`. Returns the latest time at

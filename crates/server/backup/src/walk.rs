@@ -5,11 +5,15 @@ use anyhow::{Result, bail};
 use futures::{StreamExt, future::join_all};
 use quillmark_proto::{ReadGroupsRequest, WantedGroup, piece::Kind};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Instant,
 };
 use tonic::{Code, Status};
+
+/// How often a group may be begun anew after an attempt that got somewhere. Without a bound, a bad
+/// block in the middle of every copy would be tried for ever.
+const MAX_SETBACKS: u32 = 8;
 
 /// What comes next in a walk.
 pub(crate) enum Step {
@@ -28,7 +32,31 @@ pub(crate) struct Walk<'a> {
     /// The groups that have not ended, each with the node that was asked for it.
     groups: VecDeque<(WantedGroup, u32)>,
     calls: BTreeMap<u32, Pieces>,
-    failing_since: Option<Instant>,
+    /// The parts that have been found in the repository.
+    parts: BTreeSet<String>,
+    /// The nodes that were asked to store their own blocks.
+    direct: BTreeSet<u32>,
+    trouble: Trouble,
+}
+
+/// How the group under way has fared.
+#[derive(Default)]
+struct Trouble {
+    /// The first failure since an attempt last got somewhere.
+    since: Option<Instant>,
+    /// Whether the present attempt has.
+    has_advanced: bool,
+    setbacks: u32,
+}
+
+impl Trouble {
+    /// Notes a failure, and returns since when there has been nothing else.
+    fn note_failure(&mut self) -> Instant {
+        if mem::take(&mut self.has_advanced) && self.setbacks < MAX_SETBACKS {
+            (self.since, self.setbacks) = (None, self.setbacks + 1);
+        }
+        *self.since.get_or_insert_with(Instant::now)
+    }
 }
 
 impl<'a> Walk<'a> {
@@ -38,7 +66,8 @@ impl<'a> Walk<'a> {
         repository: Option<Repository>,
     ) -> Walk<'a> {
         let groups = mem::take(&mut request.groups).into_iter().map(|group| (group, 0)).collect();
-        Walk { reader, request, repository, groups, calls: BTreeMap::new(), failing_since: None }
+        let (calls, parts, direct, trouble) = Default::default();
+        Walk { reader, request, repository, groups, calls, parts, direct, trouble }
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<Step>> {
@@ -46,12 +75,26 @@ impl<'a> Walk<'a> {
             self.call_nodes().await;
         }
         let Some(&(WantedGroup { group, .. }, node)) = self.groups.front() else { return Ok(None) };
+        let began = Instant::now();
         let piece = self.calls.get_mut(&node).expect("every group's node was called").next().await;
-        match piece.transpose().map(|piece| piece?.kind) {
+        // A node that kept the call alive for so long was at work, if only on comparing its copy.
+        self.trouble.has_advanced |= began.elapsed() > 2 * self.reader.timeout;
+        let mut kind = piece.transpose().map(|piece| piece?.kind);
+        // What a node has written to may not be the repository, as when its mount has gone.
+        if let (Ok(Some(Kind::Extent(extent))), Some(repository)) = (&kind, &self.repository)
+            && !self.parts.contains(&extent.part)
+        {
+            match repository.check_part(extent).await {
+                Ok(()) => drop(self.parts.insert(extent.part.clone())),
+                Err(error) => kind = Err(Status::failed_precondition(format!("{error:#}"))),
+            }
+        }
+        match kind {
             Ok(Some(kind)) => {
+                self.trouble.has_advanced = true;
                 if let Kind::End(_) | Kind::Unchanged(_) = kind {
                     self.groups.pop_front();
-                    self.failing_since = None;
+                    self.trouble = Trouble::default();
                 }
                 Ok(Some(Step::Piece(group, kind)))
             }
@@ -69,14 +112,15 @@ impl<'a> Walk<'a> {
             *node = self.reader.node_for(wanted.group);
             shares.entry(*node).or_default().push(*wanted);
         }
-        let Walk { reader, request, repository, .. } = &*self;
+        let is_direct = |node: &u32| !self.reader.relayed.lock().contains_key(node);
+        self.direct = shares.keys().copied().filter(is_direct).collect();
+        let Walk { reader, request, repository, direct, .. } = &*self;
         let calls = shares.into_iter().map(|(node, groups)| async move {
-            let is_direct = !reader.relayed.lock().contains_key(&node);
-            let destination = request.destination.clone().filter(|_| is_direct);
+            let destination = request.destination.clone().filter(|_| direct.contains(&node));
             let asked = ReadGroupsRequest { groups, destination, ..request.clone() };
             let pieces = reader.open(node, asked).await;
             match repository.clone().zip(request.destination.as_ref()) {
-                Some((repository, to)) => (node, pack(pieces, repository, to.backup.clone())),
+                Some((repository, to)) => (node, pack(pieces, repository, to.backup.clone(), None)),
                 None => (node, pieces),
             }
         });
@@ -90,16 +134,37 @@ impl<'a> Walk<'a> {
         match status.code() {
             Code::PermissionDenied | Code::Unimplemented => bail!("node {node} refused: {reason}"),
             Code::FailedPrecondition => {
+                // Finding that out is progress, and happens once for each node.
+                if self.direct.contains(&node) {
+                    self.trouble.since = None;
+                }
                 self.reader.relayed.lock().entry(node).or_insert_with(|| reason.into());
             }
             _ => self.reader.note_failure(node),
         }
-        if !self.reader.pause_to_retry(*self.failing_since.get_or_insert_with(Instant::now)).await {
+        if !self.reader.pause_to_retry(self.trouble.note_failure()).await {
             bail!(
                 "no replica could send group {group}; the last one tried was on node {node}: {reason}"
             );
         }
         // If the group has moved, this is redirected, and that has the client fetch the map.
         self.reader.barrier(group).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn a_fault_after_progress_within_a_group_is_given_the_full_time_but_not_for_ever() {
+        let long_ago = Instant::now() - Duration::from_secs(1);
+        let mut trouble = Trouble { since: Some(long_ago), ..Trouble::default() };
+        assert_eq!(trouble.note_failure(), long_ago);
+        for setbacks in 0..=MAX_SETBACKS {
+            (trouble.since, trouble.has_advanced) = (Some(long_ago), true);
+            assert_eq!(trouble.note_failure() > long_ago, setbacks < MAX_SETBACKS);
+        }
     }
 }

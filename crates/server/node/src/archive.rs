@@ -20,6 +20,10 @@ impl Source for Node {
         own == Some(copy.applied().replica)
     }
 
+    fn id(copy: &SnapshotReader) -> u64 {
+        copy.applied().copy.0
+    }
+
     fn summary(copy: &SnapshotReader) -> &[u8] {
         &copy.applied().summary
     }

@@ -1,11 +1,13 @@
 //! A cluster for one test, and ways to wait on it.
 
 mod browser;
+mod fsync_fault;
 mod load;
 mod probes;
 mod shell;
 
 pub(crate) use browser::Browser;
+pub(crate) use fsync_fault::FsyncFault;
 pub(crate) use load::{Filling, Load};
 pub(crate) use probes::{Move, pipeline};
 pub(crate) use shell::{Output, QUILLMARK, quillmark, run};

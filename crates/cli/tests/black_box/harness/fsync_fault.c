@@ -1,0 +1,22 @@
+// Preloaded into a process, this does $FSYNC_FAULT at each fsync of a path that has $FSYNC_PATH in it.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int fsync(int fd) {
+    static int calls;
+    char link[64], path[4096] = {0};
+    const char *fault = getenv("FSYNC_FAULT");
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FSYNC_PATH"))) {
+        if (!strcmp(fault, "print")) dprintf(1, "synced %s\n", path);
+        if (!strcmp(fault, "vanish")) unlink(path);
+        if (!strcmp(fault, "stop-once") && !__sync_fetch_and_add(&calls, 1)) raise(SIGSTOP);
+        while (!strcmp(fault, "hang")) pause();
+    }
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(fd);
+}

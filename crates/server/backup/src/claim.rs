@@ -1,0 +1,226 @@
+//! One command's right to restore, which a later command can take from it.
+//!
+//! The bookmark names its owner, and every change to it is guarded by that name. Writes to other
+//! accounts cannot be guarded so, and are bounded by a lease instead: the owner first records a
+//! time in the bookmark, and then gives its writes that time as their deadline. A command that takes
+//! over ends only once the recorded time has passed on the nodes. So however long an earlier one
+//! was paused, each of its writes is ahead of every client's in the log, or never commits.
+
+use crate::{
+    Bookmark, Reader,
+    bookmark::{ACCOUNT, ensure_empty, read_keys, read_version},
+};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
+use quillmark_client::{Committed, Error, Op};
+use quillmark_proto::{
+    Request, RequestBatch,
+    limits::{DEADLINE_AHEAD_MICROS, OPERATIONS},
+    refusal::Reason,
+    unix_micros,
+};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
+
+/// These two keys come after the bookmark's others.
+const OWNER: &str = "owner";
+const LEASE_END: &str = "writes until";
+/// What the bookmark's first key holds, until and after the cluster was found empty under a claim.
+const UNCHECKED: &str = "unchecked";
+const BEGUN: &str = "begun";
+
+const LEASE_MICROS: u64 = 10_000_000;
+/// How far behind the clock of a node may be that cannot be asked.
+const CLOCK_MARGIN_MICROS: u64 = 5_000_000;
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
+const CLAIM_ATTEMPTS: u32 = 8;
+
+pub(crate) struct Claim<'a> {
+    reader: &'a Reader,
+    /// As it was just after the claim.
+    pub(crate) bookmark: Bookmark,
+    owner: Bytes,
+    /// The deadline that this command may give its writes.
+    lease_end: Mutex<u64>,
+    /// The latest deadline of a write that may be under way with no answer awaited: one of an
+    /// earlier command, or one of this command's whose outcome is unknown.
+    strays_end: AtomicU64,
+}
+
+impl<'a> Claim<'a> {
+    /// Begins the restore of `backup` into an empty cluster, or takes it over.
+    pub(crate) async fn take(reader: &'a Reader, backup: &str) -> Result<Claim<'a>> {
+        let owner = Bytes::from(format!("{:032x}", rand::random::<u128>()));
+        let bookmark = become_owner(reader, backup, &owner).await?;
+        let stage = bookmark.keys[&bookmark.name].clone();
+        let recorded = bookmark.keys.get(LEASE_END.as_bytes());
+        let strays_end = match recorded.and_then(|it| str::from_utf8(it).ok()?.parse().ok()) {
+            Some(lease_end) => lease_end,
+            None if stage == UNCHECKED || stage == BEGUN => 0,
+            // It was begun by a version that had no leases.
+            None => unix_micros() + LEASE_MICROS,
+        };
+        let (lease_end, strays_end) = (Mutex::new(0), AtomicU64::new(strays_end));
+        let claim = Claim { reader, bookmark, owner, lease_end, strays_end };
+        if stage == UNCHECKED {
+            // A whole restore may have come between the first look and the claim.
+            if let Err(error) = ensure_empty(reader).await {
+                claim.release().await?;
+                return Err(error);
+            }
+            claim.change([Op::put(claim.bookmark.name.clone(), BEGUN)]).await?;
+        }
+        Ok(claim)
+    }
+
+    /// Runs a write of the backup's keys under the lease, until it is done or aborted.
+    pub(crate) async fn write(&self, account: &Bytes, ops: &[Op]) -> Result<Result<(), Error>> {
+        let began = Instant::now();
+        loop {
+            let deadline = self.deadline().await?;
+            let outcome = execute_by(self.reader, account.clone(), ops.to_vec(), deadline).await;
+            if outcome == Err(Error::OutcomeUnknown) {
+                self.strays_end.fetch_max(deadline, Relaxed);
+            }
+            match outcome {
+                Err(Error::Busy | Error::Expired | Error::Unavailable | Error::OutcomeUnknown)
+                    if self.reader.pause_to_retry(began).await => {}
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    /// The end of the lease, which is renewed once half of it has gone.
+    async fn deadline(&self) -> Result<u64> {
+        let mut lease_end = self.lease_end.lock().await;
+        if *lease_end < unix_micros() + LEASE_MICROS / 2 {
+            let renewed = unix_micros() + LEASE_MICROS;
+            let recorded = renewed.max(self.strays_end.load(Relaxed));
+            self.change([Op::put(LEASE_END, recorded.to_string())]).await?;
+            *lease_end = renewed;
+        }
+        Ok(*lease_end)
+    }
+
+    /// Records that all of a slice is in.
+    pub(crate) async fn add(&self, slice: u64) -> Result<()> {
+        self.change([Op::put(self.bookmark.key(slice), "")]).await
+    }
+
+    /// Waits until no leader would propose a stray write any more.
+    pub(crate) async fn outlast_strays(&self) -> Result<()> {
+        let (end, began) = (self.strays_end.load(Relaxed), Instant::now());
+        if end == 0 {
+            return Ok(());
+        }
+        // Nodes accept no deadline further ahead.
+        let longest = DEADLINE_AHEAD_MICROS + CLOCK_MARGIN_MICROS;
+        let left = end.saturating_add(CLOCK_MARGIN_MICROS).saturating_sub(unix_micros());
+        sleep(Duration::from_micros(left.min(longest))).await;
+        loop {
+            let map = self.reader.client.map();
+            let ask = async |node| {
+                let answer = timeout(CLOCK_TIMEOUT, has_passed_on(self.reader, node, end)).await;
+                (answer == Ok(Some(false))).then_some(node)
+            };
+            let answers = join_all(map.nodes().iter().map(|node| ask(node.id))).await;
+            let Some(node) = answers.into_iter().flatten().next() else { return Ok(()) };
+            ensure!(
+                began.elapsed() < Duration::from_micros(2 * longest),
+                "node {node} would still run an earlier write of this restore. Check its clock"
+            );
+            sleep(CLOCK_INTERVAL).await;
+        }
+    }
+
+    /// Whether the bookmark is known to have another owner, or none.
+    pub(crate) async fn is_lost(&self) -> bool {
+        let read = self.reader.execute(ACCOUNT.into(), &[self.guard()]).await;
+        matches!(read, Err(Error::Aborted { .. }))
+    }
+
+    /// Deletes the bookmark. The slices go first and the rest at once, so that this too may be interrupted.
+    pub(crate) async fn release(&self) -> Result<()> {
+        let last = [self.bookmark.name.clone(), OWNER.into(), LEASE_END.into()];
+        let slices = read_keys(self.reader).await?.into_keys().filter(|key| !last.contains(key));
+        for ops in slices.map(Op::delete).collect::<Vec<_>>().chunks(OPERATIONS - 1) {
+            self.change(ops.iter().cloned()).await?;
+        }
+        let ops: Vec<Op> = [self.guard()].into_iter().chain(last.map(Op::delete)).collect();
+        match self.reader.execute(ACCOUNT.into(), &ops).await {
+            // An earlier attempt has done it.
+            Ok(_) | Err(Error::Aborted { current: None, .. }) => Ok(()),
+            Err(error) => Err(error).context("cannot record the restore's end"),
+        }
+    }
+
+    async fn change(&self, ops: impl IntoIterator<Item = Op>) -> Result<()> {
+        let ops: Vec<Op> = [self.guard()].into_iter().chain(ops).collect();
+        match self.reader.execute(ACCOUNT.into(), &ops).await {
+            Err(Error::Aborted { .. }) => bail!("another command has taken this restore over"),
+            changed => changed.map(drop).context("cannot record the restore's progress"),
+        }
+    }
+
+    fn guard(&self) -> Op {
+        Op::expect(OWNER, self.owner.clone())
+    }
+}
+
+/// Returns the bookmark as it is once it names `owner`.
+async fn become_owner(reader: &Reader, backup: &str, owner: &Bytes) -> Result<Bookmark> {
+    let mut outcome = Ok(());
+    for _ in 0..CLAIM_ATTEMPTS {
+        let found = Bookmark::find(reader, backup).await?;
+        if found.keys.get(OWNER.as_bytes()) == Some(owner) {
+            return Ok(found);
+        }
+        // In this order, so that a command that is paused anywhere here makes no bookmark long after.
+        let deadline = unix_micros() + LEASE_MICROS;
+        if !found.is_resumed() && read_version(reader).await? != found.version {
+            continue;
+        }
+        let unchanged = |key: Bytes| match found.keys.get(&key) {
+            Some(value) => Op::expect(key, value.clone()),
+            None => Op::expect_missing(key),
+        };
+        let mut ops = vec![unchanged(OWNER.into()), unchanged(found.name.clone())];
+        ops.push(Op::put(OWNER, owner.clone()));
+        ops.extend((!found.is_resumed()).then(|| Op::put(found.name.clone(), UNCHECKED)));
+        outcome = execute_by(reader, ACCOUNT.into(), ops, deadline).await;
+        if let Err(Error::Invalid(_) | Error::Denied(_)) = outcome {
+            break;
+        }
+    }
+    outcome.context("cannot record the restore's beginning")?;
+    bail!("something else is writing to the cluster")
+}
+
+async fn execute_by(
+    reader: &Reader,
+    account: Bytes,
+    ops: Vec<Op>,
+    deadline_unix_micros: u64,
+) -> Result<(), Error> {
+    let request = Request { account, ops, deadline_unix_micros, ..Request::default() };
+    Committed::try_from(reader.client.request(request).await).map(drop)
+}
+
+/// Whether that node's own clock has passed the deadline, or `None` if it does not answer.
+async fn has_passed_on(reader: &Reader, node: u32, deadline_unix_micros: u64) -> Option<bool> {
+    let (account, ops) = (ACCOUNT.into(), vec![Op::get(OWNER)]);
+    let requests = vec![Request { account, ops, deadline_unix_micros, ..Request::default() }];
+    let batches = stream::iter([RequestBatch { requests }]);
+    let mut ledger = reader.client.node(node).await.ok()?.ledger();
+    let mut replies = ledger.pipeline(batches.chain(stream::pending())).await.ok()?.into_inner();
+    let reply = replies.message().await.ok()??.replies.pop()?;
+    Some(reply.refusal().is_some_and(|refusal| refusal.reason() == Reason::Expired))
+}

@@ -1,0 +1,122 @@
+//! Sending a node's copy of one group, unless the caller has its contents already.
+
+use crate::{Pieces, Source, block::BlockBuilder};
+use futures::{StreamExt, TryStreamExt, stream};
+use quillmark_ledger::{Cursor, Scanner, revision};
+use quillmark_proto::{Block, Piece, Revision, WantedGroup, piece::Kind};
+use std::{cell::Cell, io, sync::Arc};
+use tokio::task::{block_in_place, yield_now};
+use tonic::Status;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// What a seek in the store counts as, in pacing.
+const SEEK_BYTES: usize = 1 << 10;
+const NAMES_PER_BLOCK: usize = 128;
+
+/// What the groups of one call have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Call {
+    /// Tells this life of this node from every other.
+    pub(crate) process: u64,
+    pub(crate) first_hash: u64,
+    pub(crate) names_only: bool,
+}
+
+pub(crate) async fn send_group<S: Source>(
+    source: Arc<S>,
+    WantedGroup { group, min_version, known }: WantedGroup,
+    call: Call,
+) -> Result<Pieces, Status> {
+    source.pace(SEEK_BYTES).await;
+    let copy = block_in_place(|| source.freeze(group));
+    let copy = copy.filter(|copy| source.may_serve(group, copy)).ok_or_else(|| absent(group))?;
+    // A repair replaces the copy, and a restart all of it that was in memory.
+    let origin = xxh3_64_with_seed(&S::id(&copy).to_le_bytes(), call.process);
+    let revision = Revision { origin, ..revision(S::summary(&copy)) };
+    if revision.version < min_version {
+        return Err(Status::unavailable(format!("its replica of group {group} is behind")));
+    }
+    let copy = Arc::new(copy);
+    let read = || pieces(source.clone(), group, copy.clone(), revision, call);
+    if let Some(known) = known
+        && (Revision { origin, checksum: 0, ..known }) == revision
+    {
+        // The same history has the same contents, unless one of the two copies is damaged.
+        let mut found = Revision { checksum: known.checksum, ..revision };
+        if known.origin != origin {
+            let mut pieces = read();
+            while let Some(piece) = pieces.try_next().await? {
+                if let Some(Kind::End(end)) = piece.kind {
+                    found = end;
+                }
+                // So that heartbeats go on.
+                yield_now().await;
+            }
+        }
+        if found.checksum == known.checksum {
+            return Ok(stream::iter([Ok(Piece { kind: Some(Kind::Unchanged(found)) })]).boxed());
+        }
+    }
+    Ok(read())
+}
+
+fn absent(group: u64) -> Status {
+    Status::unavailable(format!("it has no replica of group {group}"))
+}
+
+/// The copy's blocks, and then `revision` with their checksum.
+fn pieces<S: Source>(
+    source: Arc<S>,
+    group: u64,
+    copy: Arc<S::Copy>,
+    revision: Revision,
+    Call { first_hash, names_only, .. }: Call,
+) -> Pieces {
+    let start = Some((source, copy, Cursor::at(first_hash), revision));
+    let pieces = stream::try_unfold(start, move |mut state| async move {
+        let Some((source, copy, cursor, revision)) = &mut state else { return Ok(None) };
+        if cursor.is_at_end() {
+            return Ok(Some((Piece { kind: Some(Kind::End(*revision)) }, None)));
+        }
+        let (block, cost) =
+            block_in_place(|| next_block::<S>(cursor, copy, names_only)).map_err(|it| {
+                Status::unavailable(format!("its copy of group {group} cannot be read: {it}"))
+            })?;
+        source.pace(cost).await;
+        if !source.may_serve(group, copy) {
+            return Err(absent(group));
+        }
+        if let Some(block) = &block {
+            revision.checksum = xxh3_64_with_seed(&block.data, revision.checksum);
+        }
+        Ok(Some((Piece { kind: block.map(Kind::Block) }, state)))
+    });
+    pieces.boxed()
+}
+
+/// The block, and what reading it counts as.
+fn next_block<S: Source>(
+    cursor: &mut Cursor,
+    copy: &S::Copy,
+    names_only: bool,
+) -> io::Result<(Option<Block>, usize)> {
+    let failure = Cell::new(None);
+    let scan: Scanner<'_> = &|start, end, visit| {
+        if let Err(error) = S::scan(copy, start, end, visit) {
+            failure.set(Some(error));
+        }
+    };
+    let (mut block, mut seeks) = (BlockBuilder::default(), 0);
+    if names_only {
+        while seeks < NAMES_PER_BLOCK
+            && let Some(account) = cursor.skip_account(scan)
+        {
+            block.add(&account, &[], &[]);
+            seeks += 1;
+        }
+    } else {
+        cursor.visit(scan, |account, key, value| block.add(account, key, value));
+    }
+    let cost = block.bytes() + seeks * SEEK_BYTES;
+    failure.take().map_or(Ok((block.finish(), cost)), Err)
+}

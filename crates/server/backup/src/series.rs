@@ -1,0 +1,132 @@
+//! A backup's place in its series: its id, and the earlier backups that it may refer to.
+//!
+//! Once a full backup has been verified, the folders before it may be deleted. So no backup after
+//! it may refer to them, even while it is unfinished. For that, each backup looks at the others again
+//! *after* its plan has been written, so that of any two at least one sees the other. A full backup
+//! that finds a later one which may have missed it takes a new id.
+
+use crate::{
+    Repository,
+    repository::{id_after, manifest_name, place_of, plan_name},
+};
+use anyhow::{Context, Result, bail, ensure};
+use quillmark_proto::{BackupManifest, BackupPlan, Extent};
+
+const ATTEMPTS: u32 = 8;
+
+pub(crate) struct Place {
+    pub(crate) id: String,
+    pub(crate) plan: BackupPlan,
+    pub(crate) plan_checksum: u64,
+    /// The backups whose indexes may save work, newest first.
+    pub(crate) bases: Vec<String>,
+    /// The latest full backup, which may be this one. Empty if there is none.
+    floor: String,
+}
+
+impl Place {
+    /// Adds a backup to the series.
+    pub(crate) async fn begin(repository: &Repository, mut plan: BackupPlan) -> Result<Place> {
+        let mut all = repository.backups().await?;
+        for _ in 0..ATTEMPTS {
+            let id = id_after(all.last());
+            plan.floor = if plan.full { id.clone() } else { latest_full(repository, &all).await };
+            let checksum = repository.write_once(&plan_name(&id), &plan).await?;
+            all = repository.backups().await?;
+            let own = all.iter().position(|it| *it == id);
+            let own = own.with_context(|| format!("{} is missing", repository.path_of(&id)))?;
+            if !plan.full || have_seen(repository, &all[own + 1..], &id).await {
+                return Ok(Place::after(repository, &all[..own], id, plan, checksum).await);
+            }
+        }
+        bail!("other backups keep beginning at {}", repository.path_of(""))
+    }
+
+    /// That of the latest backup, which must be an unfinished one of `cluster`.
+    pub(crate) async fn resume(repository: &Repository, cluster: &[u8]) -> Result<Place> {
+        let id = repository.backups().await?.pop().context("there is no backup to resume")?;
+        let plan = repository.read::<BackupPlan>(&plan_name(&id)).await?;
+        let (plan, checksum) = plan.with_context(|| format!("backup {id} has no plan"))?;
+        ensure!(plan.cluster == cluster, "backup {id} is of another cluster");
+        let manifest = repository.read::<BackupManifest>(&manifest_name(&id)).await?;
+        ensure!(manifest.is_none(), "backup {id} is complete already");
+        // The command that began it may be alive.
+        ensure!(
+            repository.refuses_to_overwrite(&format!("{id}/probe")).await?,
+            "{} ignores conditional writes, so no backup there can be resumed safely. Begin a new \
+             one, which reuses what this one has copied",
+            repository.path_of("")
+        );
+        let mut all = repository.backups().await?;
+        ensure!(all.pop().as_ref() == Some(&id), "backup {id} is no longer the latest");
+        Ok(Place::after(repository, &all, id, plan, checksum).await)
+    }
+
+    async fn after(
+        repository: &Repository,
+        earlier: &[String],
+        id: String,
+        plan: BackupPlan,
+        plan_checksum: u64,
+    ) -> Place {
+        let found = if plan.full { id.clone() } else { latest_full(repository, earlier).await };
+        let floor =
+            if place_of(&found) > place_of(&plan.floor) { found } else { plan.floor.clone() };
+        let mut bases = Vec::new();
+        for base in earlier.iter().rev().take_while(|base| place_of(base) >= place_of(&floor)) {
+            bases.push(base.clone());
+            if is_complete(repository, base).await {
+                break;
+            }
+        }
+        Place { id, plan, plan_checksum, bases, floor }
+    }
+
+    /// Whether the extent's folder will be kept for as long as this backup's.
+    pub(crate) fn may_refer_to(&self, extent: &Extent) -> bool {
+        let folder = extent.part.split('/').next().unwrap_or_default();
+        place_of(folder) >= place_of(&self.floor)
+    }
+}
+
+/// The id of the last of `backups` that is full, or might be. Empty if there is none.
+async fn latest_full(repository: &Repository, backups: &[String]) -> String {
+    for id in backups.iter().rev() {
+        match repository.read::<BackupPlan>(&plan_name(id)).await {
+            Ok(None | Some((BackupPlan { full: false, .. }, _))) => {}
+            _ => return id.clone(),
+        }
+    }
+    String::new()
+}
+
+/// Whether each of the `later` backups is sure to refer to none before `full`.
+async fn have_seen(repository: &Repository, later: &[String], full: &str) -> bool {
+    for id in later {
+        match repository.read::<BackupPlan>(&plan_name(id)).await {
+            Ok(Some((plan, _))) if place_of(&plan.floor) >= place_of(full) => {}
+            _ => return false,
+        }
+    }
+    true
+}
+
+/// Whether the latest complete backup, or any after it, is of another cluster, or might be.
+pub(crate) async fn is_of_another(repository: &Repository, cluster: &[u8]) -> Result<bool> {
+    for id in repository.backups().await?.iter().rev() {
+        let plan = repository.read::<BackupPlan>(&plan_name(id)).await;
+        let is_complete = is_complete(repository, id).await;
+        match plan {
+            Ok(Some((plan, _))) if plan.cluster == cluster && is_complete => break,
+            Ok(Some((plan, _))) if plan.cluster == cluster => {}
+            Ok(None) if !is_complete => {}
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+/// False if that cannot be told.
+async fn is_complete(repository: &Repository, id: &str) -> bool {
+    matches!(repository.read::<BackupManifest>(&manifest_name(id)).await, Ok(Some(_)))
+}

@@ -1,0 +1,25 @@
+# 22. A damaged value stayed in every later backup
+
+**Status:** fixed.
+
+## How it showed
+
+One backup read a copy with a damaged value. After the scrubber had mended it, later backups still restored that value.
+
+## Cause
+
+A group counted as unchanged if its version was the same. A repair changes the contents and not the version. So does a restart, if the damage was in memory.
+
+## Fix
+
+A `Revision` now has the checksum of the blocks that were sent, and names their origin: that copy, in that life of that node. From the same origin, an equal version is enough.
+From any other, the node reads its copy, and sends it unless the checksum is the same (`backup/copies.rs`).
+
+## Test
+
+`what_a_damaged_copy_sent_is_not_kept_once_a_repair_or_a_restart_has_mended_it`, which fails if the origin is ignored.
+
+## Cost
+
+After a move, a repair or a restart, the next backup has the node read those groups, though it stores nothing if they are equal. The first backup after the upgrade copies everything.
+`Revision` has two more fields, also in indexes. The format is still 1, and older backups are read as before.
