@@ -37,7 +37,8 @@ would have had the only sound one destroyed.
 
 Two independent copies can outvote the third. Any other difference is a dispute: an alert fires, nothing is replaced, and an operator decides with `quillmark cluster keep-copy`.
 
-Two moves within one pass can still leave three copies of the same damage, which then agree. No cure for that is both cheap and sound, and none was built.
+Two moves within one pass can still leave three copies of the same damage, which then agree. No cure for that is both cheap and sound, and at first none was built.
+[Bug 16](bugs/16-two-moves.md) has since brought the second of these, for the moves that need it.
 
 | Option | Why not |
 |---|---|
@@ -64,9 +65,8 @@ Rebuilding the whole node by itself was rejected: two nodes that did so at once 
 
 ## The price
 
-The metadata group is not scrubbed, and a group that is moving, or has a node down, waits for the next pass. Until its turn comes, a leader whose copy differs can give wrong answers, and
-two moves can replace both sound copies. A group that has moved since the last pass gets a dispute where it might have been repaired. A verdict is kept only in memory, so a restart
-within the second or so that a repair takes leaves it to the next pass.
+The metadata group is not scrubbed, and a group that is moving, or has a node down, waits for the next pass. Until its turn comes, a leader whose copy differs can give wrong answers.
+A group that has moved since the last pass gets a dispute where it might have been repaired. A verdict was kept only in memory, until [bug 14](bugs/14-damaged-copy-returns.md).
 
 ## Evidence
 

@@ -9,14 +9,25 @@ use std::io::{self, BufWriter};
 A field that is not UTF-8 is given in base64 instead, as account_base64, key_base64 or value_base64.
 Each group is as of one moment, but different groups are as of different moments."#)]
 pub(crate) struct Arguments {
+    /// Export only this group, from the copy on --node, to see which copy is right in a dispute
+    #[arg(long, requires = "node")]
+    group: Option<u64>,
+    /// The node whose copy of --group is read
+    #[arg(long, requires = "group")]
+    node: Option<u32>,
     #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { target }: Arguments) -> Result<()> {
+pub(crate) async fn run(Arguments { group, node, target }: Arguments) -> Result<()> {
     let reader = target.reader().await?;
     let is_unwanted = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    match quillmark_backup::export(&reader, &mut BufWriter::new(io::stdout())).await {
+    let output = &mut BufWriter::new(io::stdout());
+    let exported = match group.zip(node) {
+        Some((group, node)) => quillmark_backup::export_copy(&reader, group, node, output).await,
+        None => quillmark_backup::export(&reader, output).await,
+    };
+    match exported {
         Err(error) if error.downcast_ref().is_some_and(is_unwanted) => Ok(()),
         outcome => outcome,
     }

@@ -16,7 +16,7 @@ use tonic::{Code, Response, Status, transport::ClientTlsConfig};
 pub(crate) const TLS_VARIABLE: &str = "QUILLMARK_TLS";
 const DEFAULT_ADDRESSES: &str = "127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reaching the cluster")]
 pub(crate) struct Target {
     /// Any node's client address; several may be given, with commas
@@ -83,6 +83,11 @@ impl Target {
     /// Connects, to read whole groups.
     pub(crate) async fn reader(&self) -> Result<Reader> {
         Ok(Reader::new(self.connect().await?, self.timeout))
+    }
+
+    /// The same cluster, for a call that may take as long as `timeout`.
+    pub(crate) fn with_timeout(&self, timeout: Duration) -> Target {
+        Target { timeout: self.timeout.max(timeout), ..self.clone() }
     }
 
     /// Makes one call to one node, within the timeout.

@@ -1,9 +1,23 @@
 //! `quillmark cluster keep-copy`
 
 use crate::{confirm::confirm, target::Target};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use quillmark_proto::{CondemnRequest, GetDigestRequest};
+use quillmark_client::Client;
+use quillmark_model::ReplicaId;
+use quillmark_proto::{
+    CondemnRequest, CopyName, Digest, ExamineCopyRequest, condemn_request::Step,
+};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// Long enough to read or replace the copy of a hot merchant's group.
+const PATIENCE: Duration = Duration::from_secs(3600);
+/// A node that fails midway may have passed its copy on, and then it takes another.
+const ROUNDS: u32 = 4;
+const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+const MAX_LEAD: u64 = 1 << 12;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -11,37 +25,155 @@ pub(crate) struct Arguments {
     /// The node whose copy is sound
     #[arg(long)]
     node: u32,
+    /// Put that node's condemned copy back in service, if the group has no other left
+    #[arg(long)]
+    reinstate: bool,
     /// Do not ask first
     #[arg(long)]
     yes: bool,
 }
 
-pub(crate) async fn run(Arguments { group, node, yes }: Arguments, target: &Target) -> Result<()> {
+/// A group, and the node whose copy is to be kept.
+struct Dispute<'a> {
+    target: &'a Target,
+    client: Client,
+    group: u64,
+    keeper: u32,
+}
+
+pub(crate) async fn run(arguments: Arguments, target: &Target) -> Result<()> {
+    let Arguments { group, node, reinstate, yes } = arguments;
     let client = target.connect().await?;
-    let map = client.map();
-    ensure!(group < map.groups(), "there is no group {group}: the last is {}", map.groups() - 1);
-    let holders = map.nodes_of(group);
-    ensure!(holders.contains(&node), "group {group} is on nodes {holders:?}, and not on {node}");
-    // All must answer, or one that was left out could pass its copy on. No copy is at index 0, so none is read.
-    let find_replica = async |&holder: &u32| {
-        let request = GetDigestRequest { group, index: 0 };
-        let digest =
-            target.ask(&client, holder, async |it| it.admin().get_digest(request).await).await?;
-        ensure!(digest.replica != 0, "node {holder} has no copy of group {group} yet");
-        Ok((holder, digest.replica))
-    };
-    let mut others = try_join_all(holders.iter().map(find_replica)).await?;
-    others.retain(|&(holder, _)| holder != node);
-    let stakes = format!(
-        "The other copies of group {group} will be replaced by the one on node {node}. Whatever \
-         only they hold is lost. The group serves nothing until one of them has been replaced."
-    );
-    confirm(&stakes, yes)?;
-    let condemn = async |&(holder, replica): &(u32, u64)| {
-        let request = CondemnRequest { group, replica };
-        target.ask(&client, holder, async |it| it.admin().condemn(request).await).await
-    };
-    try_join_all(others.iter().map(condemn)).await?;
-    println!("They are being replaced. `quillmark cluster wait` returns when that is done.");
-    Ok(())
+    let groups = client.map().groups();
+    ensure!(group < groups, "there is no group {group}: the last is {}", groups - 1);
+    let dispute = Dispute { target, client, group, keeper: node };
+    if reinstate { dispute.reinstate(yes).await } else { dispute.settle(yes).await }
+}
+
+impl Dispute<'_> {
+    async fn settle(&self, yes: bool) -> Result<()> {
+        let (group, node) = (self.group, self.keeper);
+        let first = self.examine(node, None).await?;
+        let holders = self.client.map().nodes_of(group).to_vec();
+        ensure!(
+            first.replica != 0 || holders.contains(&node),
+            "group {group} is on nodes {holders:?}, and not on {node}"
+        );
+        ensure!(
+            first.voters.contains(&first.replica),
+            "node {node} has no copy of group {group} that votes yet"
+        );
+        let kept = CopyName { replica: first.replica, copy: first.copy };
+        self.check_kept(kept, &self.examine(node, Some(0)).await?)?;
+        let mut others =
+            self.survey(kept, None).await?.context("a voter has no copy to show yet")?;
+        others.remove(0);
+        let stakes = format!(
+            "The other copies of group {group} will be replaced by the one on node {node}. Whatever \
+             only they hold is lost. The group serves nothing until one of them has been replaced."
+        );
+        confirm(&stakes, yes)?;
+        for _ in 0..ROUNDS {
+            // None is condemned until all are doubted, or one could be replaced by another.
+            for step in [Step::Doubt, Step::Condemn] {
+                try_join_all(others.iter().map(|it| self.condemn(it, kept, step))).await?;
+            }
+            others = self.compare(kept).await?;
+            let sound = others.remove(0).checksum;
+            others.retain(|it| it.checksum != sound);
+            if others.is_empty() {
+                println!("Every copy of group {group} now equals the one on node {node}.");
+                return Ok(());
+            }
+        }
+        bail!("the copies of group {group} still differ, after being replaced {ROUNDS} times")
+    }
+
+    async fn reinstate(&self, yes: bool) -> Result<()> {
+        let (group, node) = (self.group, self.keeper);
+        let stakes = format!(
+            "The copy of group {group} on node {node} will be served again, and will replace the \
+             others, though it was judged damaged. If a node that is away has a sound copy, wait for it."
+        );
+        confirm(&stakes, yes)?;
+        let request = CondemnRequest { group, step: Step::Reinstate.into(), ..<_>::default() };
+        let patient = self.target.with_timeout(PATIENCE);
+        patient.ask(&self.client, node, async |it| it.admin().condemn(request).await).await?;
+        println!("That takes effect when node {node} next starts. Restart it now.");
+        Ok(())
+    }
+
+    /// Waits until no copy is condemned, and reads them all at one index. The kept one comes first.
+    async fn compare(&self, kept: CopyName) -> Result<Vec<Digest>> {
+        let (until, mut index, mut lead) = (Instant::now() + PATIENCE, None, 0);
+        while Instant::now() < until {
+            let all = self.survey(kept, index).await?;
+            let Some(all) = all.filter(|all| all.iter().all(|it| !it.is_condemned)) else {
+                index = None;
+                sleep(POLL).await;
+                continue;
+            };
+            if all.iter().all(|it| Some(it.index) == index) {
+                return Ok(all);
+            }
+            // If the group is busy, aim ahead of it.
+            let furthest = all.iter().map(|it| it.index).max().unwrap_or(0);
+            let is_busy = index.is_some_and(|index| furthest > index);
+            lead = if is_busy { (lead * 2 + 1).min(MAX_LEAD) } else { 0 };
+            index = Some(furthest + lead);
+        }
+        bail!("the copies of group {} have not been replaced and compared in time", self.group)
+    }
+
+    /// Every copy, beginning with the kept one, or `None` while a voter shows none. All their nodes
+    /// must answer, or one that was left out could pass its copy on.
+    async fn survey(&self, kept: CopyName, index: Option<u64>) -> Result<Option<Vec<Digest>>> {
+        let own = self.examine(self.keeper, None).await?;
+        let voters: BTreeSet<_> = own.voters.iter().map(|&id| ReplicaId(id).node()).collect();
+        let mut others = voters.clone();
+        others.extend(self.client.map().nodes_of(self.group));
+        others.remove(&self.keeper);
+        let nodes: Vec<_> = [self.keeper].into_iter().chain(others).collect();
+        let mut all = try_join_all(nodes.iter().map(|&node| self.examine(node, index))).await?;
+        self.check_kept(kept, &own)?;
+        self.check_kept(kept, &all[0])?;
+        let is_whole =
+            nodes.iter().zip(&all).all(|(node, it)| it.replica != 0 || !voters.contains(node));
+        all.retain(|it| it.replica != 0);
+        Ok(is_whole.then_some(all))
+    }
+
+    fn check_kept(&self, kept: CopyName, now: &Digest) -> Result<()> {
+        let copy = format!("the copy of group {} on node {}", self.group, self.keeper);
+        ensure!(now.replica != 0, "{copy} is out of touch with its group, or has been removed");
+        ensure!(!now.is_unreadable, "{copy} cannot be read: keep another");
+        ensure!(
+            !now.is_condemned,
+            "{copy} is condemned: keep another, or if there is none, add --reinstate"
+        );
+        ensure!(
+            (now.replica, now.copy) == (kept.replica, kept.copy),
+            "{copy} has been replaced meanwhile"
+        );
+        Ok(())
+    }
+
+    async fn examine(&self, node: u32, index: Option<u64>) -> Result<Digest> {
+        let request = ExamineCopyRequest { group: self.group, index };
+        let patient = index.map(|_| self.target.with_timeout(PATIENCE));
+        let target = patient.as_ref().unwrap_or(self.target);
+        target.ask(&self.client, node, async |it| it.admin().examine_copy(request).await).await
+    }
+
+    async fn condemn(&self, copy: &Digest, kept: CopyName, step: Step) -> Result<()> {
+        let (group, replica, step) = (self.group, copy.replica, step.into());
+        let request =
+            CondemnRequest { group, replica, copy: Some(copy.copy), kept: Some(kept), step };
+        // The verdict is stored by a flush, which may have to wait for another.
+        let (node, patient) = (ReplicaId(replica).node(), self.target.with_timeout(STORE_TIMEOUT));
+        patient
+            .ask(&self.client, node, async |it| it.admin().condemn(request).await)
+            .await
+            .map(drop)
+    }
 }

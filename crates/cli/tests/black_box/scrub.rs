@@ -6,7 +6,7 @@ use std::{fs, os::unix::fs::FileExt, time::Duration};
 
 const FLAGS: [&str; 2] = ["--scrub-every=1s", "--allow-fault-injection"];
 
-async fn total(cluster: &Cluster, counter: &str) -> u64 {
+pub(crate) async fn total(cluster: &Cluster, counter: &str) -> u64 {
     let mut total = 0;
     for node in cluster.nodes.running() {
         total += cluster.inspect(node).await.counters[counter];
@@ -20,13 +20,13 @@ async fn two_passes(cluster: &Cluster) {
     until("two passes", async || total(cluster, "scrub_compared_total").await >= goal).await;
 }
 
-async fn alter(cluster: &Cluster, node: u32, group: u64) {
+pub(crate) async fn alter(cluster: &Cluster, node: u32, group: u64) {
     let fault = InjectFaultRequest { alter_group: Some(group), ..InjectFaultRequest::default() };
     cluster.connect(node).await.admin().inject_fault(fault).await.unwrap();
 }
 
 /// The copy on each of `nodes`, once they can all be read at the same index.
-async fn digests(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
+pub(crate) async fn digests(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
     let mut digests: Vec<Digest> = Vec::new();
     until("the copies are read at one index", async || {
         let index = digests.drain(..).map(|it| it.index).max().unwrap_or(0);
@@ -45,7 +45,7 @@ async fn digests(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
     digests
 }
 
-async fn await_all_alike(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
+pub(crate) async fn await_all_alike(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
     let mut last = Vec::new();
     until("the copies are readable, and alike", async || {
         last = digests(cluster, nodes, group).await;
@@ -55,7 +55,7 @@ async fn await_all_alike(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Di
     last
 }
 
-async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
+pub(crate) async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
     let mut holders = Vec::new();
     for node in cluster.nodes.running() {
         let is_voter = matches!(cluster.role(node, group).await, Role::Leader | Role::Follower);
@@ -127,7 +127,7 @@ async fn a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one() {
 }
 
 /// Flips a bit in the middle of a group's data on node 1, which is to lead it.
-async fn cluster_with_flipped_bit(flags: &[&str]) -> (Cluster, u64, Filling) {
+pub(crate) async fn cluster_with_flipped_bit(flags: &[&str]) -> (Cluster, u64, Filling) {
     let mut cluster = Cluster::start_with(3, flags).await;
     let group = cluster.group_led_by(1);
     let filling = Filling::write(&cluster, group, 8).await;

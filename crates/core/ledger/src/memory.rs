@@ -17,6 +17,7 @@ pub struct MemoryData {
     copies: RefCell<BTreeMap<(GroupId, CopyId), Contents>>,
     is_evicted: Cell<bool>,
     unreadable: RefCell<BTreeSet<GroupId>>,
+    condemned: RefCell<BTreeSet<(GroupId, CopyId)>>,
 }
 
 impl MemoryData {
@@ -41,6 +42,16 @@ impl MemoryData {
             self.discard(group, copy);
             self.unreadable.borrow_mut().insert(group);
         }
+    }
+
+    /// Keeps the verdict that a copy is damaged.
+    pub fn condemn(&self, group: GroupId, copy: CopyId) {
+        self.condemned.borrow_mut().insert((group, copy));
+    }
+
+    /// Whether there is such a verdict on the group's current copy.
+    pub fn has_verdict(&self, group: GroupId) -> bool {
+        self.applied(group).is_some_and(|it| self.condemned.borrow().contains(&(group, it.copy)))
     }
 
     /// Drops a copy.
@@ -78,6 +89,10 @@ impl Data for MemoryData {
 
     fn is_unreadable(&self, group: GroupId) -> bool {
         self.unreadable.borrow().contains(&group)
+    }
+
+    fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
+        self.is_unreadable(group) || self.condemned.borrow().contains(&(group, copy))
     }
 
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {

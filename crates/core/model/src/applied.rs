@@ -20,6 +20,14 @@ pub struct Applied {
     pub summary: Bytes,
 }
 
+impl Applied {
+    /// Whether its replica is done with this snapshot, once `copy` is current and has applied `index`.
+    /// A repair brings a snapshot of the very index that the damaged copy has reached.
+    pub fn is_taken_up_by(&self, copy: CopyId, index: u64) -> bool {
+        index > self.position.index || index == self.position.index && copy == self.copy
+    }
+}
+
 /// The first byte of a key within a copy. Each kind of key is used in its own way, so a store may
 /// keep them apart.
 pub mod section {
@@ -81,6 +89,12 @@ pub trait Data {
 
     /// Whether a read of the group's current copy has failed.
     fn is_unreadable(&self, group: GroupId) -> bool;
+
+    /// Whether `copy`, which is the group's current one, is unreadable or has been judged damaged.
+    /// Nothing may come of it then. It never waits, and stays true until the copy is replaced.
+    fn is_condemned(&self, group: GroupId, _copy: CopyId) -> bool {
+        self.is_unreadable(group)
+    }
 
     /// Advances the current copy.
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]);

@@ -16,6 +16,7 @@ pub enum Condition {
     /// It is out of touch with a majority, or cannot get its votes, or cannot get entries stored by it.
     NoQuorum,
     /// It has restarted, and has yet to hear from the other members or to get back what they hold.
+    /// Or it leads with a condemned copy, and so serves nothing.
     Recovering,
     /// The map has put it here, but it has no copy or no vote yet.
     Joining,

@@ -1,6 +1,6 @@
 //! What replicas write to the log, and how those writes fold back into a replica after a restart.
 
-use crate::{Applied, ReplicaId};
+use crate::{Applied, CopyId, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -68,15 +68,15 @@ impl LogRecord {
 
     /// Drops whatever `applied` makes needless. Safe once `applied` is as durable as this record.
     pub fn prune(&mut self, applied: &Applied) {
-        self.prune_through(applied.replica, applied.position.index);
+        self.prune_through(applied.replica, applied.copy, applied.position.index);
     }
 
-    /// The same, given only whose copy it is and the last index applied to it.
-    pub fn prune_through(&mut self, replica: ReplicaId, applied: u64) {
+    /// The same, given only whose copy it is, which, and the last index applied to it.
+    pub fn prune_through(&mut self, replica: ReplicaId, copy: CopyId, applied: u64) {
         if let LogRecord::Tail(tail) = self
             && tail.replica == replica
         {
-            tail.prune(applied);
+            tail.prune(copy, applied);
         }
     }
 }
@@ -102,8 +102,8 @@ impl Tail {
         self.entries.extend(next.entries);
     }
 
-    fn prune(&mut self, applied: u64) {
-        self.restore.take_if(|restore| restore.position.index <= applied);
+    fn prune(&mut self, copy: CopyId, applied: u64) {
+        self.restore.take_if(|restore| restore.is_taken_up_by(copy, applied));
         let needless =
             (applied + 1).saturating_sub(self.first_index).min(self.entries.len() as u64);
         self.entries.drain(..needless as usize);
@@ -117,6 +117,8 @@ impl Tail {
 pub struct Stored {
     /// The current copy in the state store.
     pub applied: Option<Applied>,
+    /// Whether that copy has been condemned.
+    pub is_condemned: bool,
     /// All the group's log records, folded into one.
     pub record: Option<LogRecord>,
 }

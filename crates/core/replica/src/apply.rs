@@ -118,7 +118,7 @@ impl Applier {
                         (task, None)
                     });
                     run_together(group, applied, ledger, run, data, budget, emit);
-                    self.is_condemned = data.is_unreadable(group);
+                    self.is_condemned = data.is_condemned(group, applied.copy);
                     if bytes > MAX_SMALL_WRITE_BYTES {
                         data.spare_reserve();
                     }
@@ -155,7 +155,7 @@ impl Applier {
             return Some(task);
         }
         run_together(group, applied, ledger, [(task, decoded)].into_iter(), data, budget, emit);
-        self.is_condemned = data.is_unreadable(group);
+        self.is_condemned = data.is_condemned(group, applied.copy);
         None
     }
 }
@@ -189,7 +189,7 @@ fn pass_over<T>(task: Task<T>, budget: &Budget) -> Vec<(T, Reply)> {
 }
 
 /// Runs entries and reads against one open ledger, and writes the store once. If a task finds
-/// the copy unreadable, it passes over the rest and writes nothing. An entry comes with its batch,
+/// the copy condemned, it passes over the rest and writes nothing. An entry comes with its batch,
 /// if that has been decoded already.
 fn run_together<T>(
     group: GroupId,
@@ -200,16 +200,17 @@ fn run_together<T>(
     budget: &Budget,
     emit: &mut dyn FnMut(Outcome<T>),
 ) {
-    let before = applied.position;
+    let (before, copy) = (applied.position, applied.copy);
+    let is_condemned = || data.is_condemned(group, copy);
     let (mut replies, mut reply_bytes) = (Vec::new(), 0);
     let mut answer = |ticket: T, reply: Reply, failure: fn() -> Refusal| {
-        let reply = if data.is_unreadable(group) { failure().into() } else { reply };
+        let reply = if is_condemned() { failure().into() } else { reply };
         reply_bytes += reply.encoded_len();
         replies.push((ticket, reply));
     };
     for (task, decoded) in tasks {
         match task {
-            _ if data.is_unreadable(group) => emit(Outcome::Replies(pass_over(task, budget))),
+            _ if is_condemned() => emit(Outcome::Replies(pass_over(task, budget))),
             Task::Apply { index, entry, tickets } => {
                 assert_eq!(index, applied.position.index + 1, "group {group} skipped an entry");
                 applied.position = Position { index, term: entry.term };
@@ -240,7 +241,7 @@ fn run_together<T>(
     if reply_bytes > PREPAID_REPLY_BYTES {
         emit(Outcome::Charge(reply_bytes));
     }
-    if data.is_unreadable(group) {
+    if is_condemned() {
         emit(Outcome::Unreadable(applied.replica));
     } else if applied.position != before {
         let (summary, changes) = ledger.close();

@@ -26,6 +26,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
     };
     let bootstrap = turn.world.bootstrap(turn.group);
     let restore = tail.as_mut().and_then(|tail| tail.restore.take()).map(|restore| *restore);
+    let mut is_condemned = stored.is_condemned;
     let applied = match (stored.applied, restore) {
         (Some(applied), None) => applied,
         (Some(applied), Some(restore)) if supersedes(&applied, &restore) => applied,
@@ -36,6 +37,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
                 return Recovered::Nothing;
             };
             turn.hand_to_applier(Task::Install(Box::new(applied.clone())));
+            is_condemned = false;
             applied
         }
     };
@@ -81,12 +83,17 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
         consensus.lead_bootstrap_term();
     }
     let other_first_leader = first_leader.filter(|&(leader, _)| leader != consensus.id());
-    Recovered::Member(Parked::new(consensus, other_first_leader))
+    let mut parked = Parked::new(consensus, other_first_leader);
+    if is_condemned {
+        parked.condemn(turn);
+    }
+    Recovered::Member(parked)
 }
 
 /// Whether the store has already taken up `restore`, or something later.
 fn supersedes(applied: &Applied, restore: &Applied) -> bool {
-    applied.replica == restore.replica && applied.position.index >= restore.position.index
+    applied.replica == restore.replica
+        && restore.is_taken_up_by(applied.copy, applied.position.index)
 }
 
 fn bootstrap_copy<T>(bootstrap: &Bootstrap, turn: &Turn<'_, T>) -> Option<Applied> {

@@ -197,6 +197,9 @@ impl<T> Replica<T> {
             (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
                 member.condemn(turn)
             }
+            (Input::Condemn(id), Occupant::Parked(parked)) if id == parked.id() => {
+                parked.condemn(turn)
+            }
 
             (Input::Request(_, ticket), _) => turn.refuse(ticket, redirect(turn.world, turn.group)),
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),

@@ -11,13 +11,14 @@
 //!                             +-> (the peers) -> receive -+
 //! ```
 //!
-//! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up, and
-//! [`snapshots`].
+//! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up,
+//! [`snapshots`], and the [`custody`] of copies.
 
 mod appliers;
 mod census;
 mod clients;
 pub mod control;
+pub mod custody;
 mod io;
 pub mod loading;
 mod log;

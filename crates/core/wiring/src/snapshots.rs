@@ -3,8 +3,11 @@
 //! The sender calls [`check_sender`], sends a [`Header`] and the contents, and at last calls
 //! [`ended`]. The receiver calls [`Header::is_expected`], and [`Header::deliver`] once it has all.
 
-use crate::{Io, Mail};
-use quillmark_model::{Applied, BootId, CopyId, GroupId, NodeId, ReplicaId, World};
+use crate::{
+    Io, Mail,
+    custody::{self, Recipient, Withheld},
+};
+use quillmark_model::{Applied, BootId, CopyId, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_replica::{Input, Snapshot, SnapshotOrder};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -28,6 +31,8 @@ pub struct Header {
 /// Says why an order can no longer be carried out with the copy that `applied` describes, if so.
 pub fn check_sender(
     io: &impl Io,
+    data: &impl Data,
+    group: GroupId,
     order: SnapshotOrder,
     applied: &Applied,
 ) -> Result<(), &'static str> {
@@ -37,7 +42,7 @@ pub fn check_sender(
     if applied.replica != order.from {
         return Err("the sender has been replaced");
     }
-    Ok(())
+    custody::check(io, data, group, applied, Recipient::Member).map_err(Withheld::reason)
 }
 
 /// Tells the replica that its order is over: at once if it failed, and else [`INSTALL_ALLOWANCE`]
@@ -49,6 +54,11 @@ pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId) {
 /// Tells `replica` that its copy is damaged, so that it asks its leader for another.
 pub fn condemn(io: &impl Io, group: GroupId, replica: ReplicaId) {
     io.post([Mail::signal(group, Input::Condemn(replica))]);
+}
+
+/// Has a leader tell its followers all that is committed, so that their copies come to one index.
+pub fn announce_commit(io: &impl Io, group: GroupId) {
+    io.post([Mail::signal(group, Input::Review)]);
 }
 
 impl Header {

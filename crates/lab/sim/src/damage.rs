@@ -18,6 +18,7 @@ impl Simulation {
         }
         if self.rng.percent(50) && self.view_of(applied.replica).is_some() {
             self.counts.note("copies: condemned");
+            self.process(VICTIM).data.condemn(group, applied.copy);
             self.wire(VICTIM, |io| condemn(io, group, applied.replica));
         }
     }

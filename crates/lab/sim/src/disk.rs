@@ -108,7 +108,8 @@ impl Disk {
                 data.destroy(group);
             }
             if applied.is_some() || record.is_some() {
-                found.insert(group, Stored { applied, record });
+                let is_condemned = data.has_verdict(group);
+                found.insert(group, Stored { applied, is_condemned, record });
             }
         }
         (data, found)

@@ -29,7 +29,9 @@ pub(crate) async fn send_group<S: Source>(
 ) -> Result<Pieces, Status> {
     source.pace(SEEK_BYTES).await;
     let copy = block_in_place(|| source.freeze(group));
-    let copy = copy.filter(|copy| source.may_serve(group, copy)).ok_or_else(|| absent(group))?;
+    let copy = copy
+        .filter(|copy| block_in_place(|| source.may_serve(group, copy)))
+        .ok_or_else(|| absent(group))?;
     // A repair replaces the copy, and a restart all of it that was in memory.
     let origin = xxh3_64_with_seed(&S::id(&copy).to_le_bytes(), call.process);
     let revision = Revision { origin, ..revision(S::summary(&copy)) };
@@ -61,7 +63,7 @@ pub(crate) async fn send_group<S: Source>(
 }
 
 fn absent(group: u64) -> Status {
-    Status::unavailable(format!("it has no replica of group {group}"))
+    Status::unavailable(format!("it has no copy of group {group} to serve"))
 }
 
 /// The copy's blocks, and then `revision` with their checksum.
@@ -83,7 +85,7 @@ fn pieces<S: Source>(
                 Status::unavailable(format!("its copy of group {group} cannot be read: {it}"))
             })?;
         source.pace(cost).await;
-        if !source.may_serve(group, copy) {
+        if !block_in_place(|| source.may_serve(group, copy)) {
             return Err(absent(group));
         }
         if let Some(block) = &block {

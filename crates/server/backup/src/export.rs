@@ -7,8 +7,12 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
+use futures::StreamExt;
 use quillmark_proto::{ReadGroupsRequest, piece::Kind};
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    time::Instant,
+};
 
 const GROUPS_AT_ONCE: u64 = 1024;
 /// A group is held back until it ends, so that it can start again, unless it is larger than this.
@@ -45,6 +49,36 @@ pub async fn export(reader: &Reader, output: &mut impl Write) -> Result<()> {
         }
     }
     Ok(output.flush()?)
+}
+
+/// The same for one node's copy of one group, once that has every write acknowledged before this call.
+pub async fn export_copy(
+    reader: &Reader,
+    group: u64,
+    node: u32,
+    output: &mut impl Write,
+) -> Result<()> {
+    ensure!(group < reader.groups(), "there is no group {group}");
+    let (groups, began) = (vec![reader.barrier(group).await?], Instant::now());
+    let mut has_begun = false;
+    loop {
+        let request = ReadGroupsRequest { groups: groups.clone(), ..<_>::default() };
+        let mut pieces = reader.open(node, request).await;
+        let failure = loop {
+            match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {
+                Some(Ok(Some(Kind::Block(records)))) => {
+                    let (records, mut lines) = (block::decode(&records.data)?, Vec::new());
+                    records.iter().try_for_each(|record| write_line(record, &mut lines))?;
+                    output.write_all(&lines)?;
+                    has_begun = true;
+                }
+                Some(Ok(_)) => return Ok(output.flush()?),
+                Some(Err(status)) => break status.message().to_owned(),
+                None => break "it broke off".to_owned(),
+            }
+        };
+        ensure!(!has_begun && reader.pause_to_retry(began).await, "node {node}: {failure}");
+    }
 }
 
 /// A field that is not UTF-8 goes in base64, and `_base64` is added to its name.

@@ -34,7 +34,7 @@ mod verify;
 mod walk;
 
 pub use bookmark::Bookmark;
-pub use export::export;
+pub use export::{export, export_copy};
 pub use listing::list_accounts;
 pub use reader::Reader;
 pub use repository::Repository;

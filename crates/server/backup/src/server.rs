@@ -45,7 +45,7 @@ pub trait Source: Send + Sync + 'static {
     /// The node's copy, if it has one. May block.
     fn freeze(&self, group: u64) -> Option<Self::Copy>;
 
-    /// Whether the replica that owns `copy` is still in the map. A removed one must not serve.
+    /// Whether `copy` may leave the node now, which a removed or condemned one may not. May block.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;
 
     /// Differs for each copy of a group that this node has had.

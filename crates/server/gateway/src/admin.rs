@@ -8,10 +8,11 @@ use crate::{
 use futures::StreamExt;
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
-    Digest, GetCensusRequest, GetDigestRequest, GetHealthRequest, GetMapRequest, GetStatusRequest,
-    InitReply, InitRequest, InjectFaultReply, InjectFaultRequest, InspectRequest, Inspection,
-    ListSurvivorsRequest, MoveRequest, NodeStatus, Refusal, ReviveReply, ReviveRequest, Survivors,
-    admin_server::Admin, cluster_server::Cluster, limits::ID_BYTES, refusal::Reason,
+    Digest, ExamineCopyRequest, GetCensusRequest, GetDigestRequest, GetHealthRequest,
+    GetMapRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
+    InspectRequest, Inspection, ListSurvivorsRequest, MoveRequest, NodeStatus, Refusal,
+    ReviveReply, ReviveRequest, Survivors, admin_server::Admin, cluster_server::Cluster,
+    limits::ID_BYTES, refusal::Reason,
 };
 use std::{
     fmt::Debug,
@@ -180,6 +181,13 @@ impl<B: Backend> Admin for AdminService<B> {
         let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
         let _room = self.room_for_command()?;
         self.backend.digest(request).await.map(Response::new)
+    }
+
+    async fn examine_copy(&self, call: Request<ExamineCopyRequest>) -> Outcome<Digest> {
+        let is_admin = Caller::of(&call).is_admin();
+        let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
+        let _room = self.room_for_command()?;
+        self.backend.examine_copy(request).await.map(Response::new)
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

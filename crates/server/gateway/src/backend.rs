@@ -3,10 +3,10 @@
 use crate::Ticket;
 use futures::stream::BoxStream;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, GetDigestRequest,
-    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection, ListAccountsReply,
-    ListAccountsRequest, MoveRequest, NodeStatus, Piece, ReadGroupsRequest, Removed, Request,
-    Survivor, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
+    GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
+    ListAccountsReply, ListAccountsRequest, MoveRequest, NodeStatus, Piece, ReadGroupsRequest,
+    Removed, Request, Survivor, Survivors,
 };
 use std::time::Duration;
 use tonic::Status;
@@ -99,6 +99,14 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads the node's copy of a group.
     fn digest(&self, _: GetDigestRequest) -> impl Future<Output = Result<Digest, Status>> + Send {
+        async { Ok(Digest::default()) }
+    }
+
+    /// Describes that copy, and reads it if asked to.
+    fn examine_copy(
+        &self,
+        _: ExamineCopyRequest,
+    ) -> impl Future<Output = Result<Digest, Status>> + Send {
         async { Ok(Digest::default()) }
     }
 

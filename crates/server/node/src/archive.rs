@@ -2,7 +2,6 @@
 
 use crate::Node;
 use quillmark_backup::Source;
-use quillmark_model::World;
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
 use std::io;
@@ -16,8 +15,7 @@ impl Source for Node {
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
-        let own = self.view.load().as_ref().and_then(|view| view.own_replica(group));
-        own == Some(copy.applied().replica)
+        self.may_show(group, copy.applied()).is_ok()
     }
 
     fn id(copy: &SnapshotReader) -> u64 {

@@ -3,11 +3,11 @@
 use crate::admin::{changes, init, moves, revival, status};
 use crate::{Node, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals};
-use quillmark_model::ReplicaId;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, GetDigestRequest,
-    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection, ListAccountsReply,
-    ListAccountsRequest, MoveRequest, NodeStatus, ReadGroupsRequest, Request, Survivor, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
+    GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
+    ListAccountsReply, ListAccountsRequest, MoveRequest, NodeStatus, ReadGroupsRequest, Request,
+    Survivor, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -95,9 +95,15 @@ impl Backend for Front {
         crate::scrub::digest::of(&self.0, request).await
     }
 
+    async fn examine_copy(&self, request: ExamineCopyRequest) -> Result<Digest, Status> {
+        if request.group >= self.groups() {
+            return Err(Status::invalid_argument("there is no such group"));
+        }
+        crate::scrub::digest::examine(&self.0, request).await
+    }
+
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {
-        crate::scrub::condemn(&self.0, request.group, ReplicaId(request.replica));
-        Ok(())
+        crate::scrub::condemn::answer(&self.0, request).await
     }
 
     fn inject_fault(&self, request: InjectFaultRequest) -> Result<(), Status> {

@@ -8,6 +8,7 @@ mod archive;
 mod backend;
 mod clock;
 mod control;
+mod custody;
 mod error;
 mod gauges;
 mod governor;
@@ -65,6 +66,8 @@ struct Node {
     transport: Transport,
     gate: Arc<Gate>,
     snapshots: snapshots::Snapshots,
+    scrubber: scrub::Scrubber,
+    vigil: custody::Vigil,
     archive: quillmark_backup::Server,
     control: control::Control,
     watches: admin::watches::Watches,

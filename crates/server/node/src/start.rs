@@ -160,6 +160,8 @@ fn assemble(
         state: store.state(),
         spool: store.spool(),
         snapshots,
+        scrubber: Default::default(),
+        vigil: Default::default(),
         archive: quillmark_backup::Server::new(bulk_runtime),
         settings,
         identity,

@@ -213,9 +213,9 @@ impl Folded {
     fn prune(&mut self, group: GroupId, state: &State) {
         self.growth = 0;
         if !is_settled(&self.record)
-            && let Some((replica, applied)) = state.progress(group)
+            && let Some((replica, copy, applied)) = state.progress(group)
         {
-            self.record.prune_through(replica, applied);
+            self.record.prune_through(replica, copy, applied);
         }
         self.has_leftovers = !is_settled(&self.record);
     }

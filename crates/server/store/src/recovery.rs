@@ -54,6 +54,7 @@ pub(crate) fn recover(
 
     state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
     destroy_tombstoned(state, &mut found);
+    state.resume_verdicts(&mut found.groups)?;
     Ok(found)
 }
 

@@ -38,6 +38,9 @@ impl Glance<'_> {
         if !status.id.is_some_and(is_present) {
             return Condition::NoQuorum;
         }
+        if lasting.is_condemned && status.role == Role::Leader {
+            return Condition::Recovering;
+        }
         let others =
             || membership.members().filter(|&id| membership.votes(id) && Some(id) != status.id);
         if status.role == Role::Leader {

@@ -4,18 +4,30 @@
 //! its leader that it has none, which brings a snapshot. It gives up its copy only for a snapshot that
 //! covers its whole log, so it forgets nothing. To Raft, all this is no more than lost messages.
 
-use super::Member;
+use super::{Lasting, Member, Parked};
 use crate::{Task, Turn, writes::Writes};
 use quillmark_model::{Body, Envelope, Moment, Position, Urgency};
 use std::{mem, time::Duration};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 
-impl<T> Member<T> {
-    pub(crate) fn condemn(&mut self, turn: &mut Turn<'_, T>) {
-        if !mem::replace(&mut self.lasting.is_condemned, true) {
+impl Lasting {
+    fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
+        if !mem::replace(&mut self.is_condemned, true) {
             turn.hand_to_applier(Task::Condemn);
         }
+    }
+}
+
+impl Parked {
+    pub(crate) fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
+        self.lasting.condemn(turn);
+    }
+}
+
+impl<T> Member<T> {
+    pub(crate) fn condemn(&mut self, turn: &mut Turn<'_, T>) {
+        self.lasting.condemn(turn);
     }
 
     /// Whether it takes no more entries. It must first have one of this term, or else its leader,

@@ -114,7 +114,11 @@ impl World for Surroundings<'_> {
 impl Node {
     fn new(limits: Limits, data: MemoryData, record: Option<LogRecord>) -> Node {
         Node {
-            replica: Replica::new(Stored { applied: data.applied(GROUP), record: record.clone() }),
+            replica: Replica::new(Stored {
+                applied: data.applied(GROUP),
+                is_condemned: data.has_verdict(GROUP),
+                record: record.clone(),
+            }),
             applier: Applier::default(),
             budget: Budget::new(limits),
             data,

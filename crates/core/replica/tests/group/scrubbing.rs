@@ -143,6 +143,33 @@ fn a_verdict_does_not_pass_to_a_later_replica_on_the_same_node() {
     assert_eq!(settle(&mut group, |_| true), []);
 }
 
+#[test]
+fn a_restart_does_not_lift_a_stored_verdict() {
+    let mut group = written_once();
+    group.node(2).data.discard(0, CopyId::BOOTSTRAP);
+    group.node(2).data.condemn(0, CopyId::BOOTSTRAP);
+    group.restart(2);
+    group.review();
+    assert_eq!(settle(&mut group, |_| true), [(1, 2)]);
+    assert_all_alike(&mut group);
+}
+
+#[test]
+fn a_restart_just_after_a_repair_keeps_the_new_copy() {
+    let mut group = written_once();
+    group.node(2).data.discard(0, CopyId::BOOTSTRAP);
+    group.turn(2, Some(Input::Condemn(id(2))));
+    group.deliver_all();
+    let snapshot = group.take_snapshot();
+    let flushed = group.node(2).data.clone();
+    group.deliver_snapshot(snapshot);
+    assert_all_alike(&mut group);
+    group.node(2).data = flushed;
+    group.restart(2);
+    group.review();
+    assert_all_alike(&mut group);
+}
+
 /// A store that takes a snapshot after the next write, and may have to wait to do so.
 struct Awaiting(MemoryData);
 

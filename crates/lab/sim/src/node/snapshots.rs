@@ -5,9 +5,10 @@ use crate::{
     simulation::Simulation,
     world::{Event, Packet, Step, Transfer},
 };
-use quillmark_model::{CopyId, Data, GroupId, NodeId, ReplicaId};
+use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId};
 use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
+use std::mem;
 
 impl Simulation {
     pub(super) fn send_snapshot(&mut self, node: NodeId, group: GroupId, order: SnapshotOrder) {
@@ -15,7 +16,7 @@ impl Simulation {
         if self.process(node).data.is_unreadable(group) {
             self.wire(node, |io| condemn(io, group, order.from));
         } else if let Some(applied) = self.process(node).data.applied(group)
-            && self.wire(node, |io| check_sender(io, order, &applied)).is_ok()
+            && self.may_send(node, group, order, &applied)
         {
             let contents = self.process(node).data.contents(group, applied.copy);
             trace!(
@@ -30,6 +31,19 @@ impl Simulation {
             }
         }
         self.later(node, duration, Step::EndSnapshot(group, order.to));
+    }
+
+    fn may_send(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        order: SnapshotOrder,
+        applied: &Applied,
+    ) -> bool {
+        let data = mem::take(&mut self.process(node).data);
+        let verdict = self.wire(node, |io| check_sender(io, &data, group, order, applied));
+        self.process(node).data = data;
+        verdict.is_ok()
     }
 
     pub(super) fn end_snapshot(&mut self, node: NodeId, group: GroupId, to: ReplicaId) {

@@ -90,6 +90,7 @@ impl Driver {
         self.node.budget.set_disk_exhausted(room.is_exhausted());
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
+        self.node.vigil.note_tick(self.node.clock.now());
         self.governor.govern(&self.node);
         self.node.control.set_report(Report::of(&self.coordinator));
     }

@@ -1,128 +1,137 @@
 //! Asking a group's nodes for their digests.
 
-use super::verdict::{Verdict, judge, name_of};
+use super::{
+    digest::Pace,
+    peers,
+    verdict::{Verdict, agreed_in, judge, name_of},
+};
 use crate::Node;
-use futures::future::try_join_all;
-use quillmark_client::NodeConnection;
-use quillmark_model::{Data, GroupId, NodeId, ReplicaId, World};
-use quillmark_proto::{CondemnRequest, Digest, GetDigestRequest};
-use quillmark_tls::Identity;
-use rustc_hash::FxHashMap;
+use futures::future::join_all;
+use quillmark_model::{Data, GroupId, ReplicaId, World};
+use quillmark_proto::{CondemnRequest, CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
+use quillmark_wiring::snapshots::announce_commit;
 use std::{sync::Arc, time::Duration};
-use tokio::{task::block_in_place, time::timeout};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep, timeout},
+};
 
 const TRIES: u32 = 8;
 /// Long enough to read a hot merchant's group at the scrubber's pace.
-const TIMEOUT: Duration = Duration::from_secs(3600);
-/// A node of a large cluster shares groups with more nodes than it should stay connected to.
-const MAX_CONNECTIONS: usize = 16;
+pub(super) const TIMEOUT: Duration = Duration::from_secs(3600);
+/// How long a verdict is repeated to a node that does not confirm it. This outlasts a reboot.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(600);
+const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Comparer {
-    node: Arc<Node>,
-    connections: FxHashMap<NodeId, NodeConnection>,
+/// The group's replicas, if it is not moving and is this node's to compare.
+pub(super) fn replicas_if_ours(node: &Node, group: GroupId) -> Option<Vec<ReplicaId>> {
+    let view = node.view.load();
+    let assignment = view.as_ref()?.assignment(group).filter(|it| it.moving.is_none())?;
+    (assignment.wanted.last()?.node() == node.settings.id).then(|| assignment.wanted.to_vec())
 }
 
-impl Comparer {
-    pub(super) fn new(node: Arc<Node>) -> Comparer {
-        Comparer { node, connections: FxHashMap::default() }
+/// Compares the copies of all the group's voters, and acts on what it finds.
+pub(super) async fn scrub(node: &Arc<Node>, group: GroupId, voters: &[ReplicaId], pace: Pace) {
+    // A group that was never written to has nothing to lose.
+    if block_in_place(|| node.state.applied(group)).is_none() {
+        return;
     }
-
-    /// The group's replicas, if it is not moving and is this node's to compare.
-    pub(super) fn replicas_if_ours(&self, group: GroupId) -> Option<Vec<ReplicaId>> {
-        let view = self.node.view.load();
-        let assignment = view.as_ref()?.assignment(group).filter(|it| it.moving.is_none())?;
-        (assignment.wanted.last()?.node() == self.node.settings.id)
-            .then(|| assignment.wanted.to_vec())
+    match compare(node, group, voters, pace).await {
+        Some((verdict, digests)) => conclude(node, group, &verdict, &digests),
+        None => node.metrics.scrub.skipped.add(1),
     }
+}
 
-    pub(super) async fn scrub(&mut self, group: GroupId, replicas: &[ReplicaId]) {
-        // A group that was never written to has nothing to lose.
-        let Some(applied) = block_in_place(|| self.node.state.applied(group)) else { return };
-        let compared = self.compare(group, replicas, applied.position.index);
-        let outcome = timeout(TIMEOUT, compared).await.ok().flatten();
-        let metrics = &self.node.metrics.scrub;
-        match outcome {
-            None | Some((Verdict::Retry { .. }, _)) => return metrics.skipped.add(1),
-            Some((Verdict::Sound, digests)) => {
-                let copies: Vec<_> = digests.iter().map(name_of).collect();
-                block_in_place(|| self.node.state.note_agreed_copies(group, &copies));
-            }
-            Some((Verdict::Disputed, digests)) => {
-                metrics.disputed.add(1);
-                let copies = digests.iter().map(describe).collect::<Vec<_>>().join(", ");
-                tracing::error!(
-                    group,
-                    copies,
-                    "the copies differ, and it is not sure which is sound"
-                );
-            }
-            Some((Verdict::Damaged(replicas), _)) => {
-                for replica in replicas {
-                    self.condemn(group, replica).await;
-                }
+/// Acts on a comparison of the copies of all the group's voters.
+pub(super) fn conclude(node: &Arc<Node>, group: GroupId, verdict: &Verdict, digests: &[Digest]) {
+    match verdict {
+        Verdict::Retry { .. } => return,
+        Verdict::Sound => {
+            let copies: Vec<_> = digests.iter().map(name_of).collect();
+            block_in_place(|| node.state.note_agreed_copies(group, &copies));
+        }
+        Verdict::Disputed => report_dispute(node, group, digests),
+        Verdict::Damaged(replicas) => {
+            let (damaged, sound): (Vec<_>, Vec<_>) =
+                digests.iter().partition(|it| replicas.contains(&ReplicaId(it.replica)));
+            let kept = sound.first().map(|it| CopyName { replica: it.replica, copy: it.copy });
+            for &Digest { replica, copy, .. } in damaged {
+                let request =
+                    CondemnRequest { group, replica, copy: Some(copy), kept, ..<_>::default() };
+                tokio::spawn(deliver(node.clone(), request));
             }
         }
-        metrics.compared.add(1);
     }
+    node.metrics.scrub.compared.add(1);
+}
 
-    async fn condemn(&self, group: GroupId, replica: ReplicaId) {
-        let node = replica.node();
-        tracing::error!(group, node, "a copy is unreadable, or differs from the other two");
-        // If this fails, the next pass finds the copy again.
-        if let Some(connection) = self.connections.get(&node) {
-            let request = CondemnRequest { group, replica: replica.0 };
-            drop(timeout(TIMEOUT, connection.admin().condemn(request)).await);
-        }
-    }
+pub(super) fn report_dispute(node: &Node, group: GroupId, digests: &[Digest]) {
+    node.metrics.scrub.disputed.add(1);
+    let copies = digests.iter().map(describe).collect::<Vec<_>>().join(", ");
+    tracing::error!(group, copies, "the copies differ, and it is not sure which is sound");
+}
 
-    async fn compare(
-        &mut self,
-        group: GroupId,
-        replicas: &[ReplicaId],
-        mut index: u64,
-    ) -> Option<(Verdict, Vec<Digest>)> {
-        let agreed = block_in_place(|| self.node.state.agreed_copies(group));
-        let connections = self.connect(replicas).await?;
-        for caution in 0..TRIES {
-            let request = GetDigestRequest { group, index };
-            let ask = async |connection: &NodeConnection| {
-                connection.admin().get_digest(request).await.map(tonic::Response::into_inner)
-            };
-            let Ok(digests) = try_join_all(connections.iter().map(ask)).await else {
-                self.connections.clear();
-                return None;
-            };
-            let owners = digests.iter().map(|digest: &Digest| ReplicaId(digest.replica));
-            if !owners.eq(replicas.iter().copied()) {
-                return None;
-            }
-            match judge(&digests, &agreed, index, caution) {
-                Verdict::Retry { index: next } => index = next,
-                verdict => return Some((verdict, digests)),
-            }
+/// Repeats a verdict until its node has stored it. If that never happens, the next pass finds the
+/// copy again.
+async fn deliver(node: Arc<Node>, request: CondemnRequest) {
+    let (group, replica) = (request.group, ReplicaId(request.replica));
+    let holder = replica.node();
+    tracing::error!(group, node = holder, "a copy is unreadable, or differs from the other two");
+    let until = Instant::now() + VERDICT_TIMEOUT;
+    while Instant::now() < until && node.are_mapped(group, &[replica]) {
+        let asked =
+            peers::ask(&node, replica, |it| async move { it.admin().condemn(request).await });
+        if let Ok(Some(_)) = timeout(VERDICT_TIMEOUT, asked).await {
+            return;
         }
-        None
+        sleep(VERDICT_INTERVAL).await;
     }
+}
 
-    async fn connect(&mut self, replicas: &[ReplicaId]) -> Option<Vec<NodeConnection>> {
-        let view = self.node.view.load_full()?;
-        if self.connections.len() > MAX_CONNECTIONS {
-            self.connections.clear();
+/// `None` if the copies could not all be read at one position.
+pub(super) async fn compare(
+    node: &Node,
+    group: GroupId,
+    replicas: &[ReplicaId],
+    pace: Pace,
+) -> Option<(Verdict, Vec<Digest>)> {
+    let view = node.view.load_full()?;
+    replicas.iter().try_for_each(|&it| view.presence(it).map(drop))?;
+    let mut index = block_in_place(|| node.state.applied(group))?.position.index;
+    for caution in 0..TRIES {
+        if pace == Pace::Awaited {
+            // While a learner lags, a voter that answered late is not otherwise told.
+            announce_commit(node, group);
         }
-        let mut connections = Vec::new();
-        for &replica in replicas {
-            view.presence(replica)?;
-            let id = replica.node();
-            if !self.connections.contains_key(&id) {
-                let tls = self.node.identity.as_ref().map(Identity::tonic_client_config);
-                let address = self.node.client_address(id)?;
-                let opened = NodeConnection::open(&address, tls.as_ref()).await.ok()?;
-                self.connections.insert(id, opened);
-            }
-            connections.push(self.connections[&id].clone());
+        let asked = replicas.iter().map(|&replica| read(node, group, replica, index, pace));
+        let digests: Option<Vec<_>> =
+            timeout(TIMEOUT, join_all(asked)).await.ok()?.into_iter().collect();
+        let digests = digests.filter(|all| all.iter().all(|it| !it.is_condemned))?;
+        match judge(&digests, &agreed_in(&digests), index, caution) {
+            Verdict::Retry { index: next } => index = next,
+            verdict => return Some((verdict, digests)),
         }
-        Some(connections)
     }
+    None
+}
+
+/// The copy of `replica` at `index`. At [`Pace::Awaited`], 0 stands for wherever it is.
+pub(super) async fn read(
+    node: &Node,
+    group: GroupId,
+    replica: ReplicaId,
+    index: u64,
+    pace: Pace,
+) -> Option<Digest> {
+    let asked = peers::ask(node, replica, |it| async move {
+        match pace {
+            Pace::Scrubbing => it.admin().get_digest(GetDigestRequest { group, index }).await,
+            Pace::Awaited => {
+                it.admin().examine_copy(ExamineCopyRequest { group, index: Some(index) }).await
+            }
+        }
+    });
+    asked.await.filter(|it| it.replica == replica.0)
 }
 
 fn describe(digest: &Digest) -> String {

@@ -1,50 +1,128 @@
 //! Reading one copy, as it was at an agreed position in the log.
 
 use crate::Node;
-use quillmark_proto::{Digest, GetDigestRequest};
+use quillmark_model::{Applied, Data, GroupId};
+use quillmark_proto::{CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
 use quillmark_store::{SnapshotReader, Unreadable};
+use quillmark_wiring::custody::Withheld;
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::oneshot, task::block_in_place, time::timeout};
+use tokio::{
+    sync::oneshot,
+    task::block_in_place,
+    time::{Instant, sleep, timeout},
+};
 use tonic::Status;
 use xxhash_rust::xxh3::Xxh3;
 
-/// How long a copy is given to reach the position.
+/// How long a copy is given to reach the position, and a condemned one to be replaced.
 const TIMEOUT: Duration = Duration::from_millis(500);
+const REPAIR_POLL: Duration = Duration::from_millis(10);
 const STEP_BYTES: usize = 256 << 10;
+
+/// How fast a copy is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pace {
+    Scrubbing,
+    /// As for a backup, since a move or an operator waits.
+    Awaited,
+}
 
 /// Says where the copy was, and reads it only if that is where it was asked to be.
 pub(crate) async fn of(node: &Arc<Node>, request: GetDigestRequest) -> Result<Digest, Status> {
-    let work = node.snapshots.runtime().spawn(take(node.clone(), request));
-    work.await.map_err(|_| Status::unavailable("the node is stopping"))
+    let GetDigestRequest { group, index } = request;
+    run(node, take(node.clone(), group, Some(index), Pace::Scrubbing)).await
 }
 
-async fn take(node: Arc<Node>, GetDigestRequest { group, index }: GetDigestRequest) -> Digest {
-    let (deliver, mut delivered) = oneshot::channel();
-    block_in_place(|| node.state.snapshot_at(group, index, |copy| drop(deliver.send(copy))));
-    let copy = match timeout(TIMEOUT, &mut delivered).await {
-        Ok(copy) => copy,
-        Err(_) => {
-            block_in_place(|| node.state.snapshot_now(group));
-            delivered.await
+/// The same, except that it may be asked to read nothing, or to read the copy wherever it is.
+pub(crate) async fn examine(
+    node: &Arc<Node>,
+    request: ExamineCopyRequest,
+) -> Result<Digest, Status> {
+    let (ExamineCopyRequest { group, index }, shared) = (request, node.clone());
+    match index {
+        Some(index) => {
+            run(node, take(shared, group, (index > 0).then_some(index), Pace::Awaited)).await
         }
+        None => run(node, async move { block_in_place(|| describe_current(&shared, group)) }).await,
+    }
+}
+
+/// Runs `work` on the threads that may wait for the disk.
+pub(super) async fn run<T: Send + 'static>(
+    node: &Node,
+    work: impl Future<Output = T> + Send + 'static,
+) -> Result<T, Status> {
+    let outcome = node.snapshots.runtime().spawn(work).await;
+    outcome.map_err(|_| Status::unavailable("the node is stopping"))
+}
+
+fn describe_current(node: &Node, group: GroupId) -> Digest {
+    node.state.applied(group).map(|it| describe(node, group, &it)).unwrap_or_default()
+}
+
+/// All of a digest that takes no reading. May block.
+fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
+    // Before the verdict is looked for, as a doubt ends once that is there.
+    let is_doubted = node.scrubber.doubts.contains(group, applied.copy);
+    let is_condemned = match node.may_show(group, applied) {
+        Ok(()) => false,
+        Err(Withheld::Condemned | Withheld::Replaced) => true,
+        Err(Withheld::Removed | Withheld::OutOfTouch) => return Digest::default(),
     };
-    let Ok(Some(copy)) = copy else { return Digest::default() };
-    let (replica, reached) = (copy.applied().replica.0, copy.applied().position.index);
-    let mut digest =
-        Digest { replica, copy: copy.applied().copy.0, index: reached, ..Digest::default() };
-    if reached == index {
-        match checksum(&node, copy).await {
-            Ok(sum) => digest.checksum = sum.to_le_bytes().to_vec().into(),
-            Err(error) => {
-                tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-                digest.is_unreadable = true;
-            }
+    let (membership, agreed) = (&applied.membership, node.state.agreed_copies(group));
+    Digest {
+        replica: applied.replica.0,
+        copy: applied.copy.0,
+        index: applied.position.index,
+        is_condemned,
+        is_doubted,
+        agreed: agreed.iter().map(|it| CopyName { replica: it.0.0, copy: it.1.0 }).collect(),
+        voters: membership.members().filter(|&id| membership.votes(id)).map(|id| id.0).collect(),
+        ..Digest::default()
+    }
+}
+
+async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -> Digest {
+    let until = Instant::now() + TIMEOUT;
+    while Instant::now() < until && block_in_place(|| describe_current(&node, group).is_condemned) {
+        sleep(REPAIR_POLL).await;
+    }
+    let copy = match index {
+        Some(index) => freeze_at(&node, group, index).await,
+        None => block_in_place(|| node.state.snapshot(group)),
+    };
+    let Some(copy) = copy else { return Digest::default() };
+    let applied = copy.applied().clone();
+    let before = block_in_place(|| describe(&node, group, &applied));
+    if before.replica == 0 || before.is_condemned || index.is_some_and(|it| it != before.index) {
+        return before;
+    }
+    let read = checksum(&node, copy, pace).await;
+    let mut digest = block_in_place(|| describe(&node, group, &applied));
+    match read {
+        _ if digest.replica == 0 || digest.is_condemned => {}
+        Ok(sum) => digest.checksum = sum.to_le_bytes().to_vec().into(),
+        Err(error) => {
+            tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
+            digest.is_unreadable = true;
         }
     }
     digest
 }
 
-async fn checksum(node: &Node, mut copy: SnapshotReader) -> Result<u128, Unreadable> {
+async fn freeze_at(node: &Node, group: GroupId, index: u64) -> Option<SnapshotReader> {
+    let (deliver, mut delivered) = oneshot::channel();
+    block_in_place(|| node.state.snapshot_at(group, index, |copy| drop(deliver.send(copy))));
+    match timeout(TIMEOUT, &mut delivered).await {
+        Ok(copy) => copy.ok()?,
+        Err(_) => {
+            block_in_place(|| node.state.snapshot_now(group));
+            delivered.await.ok()?
+        }
+    }
+}
+
+async fn checksum(node: &Node, mut copy: SnapshotReader, pace: Pace) -> Result<u128, Unreadable> {
     let mut hasher = Xxh3::new();
     let mut add = |part: &[u8]| {
         hasher.update(&(part.len() as u64).to_le_bytes());
@@ -61,7 +139,10 @@ async fn checksum(node: &Node, mut copy: SnapshotReader) -> Result<u128, Unreada
         };
         let is_done = block_in_place(|| copy.read_on(&mut visit))?;
         node.metrics.scrub.bytes.add(bytes as u64);
-        node.snapshots.pace_scrubbing(bytes).await;
+        match pace {
+            Pace::Scrubbing => node.snapshots.pace_scrubbing(bytes).await,
+            Pace::Awaited => node.snapshots.pace_archiving(bytes).await,
+        }
         if is_done {
             return Ok(hasher.digest128());
         }

@@ -3,19 +3,31 @@
 //!
 //! It stands outside consensus: it proposes nothing, and wakes no group. Each group is compared
 //! from one of its nodes (`compare`), which asks all of them for a `digest` and draws a `verdict`.
+//! The node with the damaged copy is asked to `condemn` it. A move may `spread` a leader's copy only
+//! if that cannot cost the group its last sound one.
 
 mod compare;
+pub(crate) mod condemn;
 pub(crate) mod digest;
+mod peers;
+pub(crate) mod spread;
 mod verdict;
 
 use crate::Node;
-use compare::Comparer;
-use quillmark_model::{GroupId, ReplicaId, World};
+use quillmark_model::GroupId;
 use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::time::{Instant, sleep_until};
+
+/// What the comparisons of one node share.
+#[derive(Default)]
+pub(crate) struct Scrubber {
+    peers: peers::Peers,
+    pub(crate) doubts: condemn::Doubts,
+    disputes: spread::Disputes,
+}
 
 /// Goes round all groups once in every `period`. The time of day says where to begin, so a node
 /// that restarts goes on about where it left off.
@@ -23,24 +35,15 @@ pub(crate) async fn run(node: Arc<Node>, period: Duration) {
     let groups = node.settings.cluster.groups;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let first = (now.div_duration_f64(period).fract() * groups as f64) as GroupId;
-    let (mut comparer, mut due) = (Comparer::new(node), Instant::now());
+    let mut due = Instant::now();
     for group in (first..groups).chain((0..groups).cycle()) {
         // What is lost to a busy spell is made up for, but no more than one pass.
         due = due.max(Instant::now() - period.min(due.elapsed())) + period.div_f64(groups as f64);
-        if let Some(replicas) = comparer.replicas_if_ours(group) {
+        if let Some(replicas) = compare::replicas_if_ours(&node, group) {
             sleep_until(due).await;
-            comparer.scrub(group, &replicas).await;
+            compare::scrub(&node, group, &replicas, digest::Pace::Scrubbing).await;
         } else if group % 1024 == 0 {
             sleep_until(due).await;
         }
-    }
-}
-
-/// Has the copy of this node's `replica` replaced by its leader's.
-pub(crate) fn condemn(node: &Node, group: GroupId, replica: ReplicaId) {
-    if node.view.load().as_ref().and_then(|view| view.own_replica(group)) == Some(replica) {
-        node.metrics.scrub.damaged.add(1);
-        tracing::error!(group, "this node's copy is damaged, and is being replaced");
-        quillmark_wiring::snapshots::condemn(node, group, replica);
     }
 }

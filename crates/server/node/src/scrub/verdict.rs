@@ -13,6 +13,16 @@ pub(super) fn name_of(digest: &Digest) -> CopyName {
     (ReplicaId(digest.replica), CopyId(digest.copy))
 }
 
+/// The copies that any of these nodes last found equal.
+pub(super) fn agreed_in(digests: &[Digest]) -> Vec<CopyName> {
+    let names = digests.iter().flat_map(|it| &it.agreed);
+    names.map(|it| (ReplicaId(it.replica), CopyId(it.copy))).collect()
+}
+
+pub(super) fn is_independent(digest: &Digest, agreed: &[CopyName]) -> bool {
+    digest.copy == CopyId::BOOTSTRAP.0 || agreed.contains(&name_of(digest))
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     Sound,
@@ -37,12 +47,10 @@ pub(super) fn judge(digests: &[Digest], agreed: &[CopyName], index: u64, caution
     if digests.iter().any(|it| it.index != index) {
         return Verdict::Retry { index: furthest };
     }
-    let is_independent =
-        |it: &&Digest| it.copy == CopyId::BOOTSTRAP.0 || agreed.contains(&name_of(it));
     let readable = || digests.iter().filter(|it| !it.is_unreadable);
     let is_vouched_for = |one: &Digest| {
         let is_alike = |it: &Digest| it.checksum == one.checksum;
-        let independent = readable().filter(|it| is_alike(it)).filter(is_independent);
+        let independent = readable().filter(|it| is_alike(it) && is_independent(it, agreed));
         !one.is_unreadable && (readable().all(is_alike) || independent.count() * 2 > digests.len())
     };
     let others = digests.iter().filter(|it| !is_vouched_for(it));
@@ -65,6 +73,7 @@ mod tests {
             index,
             checksum: vec![sum; usize::from(sum > 0)].into(),
             is_unreadable: sum == 0,
+            ..Digest::default()
         };
         (1..).zip(copies).map(digest).collect()
     }

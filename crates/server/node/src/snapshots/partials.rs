@@ -3,11 +3,14 @@
 use super::resumption::{Partial, RESUME_POLL, RESUME_TIMEOUT};
 use crate::Node;
 use parking_lot::Mutex;
-use quillmark_model::GroupId;
+use quillmark_model::{BootId, GroupId};
 use quillmark_store::{Origin, Staging};
 use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
 use tokio::{task::block_in_place, time::Instant};
+
+/// Spreads a copy's number over all the bits.
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A stream's hold on its group's copy. Dropping it leaves the copy to be resumed.
 pub(super) struct Claim {
@@ -30,6 +33,8 @@ impl Claim {
     /// Takes over from any earlier stream, which may not yet know that it has broken. May block.
     pub(super) fn new(node: &Arc<Node>, header: &Header, is_resuming: bool) -> io::Result<Claim> {
         let Header { group, term, to, boot, ref applied, .. } = *header;
+        // A repair leaves the sender with another copy at the same position, in the same boot.
+        let boot = BootId(boot.0 ^ applied.copy.0.wrapping_mul(SCATTER));
         let origin = Origin { to, boot, position: applied.position };
         let staging = Arc::new(Mutex::new(None));
         let mut own = staging.lock();

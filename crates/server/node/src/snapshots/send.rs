@@ -9,10 +9,13 @@ use super::{
 };
 use crate::{Node, scrub};
 use bytes::Bytes;
-use quillmark_model::{GroupId, ReplicaId};
+use quillmark_model::{Applied, GroupId, ReplicaId};
 use quillmark_replica::{Delivery, Role, SnapshotOrder};
 use quillmark_store::SnapshotReader;
-use quillmark_wiring::snapshots::{Header, check_sender};
+use quillmark_wiring::{
+    custody::{self, Recipient},
+    snapshots::{Header, check_sender},
+};
 use std::{io, iter, sync::Arc, thread, time::Duration};
 use tokio::{runtime::Handle, sync::mpsc, task::block_in_place, time::Instant};
 
@@ -36,15 +39,21 @@ pub(super) async fn send_snapshot(
     lane: &mut Lane,
 ) -> io::Result<Delivery> {
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
-    let interrupted = interrupted.filter(|it| it.reader.applied().replica == order.from);
+    let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
+    if !is_resumable {
+        scrub::spread::check(node, group, order).await.map_err(io::Error::other)?;
+    }
     let reader = interrupted.map(|it| it.reader);
     let reader = (reader.or_else(|| block_in_place(|| node.state.snapshot(group))))
         .ok_or_else(|| io::Error::other("the sender has been removed"))?;
     let mut sending = Sending { reader, is_resumable };
     let sent = sending.run(node, group, order, lane).await;
     let through = sending.reader.applied().position.index;
-    if sent.is_err() && sending.is_resumable {
+    if sent.is_err()
+        && sending.is_resumable
+        && is_worth_keeping(node, group, sending.reader.applied())
+    {
         set_aside(node, (group, order.to), sending.reader);
     }
     sent.map(|()| Delivery::Through(through))
@@ -58,11 +67,12 @@ impl Sending {
         order: SnapshotOrder,
         lane: &mut Lane,
     ) -> io::Result<()> {
-        check_sender(node, order, self.reader.applied()).map_err(io::Error::other)?;
+        let applied = &self.reader.applied().clone();
+        check_copy(node, group, order, applied)?;
         let mut stream = lane.take_stream(node).await?;
         let pacer = node.snapshots.sending.of(order.is_urgent);
         pacer.begin().await;
-        let header = Header::new(node, group, order, self.reader.applied().clone());
+        let header = Header::new(node, group, order, applied.clone());
         let is_resuming = self.is_resumable;
         stream.send(frame::encode(&Opening::Snapshot { header, is_resuming })).await?;
         if is_resuming {
@@ -74,7 +84,7 @@ impl Sending {
         let mut read = || {
             let unreadable = |error| {
                 tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-                scrub::condemn(node, group, order.from);
+                scrub::condemn::condemn(node, group, applied);
                 io::Error::other(error)
             };
             reader.next_chunk(CHUNK_BYTES).map_err(unreadable).transpose()
@@ -95,6 +105,7 @@ impl Sending {
                 while let Some(chunk) = chunks.recv().await.transpose()? {
                     if sent > looked_at + STRIDE_BYTES {
                         looked_at = sent;
+                        check_copy(node, group, order, applied)?;
                         check_still_wanted(node, group, order).map_err(io::Error::other)?;
                     }
                     pacer.spend(cost_of(&chunk, sent)).await;
@@ -112,10 +123,29 @@ impl Sending {
                 })
             })?;
         }
+        check_copy(node, group, order, applied)?;
         lane.finish(stream).await?;
         node.metrics.snapshots_sent.add(1);
         Ok(())
     }
+}
+
+fn check_copy(
+    node: &Node,
+    group: GroupId,
+    order: SnapshotOrder,
+    applied: &Applied,
+) -> io::Result<()> {
+    if node.scrubber.doubts.contains(group, applied.copy) {
+        return Err(io::Error::other("its copy may be about to be condemned"));
+    }
+    block_in_place(|| check_sender(node, &node.state, group, order, applied))
+        .map_err(io::Error::other)
+}
+
+/// Whether the copy that `applied` describes could ever be sent.
+fn is_worth_keeping(node: &Node, group: GroupId, applied: &Applied) -> bool {
+    block_in_place(|| custody::check(node, &node.state, group, applied, Recipient::Member)).is_ok()
 }
 
 fn check_still_wanted(
@@ -138,7 +168,7 @@ fn check_still_wanted(
 /// Keeps `reader` until it is resumed, or its time is up, or a copy that it pins is to be deleted.
 fn set_aside(node: &Arc<Node>, key: (GroupId, ReplicaId), reader: SnapshotReader) {
     let (at, node) = (Instant::now(), node.clone());
-    let replicas = [reader.applied().replica, key.1];
+    let applied = reader.applied().clone();
     let bytes = block_in_place(|| reader.memory_bytes());
     let mut waiting = node.snapshots.interrupted.lock();
     let others: usize = waiting.values().map(|it| it.reserved_bytes).sum();
@@ -149,7 +179,11 @@ fn set_aside(node: &Arc<Node>, key: (GroupId, ReplicaId), reader: SnapshotReader
     drop(waiting);
     tokio::spawn(async move {
         let is_kept = || node.snapshots.interrupted.lock().get(&key).is_some_and(|it| it.at == at);
-        while is_kept() && at.elapsed() < timeout && node.are_mapped(key.0, &replicas) {
+        while is_kept()
+            && at.elapsed() < timeout
+            && node.are_mapped(key.0, &[key.1])
+            && is_worth_keeping(&node, key.0, &applied)
+        {
             tokio::time::sleep(RESUME_POLL).await;
         }
         node.snapshots.interrupted.lock().retain(|other, it| (*other, it.at) != (key, at));

@@ -53,7 +53,7 @@ impl State {
         deliver: impl FnOnce(Option<SnapshotReader>) + Send + 'static,
     ) {
         self.0.appointments.replace(group, Some((index, Box::new(deliver))));
-        if self.progress(group).is_none_or(|(_, applied)| applied >= index) {
+        if self.progress(group).is_none_or(|(.., applied)| applied >= index) {
             self.snapshot_now(group);
         }
     }

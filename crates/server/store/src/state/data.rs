@@ -53,6 +53,10 @@ impl Data for State {
         self.0.damage.is_unreadable(group)
     }
 
+    fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
+        self.is_unreadable(group) || self.0.condemnations.contains(group, copy)
+    }
+
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
         self.0.buffer.wait_for_room();
         let (number, (current, record)) =
@@ -65,7 +69,7 @@ impl Data for State {
             }
             self.change(stripe, &current, record.as_deref());
         });
-        self.0.progress.insert(group, (applied.replica, applied.position.index));
+        self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
         if self.awaited_index(group).is_some_and(|index| index <= applied.position.index) {
             self.snapshot_now(group);
         }

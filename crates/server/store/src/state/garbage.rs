@@ -32,7 +32,7 @@ impl Garbage {
 pub struct Origin {
     /// The replica that it is for.
     pub to: ReplicaId,
-    /// The sender's boot.
+    /// The sender's boot, mixed with the name of its copy.
     pub boot: BootId,
     /// The last entry that it includes.
     pub position: Position,

@@ -23,6 +23,7 @@ pub(crate) enum Records {
     Values,
     Logs,
     Current,
+    Verdicts,
     Garbage,
 }
 
@@ -44,6 +45,8 @@ pub(crate) enum Key<'a> {
     Current(GroupId),
     /// The copies of a group that the scrubber last found equal.
     Agreed(GroupId),
+    /// That a copy has been judged damaged.
+    Verdict(GroupId, CopyId),
     /// A copy that is not current: one being staged, or one that waits for cleanup.
     Garbage(GroupId, CopyId),
     /// A key within a copy.
@@ -88,6 +91,7 @@ impl Records {
             Records::Values => &[Table::Meta as u8, 1],
             Records::Logs => &[Table::Meta as u8, 2],
             Records::Current => &[Table::Meta as u8, 3],
+            Records::Verdicts => &[Table::Meta as u8, 9],
             Records::Garbage => &[Table::Garbage as u8, 0],
         }
     }
@@ -109,6 +113,9 @@ impl Key<'_> {
             Key::Record(group) => Records::Logs.key(&group.to_be_bytes()),
             Key::Current(group) => Records::Current.key(&group.to_be_bytes()),
             Key::Agreed(group) => named(&[&b"agreed"[..], &group.to_be_bytes()].concat()),
+            Key::Verdict(group, copy) => {
+                Records::Verdicts.key(&number_of(group, copy).to_be_bytes())
+            }
             Key::Garbage(group, copy) => {
                 Records::Garbage.key(&number_of(group, copy).to_be_bytes())
             }
@@ -122,6 +129,7 @@ impl Key<'_> {
             Key::Record(group)
             | Key::Current(group)
             | Key::Agreed(group)
+            | Key::Verdict(group, _)
             | Key::Garbage(group, _)
             | Key::Data(group, ..) => group,
             _ => 0,

@@ -14,6 +14,7 @@ mod caching;
 mod chunk;
 mod cleanup;
 mod compaction;
+mod condemnation;
 mod damage;
 mod data;
 mod flusher;
@@ -52,13 +53,14 @@ use buffer::{Buffer, Stripe};
 use caching::Caching;
 use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
+use condemnation::Condemnations;
 use damage::Damage;
 use dashmap::DashMap;
 use flusher::Flusher;
 use garbage::Garbage;
 use history::History;
 use keys::COPY_PREFIX_BYTES;
-use quillmark_model::{Applied, Data, GroupId, ReplicaId, section};
+use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
@@ -93,8 +95,8 @@ struct Inner {
     balances: Balances,
     caching: Caching,
     buffer: Buffer,
-    /// The owner and applied index of each copy written in this boot, for checkpoints.
-    progress: DashMap<GroupId, (ReplicaId, u64), FxBuildHasher>,
+    /// The owner, name and applied index of each copy written in this boot, for checkpoints.
+    progress: DashMap<GroupId, (ReplicaId, CopyId, u64), FxBuildHasher>,
     flusher: Flusher,
     history: History,
     /// Each snapshot that reads ahead holds one, which is how they are counted.
@@ -105,6 +107,7 @@ struct Inner {
     reclaimer: Reclaimer,
     cleanup: Cleanup,
     damage: Damage,
+    condemnations: Condemnations,
     room: Arc<RoomWatch>,
     synced: AtomicU64,
 }
@@ -149,6 +152,7 @@ impl State {
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(sizes.delete_delay),
             damage: Damage::default(),
+            condemnations: Condemnations::default(),
             room: Arc::new(RoomWatch::new(directory.path(), sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),
         }));
@@ -209,11 +213,12 @@ impl State {
         self.0.synced.store(index, Ordering::Release);
     }
 
-    /// Whose the group's current copy is, and an index that has been applied to it.
-    pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, u64)> {
+    /// Whose the group's current copy is, which, and an index that has been applied to it.
+    pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, CopyId, u64)> {
         let noted = self.0.progress.get(&group).map(|noted| *noted);
         noted.or_else(|| {
-            self.applied(group).map(|applied| (applied.replica, applied.position.index))
+            self.applied(group)
+                .map(|applied| (applied.replica, applied.copy, applied.position.index))
         })
     }
 
@@ -265,10 +270,12 @@ impl State {
         garbage: Option<Garbage>,
     ) {
         self.0.progress.remove(&group);
-        self.0.damage.forget(group);
         let listing =
             garbage.as_ref().map(|garbage| setting(Key::Garbage(group, garbage.copy), &garbage));
         self.commit(group, changes.into_iter().chain(listing));
+        // Only now, or the old copy would pass for sound while it is still current.
+        self.0.damage.forget(group);
+        garbage.iter().for_each(|garbage| self.forget_verdict(group, garbage.copy));
         garbage.into_iter().for_each(|garbage| self.0.cleanup.push(garbage));
     }
 

@@ -20,7 +20,7 @@ fn cleanup_resumes_after_a_restart_and_spares_a_successor() {
     drop(node);
 
     let node = Node::open(&directory);
-    let tombstone = Stored { applied: None, record: Some(LogRecord::Tombstone(REPLICA)) };
+    let tombstone = Stored { record: Some(LogRecord::Tombstone(REPLICA)), ..Stored::default() };
     assert_eq!(node.recovered.groups[&2], tombstone);
     eventually(|| node.state.cleanups_pending() == 0);
     drop(node);

@@ -91,6 +91,46 @@ fn a_restart_keeps_only_the_staged_copy_that_the_log_names() {
 }
 
 #[test]
+fn a_restart_keeps_a_repair_at_the_index_of_the_copy_that_it_replaces() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    node.fill(1, 500);
+    node.flush();
+    let sound = node.stage(1, 1);
+    let restore = Tail { restore: Some(Box::new(sound.clone())), ..tail(3, 10) };
+    node.sync(Write::Record(1, LogRecord::Tail(restore)));
+    // Enough for a checkpoint, which prunes the record too.
+    (2..40).for_each(|index| node.append(2, index, 30_000));
+    node.flush();
+    drop(node);
+
+    let node = Node::open(&directory);
+    assert_eq!(node.recovered_tail(1).restore.as_deref(), Some(&sound));
+    assert_eq!(node.contents(1, sound.copy).len(), 500);
+}
+
+#[test]
+fn a_verdict_outlives_a_restart_but_not_its_copy() {
+    let directory = tempdir().unwrap();
+    let mut node = Node::open(&directory);
+    (1..=3).for_each(|group| node.fill(group, 10));
+    for group in 1..=3 {
+        node.state.condemn(group, CopyId::BOOTSTRAP);
+        node.state.store_verdict(group, CopyId::BOOTSTRAP, || ());
+    }
+    node.state.install(2, &node.stage(1, 2));
+    node.state.lift_verdict(3, CopyId::BOOTSTRAP, || ());
+    assert!(node.state.is_condemned(3, CopyId::BOOTSTRAP));
+    node.flush();
+    drop(node);
+
+    node = Node::open(&directory);
+    let found = [1, 2, 3].map(|group| node.recovered.groups[&group].is_condemned);
+    assert_eq!(found, [true, false, false]);
+    assert!(node.state.is_condemned(1, CopyId::BOOTSTRAP));
+}
+
+#[test]
 fn a_snapshot_never_sees_part_of_a_write() {
     let directory = tempdir().unwrap();
     let node = Node::open(&directory);

@@ -1,0 +1,87 @@
+//! Neither moves nor `keep-copy` cost a group its last sound copy.
+
+use crate::{
+    harness::{Cluster, Filling, Move, until},
+    scrub::{alter, await_all_alike, cluster_with_flipped_bit, digests, holders, total},
+};
+use quillmark_proto::CondemnRequest;
+
+const FLAGS: [&str; 2] = ["--scrub-every=0s", "--allow-fault-injection"];
+
+/// A group that node 1 leads with a copy that differs, its two other nodes, and the two that it is not on.
+async fn damaged_leader(cluster: &Cluster) -> (u64, Filling, [u32; 4]) {
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(cluster, group, 1).await;
+    let mut nodes = cluster.client.map().nodes_of(group).to_vec();
+    await_all_alike(cluster, &nodes, group).await;
+    alter(cluster, 1, group).await;
+    nodes.extend(Vec::from_iter((1..=5).filter(|it| !nodes.contains(it))));
+    (group, filling, nodes[1..].try_into().unwrap())
+}
+
+#[tokio::test]
+async fn a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept() {
+    let cluster = Cluster::start_with(5, &FLAGS).await;
+    let (group, filling, [first, last, one, other]) = damaged_leader(&cluster).await;
+    Move::new(&[group], first, one).finish(&cluster).await;
+    let sound = digests(&cluster, &[last], group).await.remove(0);
+    let asking = tokio::spawn(Move::new(&[group], last, other).insist(cluster.connect(1).await));
+    until("the move ends or is disputed", async || {
+        asking.is_finished() || total(&cluster, "scrub_disputed_total").await > 0
+    })
+    .await;
+    assert!(!asking.is_finished() && holders(&cluster, group).await.contains(&last));
+
+    let export = async |node| cluster.shell(&format!("export --group {group} --node {node}")).await;
+    assert!(!export(last).await.succeeds().is_empty());
+    cluster.shell(&format!("cluster keep-copy {group} --node {last} --yes")).await.succeeds();
+    asking.await.unwrap();
+    assert_eq!(
+        await_all_alike(&cluster, &[1, one, other], group).await[0].checksum,
+        sound.checksum
+    );
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn keep_copy_returns_only_when_every_copy_equals_the_one_that_was_named() {
+    let cluster = Cluster::start_with(3, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    Filling::write(&cluster, group, 8).await;
+    let sound = await_all_alike(&cluster, &[1, 2, 3], group).await.remove(0);
+    alter(&cluster, 1, group).await;
+    alter(&cluster, 2, group).await;
+    cluster.shell(&format!("cluster keep-copy {group} --node 3 --yes")).await.succeeds();
+    assert!(total(&cluster, "snapshots_received_total").await >= 2);
+    assert!(
+        digests(&cluster, &[1, 2, 3], group).await.iter().all(|it| it.checksum == sound.checksum)
+    );
+}
+
+#[tokio::test]
+async fn keep_copy_refuses_a_copy_that_cannot_be_read() {
+    let (cluster, group, filling) = cluster_with_flipped_bit(&FLAGS).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let line = format!("cluster keep-copy {group} --node 1 --yes");
+    cluster.shell(&line).await.fails_with("keep another");
+    cluster.shell(&format!("{line} --reinstate")).await.fails_with("is not condemned");
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn verdicts_on_all_three_copies_at_once_leave_one() {
+    let cluster = Cluster::start_with(3, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(&cluster, group, 8).await;
+    let copies = await_all_alike(&cluster, &[1, 2, 3], group).await;
+    let mut calls = Vec::new();
+    for (node, copy) in (1..).zip(copies) {
+        let request = CondemnRequest { group, replica: copy.replica, ..CondemnRequest::default() };
+        let mut admin = cluster.connect(node).await.admin();
+        calls.push(async move { admin.condemn(request).await });
+    }
+    futures::future::join_all(calls).await;
+    await_all_alike(&cluster, &[1, 2, 3], group).await;
+    filling.verify(&cluster).await;
+}

@@ -1,0 +1,131 @@
+//! Condemning this node's copy of a group, but never the group's last.
+//!
+//! A node first *doubts* its copy, and only then asks whether another voter has one that is neither
+//! condemned nor doubted. So of two that ask at once, at least one sees the other's doubt.
+
+use super::{
+    compare,
+    digest::{self, Pace},
+    peers,
+};
+use crate::Node;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, World};
+use quillmark_proto::{CondemnRequest, CopyName, Digest, condemn_request::Step};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::{sync::oneshot, task::block_in_place, time::sleep};
+use tonic::Status;
+
+/// How long a doubt lasts that no verdict follows.
+const DOUBT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The copies that may be about to be condemned. They are sent to no other replica.
+#[derive(Default)]
+pub(crate) struct Doubts(Mutex<Vec<Weak<(GroupId, CopyId)>>>);
+
+impl Doubts {
+    /// The doubt lasts as long as what is returned.
+    fn raise(&self, group: GroupId, copy: CopyId) -> Arc<(GroupId, CopyId)> {
+        let (doubt, mut all) = (Arc::new((group, copy)), self.0.lock());
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&doubt));
+        doubt
+    }
+
+    pub(crate) fn contains(&self, group: GroupId, copy: CopyId) -> bool {
+        self.0.lock().iter().filter_map(Weak::upgrade).any(|it| *it == (group, copy))
+    }
+}
+
+/// `Admin.Condemn`. Once begun it goes on, even if the caller leaves.
+pub(crate) async fn answer(node: &Arc<Node>, request: CondemnRequest) -> Result<(), Status> {
+    digest::run(node, carry_out(node.clone(), request)).await?
+}
+
+async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Status> {
+    let CondemnRequest { group, replica, copy, kept, step } = request;
+    let step = Step::try_from(step).map_err(|_| Status::invalid_argument("no such step"))?;
+    if group >= node.settings.cluster.groups {
+        return Err(Status::invalid_argument("there is no such group"));
+    }
+    let view = node.view.load_full().ok_or_else(|| Status::unavailable("it has no map yet"))?;
+    let applied = block_in_place(|| node.state.applied(group))
+        .filter(|it| view.own_replica(group) == Some(it.replica));
+    if step == Step::Reinstate {
+        let applied = applied.ok_or_else(|| refusal(group, "this node has no copy"))?;
+        return reinstate(&node, group, &applied).await;
+    }
+    let is_meant = |it: &Applied| it.replica.0 == replica && copy.is_none_or(|id| id == it.copy.0);
+    let Some(applied) = applied.filter(is_meant) else { return Ok(()) };
+
+    let doubt = node.scrubber.doubts.raise(group, applied.copy);
+    if !has_replacement(&node, group, &applied, kept).await {
+        return Err(refusal(group, "no other voter shows a sound copy to replace this one with"));
+    }
+    if step == Step::Doubt {
+        tokio::spawn(async move {
+            sleep(DOUBT_TIMEOUT).await;
+            drop(doubt);
+        });
+        return Ok(());
+    }
+    let (stored, is_stored) = oneshot::channel();
+    condemn(&node, group, &applied);
+    block_in_place(|| node.state.store_verdict(group, applied.copy, || _ = stored.send(())));
+    is_stored.await.map_err(|_| Status::unavailable("the node is stopping"))
+}
+
+/// Has the copy that `applied` describes replaced by its leader's. A restart forgets it. May block.
+pub(crate) fn condemn(node: &Node, group: GroupId, applied: &Applied) {
+    let is_current = node.state.applied(group).is_some_and(|it| it.copy == applied.copy);
+    if is_current && node.state.condemn(group, applied.copy) {
+        node.metrics.scrub.damaged.add(1);
+        tracing::error!(group, "this node's copy is damaged, and is being replaced");
+        quillmark_wiring::snapshots::condemn(node, group, applied.replica);
+    }
+}
+
+async fn has_replacement(
+    node: &Node,
+    group: GroupId,
+    own: &Applied,
+    kept: Option<CopyName>,
+) -> bool {
+    let mut others = others(node, group, own);
+    others.retain(|id| kept.is_none_or(|kept| kept.replica == id.0));
+    let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
+    described.iter().flatten().any(|it| {
+        is_voters_sound_copy(it) && !it.is_doubted && kept.is_none_or(|kept| kept.copy == it.copy)
+    })
+}
+
+/// The way out for a group whose last sound copy was lost before it could replace the others.
+async fn reinstate(node: &Node, group: GroupId, own: &Applied) -> Result<(), Status> {
+    let others = others(node, group, own);
+    let read = others.iter().map(|&id| compare::read(node, group, id, 0, Pace::Awaited));
+    if let Some(sound) = join_all(read).await.iter().flatten().find(|it| is_voters_sound_copy(it)) {
+        let holder = ReplicaId(sound.replica).node();
+        return Err(refusal(group, &format!("node {holder} has a copy that is not condemned")));
+    }
+    let (lifted, is_lifted) = oneshot::channel();
+    block_in_place(|| node.state.lift_verdict(group, own.copy, || _ = lifted.send(())));
+    is_lifted.await.map_err(|_| Status::unavailable("the node is stopping"))
+}
+
+fn others(node: &Node, group: GroupId, own: &Applied) -> Vec<ReplicaId> {
+    let view = node.view.load();
+    let assignment = view.as_ref().and_then(|view| view.assignment(group));
+    assignment.into_iter().flat_map(|it| it.replicas()).filter(|&id| id != own.replica).collect()
+}
+
+fn is_voters_sound_copy(digest: &Digest) -> bool {
+    digest.voters.contains(&digest.replica) && !digest.is_condemned && !digest.is_unreadable
+}
+
+fn refusal(group: GroupId, why: &str) -> Status {
+    Status::failed_precondition(format!("group {group}: {why}"))
+}

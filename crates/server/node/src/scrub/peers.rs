@@ -1,0 +1,67 @@
+//! Calls to the nodes that hold a group's replicas.
+
+use crate::Node;
+use parking_lot::Mutex;
+use quillmark_client::NodeConnection;
+use quillmark_model::{GroupId, NodeId, ReplicaId, World};
+use quillmark_proto::{Digest, ExamineCopyRequest};
+use quillmark_tls::Identity;
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Response, Status};
+
+/// A node of a large cluster shares groups with more nodes than it should stay connected to.
+const MAX_CONNECTIONS: usize = 16;
+const PRESENCE_POLL: Duration = Duration::from_millis(250);
+const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Peers(Mutex<FxHashMap<NodeId, NodeConnection>>);
+
+/// Makes a call to the node of `replica`, and waits for as long as that is present.
+pub(super) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
+    node: &Node,
+    replica: ReplicaId,
+    call: impl FnOnce(NodeConnection) -> F,
+) -> Option<T> {
+    let absence = async {
+        while node.view.load().as_ref().is_some_and(|view| view.presence(replica).is_some()) {
+            sleep(PRESENCE_POLL).await;
+        }
+    };
+    let exchange = async { Some(call(connect(node, replica.node()).await?).await) };
+    let answer = tokio::select! {
+        biased;
+        () = absence => None,
+        answer = exchange => answer,
+    };
+    match answer {
+        Some(Ok(response)) => return Some(response.into_inner()),
+        Some(Err(status)) if status.code() == Code::FailedPrecondition => {}
+        _ => drop(node.scrubber.peers.0.lock().remove(&replica.node())),
+    }
+    None
+}
+
+/// How the copy of `replica` stands, if its node says. It is not read.
+pub(super) async fn describe(node: &Node, group: GroupId, replica: ReplicaId) -> Option<Digest> {
+    let request = ExamineCopyRequest { group, index: None };
+    let asked = ask(node, replica, |it| async move { it.admin().examine_copy(request).await });
+    timeout(DESCRIPTION_TIMEOUT, asked).await.ok()?.filter(|it| it.replica == replica.0)
+}
+
+async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
+    let connections = &node.scrubber.peers.0;
+    if let Some(connection) = connections.lock().get(&id) {
+        return Some(connection.clone());
+    }
+    let tls = node.identity.as_ref().map(Identity::tonic_client_config);
+    let opened = NodeConnection::open(&node.client_address(id)?, tls.as_ref()).await.ok()?;
+    let mut connections = connections.lock();
+    if connections.len() >= MAX_CONNECTIONS {
+        connections.clear();
+    }
+    connections.insert(id, opened.clone());
+    Some(opened)
+}

@@ -1,0 +1,26 @@
+# 14. A restart during or just after a repair put the damaged copy back in service
+
+**Status:** fixed.
+
+## How it showed
+
+A node was killed just after its copy had been replaced. It came back with the damaged copy, and the cluster was called healthy.
+
+## Cause
+
+In a quiet group the repairing snapshot has the damaged copy's own index. The log's record of it was pruned by index alone, so the old copy passed for the new. And a verdict was kept only in memory.
+
+## Fix
+
+At an equal index a logged snapshot is done with only once its own copy is current (`Applied::is_taken_up_by`), in checkpoints and at start-up alike.
+A verdict is a record in the state store that names the copy. `Admin.Condemn` returns only once that is flushed, and the scrubber repeats the call until then, for up to ten minutes.
+A replica that still waits after a restart no longer drops a verdict. A failed read alone is not stored: it is noticed again, and storing it could make a passing fault of all three disks permanent.
+
+## Test
+
+`a_restart_keeps_a_repair_at_the_index_of_the_copy_that_it_replaces`, `a_restart_just_after_a_repair_keeps_the_new_copy`, `a_verdict_outlives_a_restart_but_not_its_copy`,
+`a_restart_does_not_lift_a_stored_verdict`, `a_condemned_copy_is_replaced_though_its_node_is_killed_at_once`. The simulator's verdicts are now stored too.
+
+## Cost
+
+A new kind of record in the state store, with a sample. Each verdict forces a flush. A restart no longer lifts a verdict, so `keep-copy --reinstate` was added for a group that has no other copy left.
