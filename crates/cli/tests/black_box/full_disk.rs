@@ -91,6 +91,45 @@ async fn a_full_disk_refuses_new_data_until_some_is_deleted() {
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
 }
 
+#[tokio::test]
+async fn small_writes_with_large_replies_stop_no_node() {
+    let Some(cluster) = start(320).await else { return };
+    let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "reading")).collect();
+    for account in &accounts {
+        assert!(put(&cluster, account, 0).await);
+    }
+    // Each is 150 bytes, and its outcome nearly 1 MiB.
+    let ops = [vec![Op::delete("none")], vec![Op::get("0"); 15]].concat();
+    let node = cluster.client.node(1).await.unwrap();
+    let write = async |number: usize| {
+        let request = Request {
+            account: accounts[number % accounts.len()].clone().into(),
+            ops: ops.clone(),
+            request_id: (number as u128).to_be_bytes().to_vec().into(),
+            deadline_unix_micros: quillmark_proto::unix_micros() + 20_000_000,
+            ..Request::default()
+        };
+        node.ledger().execute(request).await.is_ok()
+    };
+    let is_full = async || {
+        let small = cluster.client.node(3).await.expect("node 3 runs");
+        let status = small.cluster().get_status(GetStatusRequest::default()).await;
+        status.expect("node 3 runs").into_inner().disk_full
+    };
+    let mut done = 0;
+    for first in (0..4_000).step_by(400) {
+        done += join_all((first..first + 400).map(&write)).await.iter().filter(|&&it| it).count();
+        if is_full().await {
+            break;
+        }
+    }
+    assert!(done > 0);
+    until("the outcomes are forgotten", async || !is_full().await).await;
+    cluster.shell("cluster wait").await.succeeds();
+    until("writes resume", async || put(&cluster, &accounts[0], 1).await).await;
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
 /// Whether there was room.
 async fn put(cluster: &Cluster, account: &str, round: usize) -> bool {
     let mut value = vec![0; VALUE_BYTES];

@@ -1,9 +1,22 @@
-//! The requests in one log entry.
+//! The requests in one log entry, and how much they may store.
+//!
+//! A write with an id stores its reply, which can be thousands of times its own size. So the leader
+//! gives each write an *allowance*, which it counts before it proposes. A write whose reply would
+//! exceed its own size and its allowance has no effect on any replica, and is proposed again with more.
 
 use crate::format;
 use bytes::Bytes;
 use prost::Message;
-use quillmark_proto::{Request, limits::ID_BYTES};
+use quillmark_proto::{Request, limits::ID_BYTES, op::Kind};
+
+/// The format's version, and the entry's [growth](Batch::growth_of).
+const HEADER_BYTES: usize = 1 + 4;
+/// The header and the time.
+const BARE_BYTES: usize = HEADER_BYTES + 9;
+/// A number or a version in a reply, with its framing.
+const NUMBER_BYTES: u32 = 24;
+/// What a write may read without being proposed twice.
+const USUAL_READ_BYTES: u32 = 1 << 10;
 
 /// Requests that a leader proposed together.
 #[derive(Clone, PartialEq, Message)]
@@ -14,13 +27,70 @@ pub struct Batch {
     /// In the order they run.
     #[prost(message, repeated, tag = "2")]
     pub requests: Vec<Request>,
+    /// One for each request.
+    #[prost(uint32, repeated, tag = "3")]
+    allowances: Vec<u32>,
+    /// Whether it came from an entry of the first format, which had no allowances and no limit.
+    #[prost(bool, tag = "4")]
+    pub(crate) is_first_format: bool,
+}
+
+/// A write that has had no effect, because its reply was beyond its allowance.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Oversized {
+    /// The size of that reply.
+    pub reply_bytes: usize,
 }
 
 impl Batch {
+    /// Gives each request the usual allowance.
+    pub fn new(unix_micros: u64, requests: Vec<Request>) -> Batch {
+        let allowances = requests.iter().map(Batch::usual_allowance).collect();
+        Batch { unix_micros, requests, allowances, is_first_format: false }
+    }
+
+    /// Adds a request.
+    pub fn push(&mut self, request: Request, allowance: u32) {
+        self.requests.push(request);
+        self.allowances.push(allowance);
+    }
+
+    /// Enough for any numbers that `request` returns, and for a small value if it reads.
+    pub fn usual_allowance(request: &Request) -> u32 {
+        if request.request_id.is_empty() {
+            return 0;
+        }
+        let kinds = || request.ops.iter().filter_map(|op| op.kind.as_ref());
+        let numbers = kinds().filter(|it| matches!(it, Kind::Add(_) | Kind::Expect(_))).count();
+        let reads = kinds().any(|it| matches!(it, Kind::Get(_) | Kind::Scan(_)));
+        (1 + numbers as u32) * NUMBER_BYTES + u32::from(reads) * USUAL_READ_BYTES
+    }
+
+    /// What a write may store that its size does not show: its reply, and its account's name in each key.
+    pub fn growth(request: &Request, allowance: u32) -> usize {
+        allowance as usize + request.ops.len().saturating_sub(1) * request.account.len()
+    }
+
+    /// The same for all the writes in an entry's data, without decoding them.
+    pub fn growth_of(data: &[u8]) -> usize {
+        match data.first_chunk::<HEADER_BYTES>() {
+            Some(&[format::VERSION, ref growth @ ..]) => u32::from_le_bytes(*growth) as usize,
+            _ => 0,
+        }
+    }
+
+    /// Whether an entry's data holds no request, so that it can only free space.
+    pub fn is_bare(data: &[u8]) -> bool {
+        data.len() <= BARE_BYTES
+    }
+
     /// The data of its entry.
     pub fn to_bytes(&self) -> Bytes {
-        let mut bytes = Vec::with_capacity(1 + self.encoded_len());
+        let writes = self.requests.iter().zip(&self.allowances);
+        let growth: usize = writes.map(|(it, &allowance)| Batch::growth(it, allowance)).sum();
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + self.encoded_len());
         bytes.push(format::VERSION);
+        bytes.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
         self.encode(&mut bytes).expect("a vector grows");
         bytes.into()
     }
@@ -34,10 +104,24 @@ impl Batch {
         if bytes.is_empty() {
             return Batch::default();
         }
-        let batch = Batch::decode(bytes.slice_ref(format::body("a log entry", &bytes)))
+        format::check_version("a log entry", &bytes);
+        let is_first_format = bytes[0] == format::FIRST_VERSION;
+        let body = bytes.slice(if is_first_format { 1 } else { HEADER_BYTES }..);
+        let batch = Batch::decode(body)
             .unwrap_or_else(|error| panic!("a log entry cannot be decoded: {error}"));
         assert!(batch.requests.iter().all(is_understood), "a log entry holds an unknown request");
-        batch
+        let is_whole = is_first_format || batch.allowances.len() == batch.requests.len();
+        assert!(is_whole, "a log entry lacks an allowance");
+        Batch { is_first_format, ..batch }
+    }
+
+    /// Whether it is the entry that begins a leader's term, which tells nothing of the time.
+    pub(crate) fn begins_term(&self) -> bool {
+        self.unix_micros == 0 && self.requests.is_empty()
+    }
+
+    pub(crate) fn allowance(&self, place: usize) -> u32 {
+        if self.is_first_format { u32::MAX } else { self.allowances[place] }
     }
 }
 

@@ -6,31 +6,32 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-pub(crate) const VERSION: u8 = 1;
+/// Records of outcomes have no other.
+pub(crate) const FIRST_VERSION: u8 = 1;
+/// An entry of this version has allowances. A summary has it once such an entry has been applied.
+pub(crate) const VERSION: u8 = 2;
 /// Nearly every summary is shorter.
 const USUAL_BYTES: usize = 512;
 
-/// What follows the version.
-pub(crate) fn body<'a>(what: &str, bytes: &'a [u8]) -> &'a [u8] {
-    match bytes.split_first() {
-        Some((&VERSION, body)) => body,
-        _ => panic!("{what} has the unknown format {:?}", bytes.first()),
-    }
+pub(crate) fn check_version(what: &str, bytes: &[u8]) {
+    let is_known = matches!(bytes.first(), Some(FIRST_VERSION..=VERSION));
+    assert!(is_known, "{what} has the unknown format {:?}", bytes.first());
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    let mut buffer = [VERSION; USUAL_BYTES];
+pub(crate) fn encode(version: u8, value: &impl Serialize) -> Bytes {
+    let mut buffer = [version; USUAL_BYTES];
     if let Ok(length) = postcard::to_slice(value, &mut buffer[1..]).map(|body| body.len()) {
         return Bytes::copy_from_slice(&buffer[..=length]);
     }
     let length = postcard::experimental::serialized_size(value).expect("plain data has a size");
-    let mut bytes = vec![VERSION; 1 + length];
+    let mut bytes = vec![version; 1 + length];
     postcard::to_slice(value, &mut bytes[1..]).expect("plain data always encodes");
     bytes.into()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> T {
-    match postcard::take_from_bytes(body(what, bytes)) {
+    check_version(what, bytes);
+    match postcard::take_from_bytes(&bytes[1..]) {
         Ok((value, [])) => value,
         Ok(_) => panic!("{what} cannot be decoded: bytes are left over"),
         Err(error) => panic!("{what} cannot be decoded: {error}"),

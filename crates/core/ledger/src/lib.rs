@@ -17,7 +17,7 @@ mod packed;
 #[cfg(test)]
 mod tests;
 
-pub use batch::Batch;
+pub use batch::{Batch, Oversized};
 pub use contents::{Cursor, Scanner, revision};
 pub use memory::MemoryData;
 
@@ -25,8 +25,11 @@ use bytes::Bytes;
 use numbers::NumberNames;
 use outcomes::{Identity, Index, Outcomes, Recall};
 use overlay::Overlay;
+use prost::Message;
 use quillmark_model::{Change, CopyId, Data, GroupId};
-use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, reply::Outcome};
+use quillmark_proto::{
+    Refusal, Reply, Request, limits::DEADLINE_AHEAD_MICROS, refusal::Reason, reply::Outcome,
+};
 use serde::{Deserialize, Serialize};
 
 const REUSED_ID: &str =
@@ -51,10 +54,20 @@ pub struct Cache {
     outcomes: Option<Box<Index>>,
 }
 
+impl Cache {
+    /// Roughly the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.outcomes.as_ref().map_or(0, |index| index.bytes())
+    }
+}
+
 /// One group's accounts, with changes that have not yet been written to the store.
 pub struct Ledger<'a> {
     overlay: Overlay<'a>,
     summary: Summary,
+    /// The latest format of any entry that has been applied.
+    format: u8,
+    sweep_after: Option<u64>,
     index: &'a mut Option<Box<Index>>,
 }
 
@@ -67,11 +80,13 @@ impl<'a> Ledger<'a> {
         summary: &[u8],
         cache: &'a mut Cache,
     ) -> Ledger<'a> {
+        let format = summary.first().copied().unwrap_or(format::FIRST_VERSION);
         let summary = match summary {
             [] => Summary::default(),
             _ => format::decode("a group's summary", summary),
         };
-        Ledger { overlay: Overlay::new(data, group, copy), summary, index: &mut cache.outcomes }
+        let (overlay, index) = (Overlay::new(data, group, copy), &mut cache.outcomes);
+        Ledger { overlay, summary, format, sweep_after: None, index }
     }
 
     /// Reads ahead what `requests` need, if the store has it all in memory, and says whether it has.
@@ -89,18 +104,43 @@ impl<'a> Ledger<'a> {
     }
 
     /// Applies a committed batch, and passes each request's reply to `answer` in order.
-    pub fn apply(&mut self, batch: &Batch, mut answer: impl FnMut(Reply)) {
-        let mut index = self.index.take().map_or_else(Index::default, |index| *index);
-        self.summary.outcomes.forget_before(batch.unix_micros, &mut index, &mut self.overlay);
+    pub fn apply(&mut self, batch: &Batch, mut answer: impl FnMut(Result<Reply, Oversized>)) {
+        if batch.begins_term() {
+            // The first format took its time for 0, and a log of that format must replay as it ran.
+            if self.format == format::FIRST_VERSION {
+                self.summary.outcomes.note_time(0);
+            }
+            self.sweep_after = self.summary.outcomes.has_records().then_some(0);
+            return;
+        }
+        if !batch.is_first_format {
+            self.format = format::VERSION;
+        }
+        let (outcomes, overlay) = (&mut self.summary.outcomes, &mut self.overlay);
+        if batch.requests.is_empty() && self.index.is_none() {
+            let mut first = outcomes.index_first(batch.unix_micros, overlay);
+            outcomes.forget_before(batch.unix_micros, &mut first, overlay);
+            return self.plan_sweep(&first, batch.unix_micros);
+        }
+        let mut index = self.index.take().map_or_else(|| outcomes.index(overlay), |index| *index);
+        outcomes.forget_before(batch.unix_micros, &mut index, overlay);
+        outcomes.check(&index, overlay);
         let version = self.summary.version;
-        for request in &batch.requests {
-            answer(self.run_once(request, &mut index));
+        for (place, request) in batch.requests.iter().enumerate() {
+            answer(self.run_once(request, batch.allowance(place), &mut index));
         }
         if self.summary.version != version {
             self.summary.changed_unix_micros = batch.unix_micros;
         }
         self.summary.outcomes.spill(&mut index, &mut self.overlay);
+        self.plan_sweep(&index, batch.unix_micros);
         *self.index = (!index.is_empty()).then(|| Box::new(index));
+    }
+
+    /// If the last entry left records of outcomes, the time after which a batch without requests
+    /// should be applied to forget them.
+    pub fn sweep_after(&self) -> Option<u64> {
+        self.sweep_after
     }
 
     /// Answers a request that does not write.
@@ -113,31 +153,52 @@ impl<'a> Ledger<'a> {
 
     /// The new summary and the changes, which must be stored together.
     pub fn close(self) -> (Bytes, Vec<Change>) {
-        (format::encode(&self.summary), self.overlay.into_changes())
+        (format::encode(self.format, &self.summary), self.overlay.into_changes())
     }
 
-    fn run_once(&mut self, request: &Request, index: &mut Index) -> Reply {
-        let Some(write) = Identity::of(request) else { return self.run(request) };
+    /// One sweep is enough for all records, unless a clock that was far ahead left some. Nothing
+    /// waits for those.
+    fn plan_sweep(&mut self, index: &Index, now: u64) {
+        let is_near = |deadline: &u64| deadline.saturating_sub(now) <= 2 * DEADLINE_AHEAD_MICROS;
+        let last = Some(self.summary.resendable_until_unix_micros).filter(is_near);
+        let time = |first| if first < now { 0 } else { last.unwrap_or(first) };
+        self.sweep_after = index.first_deadline().filter(is_near).map(time);
+    }
+
+    fn run_once(
+        &mut self,
+        request: &Request,
+        allowance: u32,
+        index: &mut Index,
+    ) -> Result<Reply, Oversized> {
+        let Some(write) = Identity::of(request) else { return self.run(request, u32::MAX) };
         match self.summary.outcomes.recall(&write, index, &self.overlay) {
-            Recall::Seen(reply) => reply,
-            Recall::Forgotten => Refusal::new(Reason::Expired, "").into(),
-            Recall::Reused => Refusal::new(Reason::Invalid, REUSED_ID).into(),
+            Recall::Seen(reply) => Ok(reply),
+            Recall::Forgotten => Ok(Refusal::new(Reason::Expired, "").into()),
+            Recall::Reused => Ok(Refusal::new(Reason::Invalid, REUSED_ID).into()),
             Recall::New => {
-                let reply = self.run(request);
+                let reply = self.run(request, allowance)?;
                 let until = &mut self.summary.resendable_until_unix_micros;
                 *until = request.deadline_unix_micros.max(*until);
                 self.summary.outcomes.remember(write, &reply, index, &mut self.overlay);
-                reply
+                Ok(reply)
             }
         }
     }
 
-    fn run(&mut self, request: &Request) -> Reply {
-        let (outcome, changes) = operations::run(request, &self.overlay, &mut self.summary.numbers);
-        if matches!(outcome, Outcome::Done(_)) && request.writes() {
-            self.summary.version += 1;
-            self.overlay.extend(changes);
+    fn run(&mut self, request: &Request, allowance: u32) -> Result<Reply, Oversized> {
+        let mut numbers = self.summary.numbers;
+        let (outcome, changes) = operations::run(request, &self.overlay, &mut numbers);
+        let is_change = matches!(outcome, Outcome::Done(_)) && request.writes();
+        let version = self.summary.version + u64::from(is_change);
+        let reply = Reply { tag: 0, outcome: Some(outcome), version };
+        let reply_bytes = reply.encoded_len();
+        let excess = reply_bytes.saturating_sub(allowance as usize);
+        if excess > 0 && excess > request.encoded_len() {
+            return Err(Oversized { reply_bytes });
         }
-        Reply { tag: 0, outcome: Some(outcome), version: self.summary.version }
+        (self.summary.version, self.summary.numbers) = (version, numbers);
+        self.overlay.extend(changes);
+        Ok(reply)
     }
 }

@@ -97,6 +97,40 @@ impl Identity {
 }
 
 impl Outcomes {
+    pub(crate) fn has_records(&self) -> bool {
+        self.records > 0
+    }
+
+    pub(crate) fn note_time(&mut self, unix_micros: u64) {
+        self.forgotten.note_time(unix_micros);
+    }
+
+    /// Reads all the records.
+    pub(crate) fn index(&self, overlay: &Overlay<'_>) -> Index {
+        self.index_while(overlay, |_, _| true)
+    }
+
+    /// Reads only those that an entry with this time forgets, and the next.
+    pub(crate) fn index_first(&self, unix_micros: u64, overlay: &Overlay<'_>) -> Index {
+        self.index_while(overlay, |count, latest| {
+            latest < unix_micros && count < FORGOTTEN_PER_ENTRY
+        })
+    }
+
+    /// `goes_on` is given the number of outcomes before a record, and its deadline.
+    fn index_while(&self, overlay: &Overlay<'_>, goes_on: impl Fn(usize, u64) -> bool) -> Index {
+        let mut index = Index::default();
+        if self.has_records() {
+            let first = keys::outcomes((0, 0));
+            overlay.scan(Span::ascending(&first, keys::OUTCOMES_END), &mut |key, value| {
+                let (record, count) = (keys::record_of(key), index.outcomes.len());
+                index.add(record, &decode(value));
+                goes_on(count, record.0)
+            });
+        }
+        index
+    }
+
     /// Must come before each entry.
     pub(crate) fn forget_before(
         &mut self,
@@ -104,13 +138,6 @@ impl Outcomes {
         index: &mut Index,
         overlay: &mut Overlay<'_>,
     ) {
-        if self.records > 0 && index.records.is_empty() {
-            let first = keys::outcomes((0, 0));
-            overlay.scan(Span::ascending(&first, keys::OUTCOMES_END), &mut |key, value| {
-                index.add(keys::record_of(key), &decode(value));
-                true
-            });
-        }
         self.forgotten.note_time(unix_micros);
         self.inline.retain(|&mut Kept { write: Identity { deadline, .. }, .. }| {
             if deadline < unix_micros {
@@ -127,6 +154,9 @@ impl Outcomes {
             self.records -= 1;
             count += contents.fingerprints.len();
         }
+    }
+
+    pub(crate) fn check(&self, index: &Index, overlay: &Overlay<'_>) {
         let is_whole = index.records.len() as u64 == self.records;
         assert!(is_whole || overlay.is_unreadable(), "the index of outcomes is stale");
     }
@@ -198,7 +228,7 @@ impl Outcomes {
         let record = (latest, self.next_serial);
         (self.records, self.next_serial) = (self.records + 1, self.next_serial.wrapping_add(1));
         index.add(record, &outcomes);
-        overlay.set(keys::outcomes(record), Some(format::encode(&outcomes)));
+        overlay.set(keys::outcomes(record), Some(format::encode(format::FIRST_VERSION, &outcomes)));
     }
 }
 
@@ -234,6 +264,17 @@ impl Index {
         let print = fingerprint(id);
         let alike = self.outcomes.iter_hash(spread(print)).filter(move |it| it.0 == print);
         alike.map(|&(_, serial, latest)| (latest, serial))
+    }
+
+    /// The time after which the first record can be forgotten.
+    pub(crate) fn first_deadline(&self) -> Option<u64> {
+        self.records.first_key_value().map(|(&(latest, _), _)| latest)
+    }
+
+    /// Roughly the memory that it holds. The nodes of a tree are about half full.
+    pub(crate) fn bytes(&self) -> usize {
+        let records = (self.records.len() + 8) * 2 * size_of::<(Record, Contents)>();
+        records + self.outcomes.allocation_size() + self.outcomes.len() * size_of::<u32>()
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -1,4 +1,6 @@
-use crate::{Batch, Cache, Cursor, Ledger, MemoryData};
+mod outcomes;
+
+use crate::{Batch, Cache, Cursor, Ledger, MemoryData, Oversized};
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
 use quillmark_proto::{
@@ -14,11 +16,15 @@ struct Group {
 
 impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
+        let entry = Batch::new(unix_micros, requests).to_bytes();
+        self.apply_entry(entry).into_iter().map(Result::unwrap).collect()
+    }
+
+    fn apply_entry(&mut self, entry: Bytes) -> Vec<Result<Reply, Oversized>> {
         let mut ledger =
             Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache);
         let mut replies = Vec::new();
-        let batch = Batch::from_bytes(Batch { unix_micros, requests }.to_bytes());
-        ledger.apply(&batch, |reply| replies.push(reply));
+        ledger.apply(&Batch::from_bytes(entry), |reply| replies.push(reply));
         let (summary, changes) = ledger.close();
         let applied = Applied {
             replica: ReplicaId::new(1, 1),
@@ -171,7 +177,7 @@ fn a_different_write_under_a_used_id_is_invalid() {
 
 #[test]
 fn an_entry_that_cannot_be_decoded_is_fatal() {
-    let encode = |request| Batch { unix_micros: 1, requests: vec![request] }.to_bytes();
+    let encode = |request| Batch::new(1, vec![request]).to_bytes();
     let good = encode(deposit(1, 100));
     let bad = [
         good.slice(..good.len() - 1),

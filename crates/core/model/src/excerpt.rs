@@ -34,11 +34,11 @@ impl Excerpt {
     }
 
     /// Removes and returns the first entries, as many as it takes to reach `bytes`.
-    pub fn take_bytes(&mut self, bytes: usize) -> Excerpt {
+    pub fn take_bytes(&mut self, bytes: usize, size_of: fn(&Entry) -> usize) -> Excerpt {
         let mut taken = 0;
         let fitting = self.entries.iter().take_while(|entry| {
             let fits = taken < bytes;
-            taken += entry.data.len() + 16;
+            taken += size_of(entry);
             fits
         });
         self.take_through(self.previous.index + fitting.count() as u64)

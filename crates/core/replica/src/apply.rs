@@ -5,7 +5,7 @@ use crate::{
     consensus::{decode_membership, memory_of},
 };
 use prost::Message;
-use quillmark_ledger::{Batch, Cache, Ledger};
+use quillmark_ledger::{Batch, Cache, Ledger, Oversized};
 use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, Position, ReplicaId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 
@@ -13,6 +13,8 @@ use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 const PREPAID_REPLY_BYTES: usize = 4 << 10;
 /// A turn that applies more than this leaves the last of the store's buffer to those that do not.
 const MAX_SMALL_WRITE_BYTES: usize = 2 << 10;
+/// An index up to this size can be rebuilt for each turn. A quiet group's is never larger.
+const MAX_SMALL_INDEX_BYTES: usize = 1 << 20;
 
 /// Work for an [`Applier`]. A group's tasks must run in order.
 pub enum Task<T> {
@@ -56,6 +58,10 @@ pub enum Outcome<T> {
     Replies(Vec<(T, Reply)>),
     /// To be returned to the replica as [`Input::Charge`](crate::Input::Charge).
     Charge(usize),
+    /// To be returned as [`Input::Oversized`](crate::Input::Oversized).
+    Oversized(Box<Request>, Oversized, T),
+    /// To be returned as [`Input::SweepAfter`](crate::Input::SweepAfter).
+    SweepAfter(u64),
     /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
     Unreadable(ReplicaId),
     /// See [`Task::SendSnapshot`].
@@ -72,6 +78,8 @@ pub struct Applier {
     cache: Cache,
     /// Entries are passed over until another copy is installed. The log keeps them meanwhile.
     is_condemned: bool,
+    /// Whether the replica has been told when to sweep.
+    is_sweep_planned: bool,
 }
 
 impl Applier {
@@ -84,7 +92,7 @@ impl Applier {
         budget: &Budget,
         emit: &mut dyn FnMut(Outcome<T>),
     ) {
-        let mut tasks = tasks.peekable();
+        let (mut tasks, cached_bytes) = (tasks.peekable(), self.cache.bytes());
         while let Some(task) = tasks.next() {
             match task {
                 Task::Install(applied) => {
@@ -117,14 +125,16 @@ impl Applier {
                         bytes += if matches!(task, Task::Apply { .. }) { task.cost() } else { 0 };
                         (task, None)
                     });
-                    run_together(group, applied, ledger, run, data, budget, emit);
+                    let sweep = run_together(group, applied, ledger, run, data, budget, emit);
                     self.is_condemned = data.is_condemned(group, applied.copy);
+                    self.plan(sweep, emit);
                     if bytes > MAX_SMALL_WRITE_BYTES {
                         data.spare_reserve();
                     }
                 }
             }
         }
+        self.account(cached_bytes, budget);
     }
 
     /// Runs `task` if it is an entry or reads that need only memory, and otherwise gives it back.
@@ -139,6 +149,7 @@ impl Applier {
         let (Some(applied), false) = (&mut self.applied, self.is_condemned) else {
             return Some(task);
         };
+        let cached_bytes = self.cache.bytes();
         let ledger = open(group, applied, data, &mut self.cache);
         let mut decoded = None;
         let is_cached = match &task {
@@ -154,10 +165,39 @@ impl Applier {
         if !is_cached {
             return Some(task);
         }
-        run_together(group, applied, ledger, [(task, decoded)].into_iter(), data, budget, emit);
+        let run = [(task, decoded)].into_iter();
+        let sweep = run_together(group, applied, ledger, run, data, budget, emit);
         self.is_condemned = data.is_condemned(group, applied.copy);
+        self.plan(sweep, emit);
+        self.account(cached_bytes, budget);
         None
     }
+
+    fn plan<T>(&mut self, sweep: Sweep, emit: &mut dyn FnMut(Outcome<T>)) {
+        self.is_sweep_planned &= !sweep.has_passed;
+        if let Some(time) = sweep.after.filter(|_| !self.is_sweep_planned) {
+            self.is_sweep_planned = true;
+            emit(Outcome::SweepAfter(time));
+        }
+    }
+
+    /// Counts the cache, which held `before`, or drops it if memory is short.
+    fn account(&mut self, before: usize, budget: &Budget) {
+        let after = self.cache.bytes();
+        budget.resize_index(before, after);
+        let is_short = || budget.index_bytes() > budget.limits.index_bytes / 4 * 3;
+        if (1..=MAX_SMALL_INDEX_BYTES).contains(&after) && is_short() {
+            self.cache = Cache::default();
+            budget.resize_index(after, 0);
+        }
+    }
+}
+
+/// What a run of tasks means for the next sweep.
+struct Sweep {
+    /// Whether it held an entry without requests, which ends any earlier plan.
+    has_passed: bool,
+    after: Option<u64>,
 }
 
 fn open<'a>(
@@ -199,9 +239,10 @@ fn run_together<T>(
     data: &dyn Data,
     budget: &Budget,
     emit: &mut dyn FnMut(Outcome<T>),
-) {
+) -> Sweep {
     let (before, copy) = (applied.position, applied.copy);
     let is_condemned = || data.is_condemned(group, copy);
+    let (mut has_passed, mut oversized_bytes) = (false, 0);
     let (mut replies, mut reply_bytes) = (Vec::new(), 0);
     let mut answer = |ticket: T, reply: Reply, failure: fn() -> Refusal| {
         let reply = if is_condemned() { failure().into() } else { reply };
@@ -219,11 +260,21 @@ fn run_together<T>(
                     applied.membership = decode_membership(&entry.data);
                     continue;
                 }
-                let mut tickets = tickets.into_iter();
                 let batch = decoded.unwrap_or_else(|| Batch::from_bytes(entry.data));
-                ledger.apply(&batch, |reply| {
-                    if let Some(ticket) = tickets.next().flatten() {
-                        answer(ticket, reply, unknown_outcome);
+                has_passed |= batch.requests.is_empty();
+                let mut waiting = tickets.into_iter().zip(&batch.requests);
+                ledger.apply(&batch, |result| {
+                    let Some((Some(ticket), request)) = waiting.next() else { return };
+                    match result {
+                        Ok(reply) => answer(ticket, reply, unknown_outcome),
+                        // It may have run on the sound copies.
+                        Err(_) if is_condemned() => {
+                            answer(ticket, Reply::default(), unknown_outcome);
+                        }
+                        Err(oversized) => {
+                            oversized_bytes += oversized.reply_bytes;
+                            emit(Outcome::Oversized(Box::new(request.clone()), oversized, ticket));
+                        }
                     }
                 });
             }
@@ -238,9 +289,10 @@ fn run_together<T>(
     if !replies.is_empty() {
         emit(Outcome::Replies(replies));
     }
-    if reply_bytes > PREPAID_REPLY_BYTES {
-        emit(Outcome::Charge(reply_bytes));
+    if reply_bytes + oversized_bytes > PREPAID_REPLY_BYTES {
+        emit(Outcome::Charge(reply_bytes + oversized_bytes));
     }
+    let sweep = Sweep { has_passed, after: ledger.sweep_after() };
     if is_condemned() {
         emit(Outcome::Unreadable(applied.replica));
     } else if applied.position != before {
@@ -248,4 +300,5 @@ fn run_together<T>(
         applied.summary = summary;
         data.write(group, applied, &changes);
     }
+    sweep
 }

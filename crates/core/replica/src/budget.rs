@@ -1,6 +1,7 @@
-//! What all the replicas of a node share: memory for entries, bandwidth for hot groups, and
+//! What all the replicas of a node share: memory, room on the disk, bandwidth for hot groups, and
 //! time for background tasks.
 
+use crate::headroom::Headroom;
 use quillmark_model::{GroupId, Moment};
 use std::{
     sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -19,6 +20,9 @@ pub struct Limits {
     /// group. It takes no more entries from other leaders once those waiting to be applied fill the
     /// room above `retained_bytes`.
     pub entry_bytes: usize,
+    /// For the indexes of outcomes. As they near this the small ones are dropped after each use, and
+    /// beyond it hot groups refuse writes that have ids.
+    pub index_bytes: usize,
     /// What all hot groups together may propose and read. One alone may have twice this.
     pub hot_bytes_per_second: u64,
 }
@@ -29,6 +33,7 @@ impl Default for Limits {
             group_log_bytes: 48 << 20,
             retained_bytes: 384 << 20,
             entry_bytes: 512 << 20,
+            index_bytes: 512 << 20,
             hot_bytes_per_second: 25_000_000,
         }
     }
@@ -98,6 +103,9 @@ pub struct Budget {
     pending_bytes: AtomicUsize,
     retained_bytes: AtomicUsize,
     applying_bytes: AtomicUsize,
+    /// Spooled entries from other nodes that are still in mailboxes.
+    arriving_bytes: AtomicUsize,
+    index_bytes: AtomicUsize,
     /// How much of the limit on hot work is being withheld, in thousandths.
     hot_withheld: AtomicU64,
     hot_work: RateLimiter,
@@ -108,7 +116,7 @@ pub struct Budget {
     bulk: RateLimiter,
     background_tasks: [RateLimiter; 5],
     is_hurried: AtomicBool,
-    is_disk_exhausted: AtomicBool,
+    pub(crate) disk: Headroom,
 }
 
 impl Budget {
@@ -138,13 +146,26 @@ impl Budget {
 
     /// Notes that a group's log has changed in size.
     pub(crate) fn resize_log(&self, before: LogBytes, after: LogBytes) {
-        let resize = |total: &AtomicUsize, before: usize, after: usize| {
-            if after != before {
-                total.fetch_add(after.wrapping_sub(before), Relaxed);
-            }
-        };
         resize(&self.pending_bytes, before.pending, after.pending);
         resize(&self.retained_bytes, before.retained, after.retained);
+    }
+
+    pub(crate) fn resize_index(&self, before: usize, after: usize) {
+        resize(&self.index_bytes, before, after);
+    }
+
+    /// Memory held by the indexes of outcomes.
+    pub fn index_bytes(&self) -> usize {
+        self.index_bytes.load(Relaxed)
+    }
+
+    /// Counts spooled entries until their [`Input::Spooled`](crate::Input::Spooled) has been read.
+    pub fn begin_arriving(&self, bytes: usize) {
+        self.arriving_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub(crate) fn finish_arriving(&self, bytes: usize) {
+        self.arriving_bytes.fetch_sub(bytes, Relaxed);
     }
 
     pub(crate) fn begin_applying(&self, bytes: usize) {
@@ -168,13 +189,14 @@ impl Budget {
         self.needed_bytes() >= self.limits.entry_bytes
     }
 
-    /// Says whether the disk has so little room that no request, of any kind, may enter the log.
-    pub fn set_disk_exhausted(&self, is_exhausted: bool) {
-        self.is_disk_exhausted.store(is_exhausted, Relaxed);
+    /// Whether to take a write that stores a large reply, which is copied several times on its way.
+    pub(crate) fn has_room_for_large_replies(&self) -> bool {
+        self.needed_bytes() < self.limits.entry_bytes / 4
     }
 
-    pub(crate) fn is_disk_exhausted(&self) -> bool {
-        self.is_disk_exhausted.load(Relaxed)
+    /// Says how much more the disk can take. Entries count against that until it is said again.
+    pub fn set_disk_headroom(&self, bytes: u64) {
+        self.disk.measure(bytes, self.needed_bytes());
     }
 
     /// Whether to ignore other leaders' entries for now. Only memory that frees itself may count:
@@ -185,7 +207,8 @@ impl Budget {
 
     /// Whether to take spooled entries from other nodes. They must leave room for new ones.
     pub fn has_room_for_catch_up(&self) -> bool {
-        self.applying_bytes.load(Relaxed) <= (self.room_for_applying() / 4).min(4 << 20)
+        let bytes = self.applying_bytes.load(Relaxed) + self.arriving_bytes.load(Relaxed);
+        bytes <= (self.room_for_applying() / 4).min(4 << 20)
     }
 
     fn room_for_applying(&self) -> usize {
@@ -258,6 +281,12 @@ impl Budget {
             now,
             now + background_task.horizon(),
         )
+    }
+}
+
+fn resize(total: &AtomicUsize, before: usize, after: usize) {
+    if after != before {
+        total.fetch_add(after.wrapping_sub(before), Relaxed);
     }
 }
 

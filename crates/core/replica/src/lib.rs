@@ -10,6 +10,7 @@
 mod apply;
 mod budget;
 mod consensus;
+mod headroom;
 mod member;
 mod recovery;
 mod replica;
@@ -21,6 +22,7 @@ mod writes;
 
 pub use apply::{Applier, Outcome, Task};
 pub use budget::{Budget, Limits};
+pub use consensus::memory_of;
 pub use replica::{Replica, redirect};
 pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};

@@ -176,7 +176,14 @@ impl<T> Replica<T> {
             (Input::Enforce(version), _) => self.writes.enforce(version, turn),
 
             (Input::Request(request, ticket), Occupant::Awake(member)) => {
-                member.enqueue(*request, ticket, turn)
+                member.enqueue(*request, None, ticket, turn)
+            }
+            (Input::Oversized(request, oversized, ticket), Occupant::Awake(member)) => {
+                member.enqueue(*request, Some(oversized), ticket, turn)
+            }
+            (Input::Spooled(envelope, bytes), _) => {
+                turn.budget.finish_arriving(bytes as usize);
+                self.handle(Input::Message(envelope), turn);
             }
             (Input::Message(envelope), Occupant::Awake(member)) if envelope.to == member.id() => {
                 member.receive(envelope, turn);
@@ -192,6 +199,7 @@ impl<T> Replica<T> {
                 member.entries_ended(to, delivery, turn)
             }
             (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
+            (Input::SweepAfter(time), Occupant::Awake(member)) => member.plan_sweep(time, turn),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival),
             (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
@@ -201,11 +209,13 @@ impl<T> Replica<T> {
                 parked.condemn(turn)
             }
 
-            (Input::Request(_, ticket), _) => turn.refuse(ticket, redirect(turn.world, turn.group)),
+            (Input::Request(_, ticket) | Input::Oversized(.., ticket), _) => {
+                turn.refuse(ticket, redirect(turn.world, turn.group))
+            }
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
-            (Input::SnapshotEnded(_) | Input::EntriesEnded(..), _) => {}
+            (Input::SnapshotEnded(_) | Input::EntriesEnded(..) | Input::SweepAfter(_), _) => {}
             (Input::Charge(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }
     }

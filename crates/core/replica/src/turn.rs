@@ -1,6 +1,7 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{Budget, Delivery, Snapshot, SpoolTask, Task};
+use quillmark_ledger::Oversized;
 use quillmark_model::{
     Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
     World,
@@ -11,8 +12,12 @@ use quillmark_proto::{Refusal, Reply, Request};
 pub enum Input<T> {
     /// A valid client request with an explicit deadline.
     Request(Box<Request>, T),
+    /// A write that has had no effect, since it needs a larger allowance for its reply.
+    Oversized(Box<Request>, Oversized, T),
     /// A message from another replica.
     Message(Envelope),
+    /// One that came from its spool, and the bytes given to [`Budget::begin_arriving`] for it.
+    Spooled(Envelope, u32),
     /// The oldest outstanding [`LogWrite`] is durable.
     Persisted,
     /// Something in the [`World`] has changed.
@@ -27,6 +32,8 @@ pub enum Input<T> {
     EntriesEnded(ReplicaId, Delivery),
     /// Replies turned out to cost this many bytes.
     Charge(usize),
+    /// The group keeps outcomes, which can be forgotten after this time by the wall clock.
+    SweepAfter(u64),
     /// This replica's copy is damaged, and must be replaced by a sound one.
     Condemn(ReplicaId),
     /// Most of the group's disks are destroyed, and an operator has chosen this replica to go on.

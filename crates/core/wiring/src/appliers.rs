@@ -74,6 +74,13 @@ fn pass_on<I: Io>(
     match outcome {
         Outcome::Replies(replies) => answer(replies),
         Outcome::Charge(bytes) => _ = io.post([Mail::signal(group, Input::Charge(bytes))]),
+        Outcome::Oversized(request, oversized, waiter) => {
+            io.post([Mail::signal(group, Input::Oversized(request, oversized, waiter))]);
+        }
+        Outcome::SweepAfter(time) => {
+            let mail = Mail::signal(group, Input::SweepAfter(time));
+            io.post([Mail { handling: Handling::Lazy, ..mail }]);
+        }
         Outcome::Unreadable(id) => snapshots::condemn(io, group, id),
         Outcome::SendSnapshot(order) => io.send_snapshot(group, order),
         Outcome::Enforced(version) => io.tell(Event::Enforced { group, version }),

@@ -5,7 +5,7 @@
 
 use crate::{Handling, Io, Mail};
 use quillmark_model::{Body, BootId, Envelope, Excerpt, GroupId, NodeId, ReplicaId, World};
-use quillmark_replica::{Delivery, EntriesOrder, Input};
+use quillmark_replica::{Delivery, EntriesOrder, Input, memory_of};
 use std::iter;
 
 /// Whether an order can still be carried out. It must be asked again before each append.
@@ -34,7 +34,8 @@ pub fn appends(
     });
     let split = move |mut excerpt: Excerpt| {
         let probe = order.is_probe.then(|| excerpt.clone());
-        let part = move || Some(excerpt.take_bytes(bytes)).filter(|it| !it.entries.is_empty());
+        let part =
+            move || Some(excerpt.take_bytes(bytes, memory_of)).filter(|it| !it.entries.is_empty());
         probe.into_iter().chain(iter::from_fn(part))
     };
     unbroken.flat_map(split).map(move |excerpt| {
@@ -58,7 +59,12 @@ pub fn deliver(io: &impl Io, peer: NodeId, boot: BootId, append: Envelope) -> bo
         && append.from.node() == peer
         && io.admit(peer, boot);
     if is_expected {
-        let message = Input::Message(append);
+        let weight = match &append.body {
+            Body::Append { entries, .. } => entries.iter().map(memory_of).sum::<usize>() as u32,
+            _ => 0,
+        };
+        io.budget().begin_arriving(weight as usize);
+        let (message, cost) = (Input::Spooled(append, weight), cost.max(weight));
         io.post([Mail { group, message, cost, handling: Handling::Prompt, is_sheddable: false }]);
     }
     is_expected

@@ -23,13 +23,14 @@ impl Shares {
         Shares { spare: memory.saturating_sub(replicas * REPLICA_BYTES).max(MIN_MEMORY / 2) }
     }
 
-    /// For log entries.
+    /// For log entries, and for the indexes of outcomes.
     pub(crate) fn entries(self) -> Limits {
         let most = Limits::default();
         let entry_bytes = most.entry_bytes.min((self.spare / 8) as usize);
         let retained_bytes = entry_bytes / 4 * 3;
         let group_log_bytes = most.group_log_bytes.min(retained_bytes / 2);
-        Limits { entry_bytes, retained_bytes, group_log_bytes, ..most }
+        let index_bytes = (self.spare / 8).min(64 * MIB + self.spare / 16) as usize;
+        Limits { entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
     }
 
     /// For requests that have been admitted.

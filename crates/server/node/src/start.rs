@@ -171,6 +171,7 @@ fn assemble(
         transport,
         control,
     });
+    node.budget.set_disk_headroom(node.state.room().headroom_bytes());
     snapshots::await_resumption(&node);
     Ok((node, coordinator, mailbox))
 }

@@ -32,10 +32,10 @@ pub struct Room {
 }
 
 impl Room {
-    /// Whether even the reserve is nearly gone, so that nothing more should enter the log. What is
-    /// left then still holds a flush of the whole buffer.
-    pub fn is_exhausted(&self) -> bool {
-        self.free_bytes < self.reserve_bytes / 8 * 3
+    /// What entries may still take, deletes included. What is left then holds a flush of the whole
+    /// buffer.
+    pub fn headroom_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3)
     }
 
     /// Whether space must be given back at once, even at the cost of some slow syncs.

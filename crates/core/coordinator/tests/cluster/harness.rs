@@ -374,7 +374,7 @@ impl Cluster {
         let mut cache = quillmark_ledger::Cache::default();
         let mut ledger =
             Ledger::open(&self.metadata, METADATA_GROUP, CopyId::BOOTSTRAP, &[], &mut cache);
-        ledger.apply(&Batch { unix_micros: self.now.0, requests: vec![request] }, |it| reply = it);
+        ledger.apply(&Batch::new(self.now.0, vec![request]), |it| reply = it.unwrap());
         let (summary, changes) = ledger.close();
         let applied = Applied {
             replica: ReplicaId::new(1, 1),

@@ -4,15 +4,20 @@ use super::{
     membership::{conf_state, decode_membership},
     wire::to_raft_entry,
 };
+use quillmark_ledger::Batch;
 use quillmark_model::{
     Entry, EntryKind, HardState, LogSummary, Membership, Position, ReplicaId, VoteFloor,
 };
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use std::collections::VecDeque;
 
-/// Roughly the memory that an entry holds.
-pub(crate) fn memory_of(entry: &Entry) -> usize {
-    entry.data.len() + 96
+/// Roughly the memory that an entry holds, or may come to as it is applied.
+pub fn memory_of(entry: &Entry) -> usize {
+    let growth = match entry.kind {
+        EntryKind::Requests => Batch::growth_of(&entry.data),
+        EntryKind::Membership => 0,
+    };
+    entry.data.len() + growth + 96
 }
 
 /// What the Raft library treats as its storage.

@@ -11,7 +11,7 @@ mod spares;
 mod wire;
 
 pub(crate) use dormant::Dormant;
-pub(crate) use log::memory_of;
+pub use log::memory_of;
 pub(crate) use membership::decode_membership;
 
 use crate::{Role, Status, budget::LogBytes};

@@ -1,54 +1,102 @@
-//! Which requests a member refuses before they wait at all.
+//! Which requests and entries a member has no room for.
 
-use super::{Member, requests};
-use crate::Turn;
-use quillmark_model::{METADATA_GROUP, NodeId};
+use super::{Member, waiting::Waiting};
+use crate::{
+    Turn,
+    consensus::{Consensus, memory_of},
+    headroom::Claim,
+};
+use quillmark_ledger::{Batch, Oversized};
+use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, ReplicaId, Urgency};
 use quillmark_proto::{Refusal, Request};
 
 impl<T> Member<T> {
-    pub(crate) fn enqueue(&mut self, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
+    pub(crate) fn enqueue(
+        &mut self,
+        request: Request,
+        oversized: Option<Oversized>,
+        ticket: T,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let waiting = Waiting::new(request, oversized, ticket);
         // The metadata group must go on, since it may take a repair to free the memory.
-        if turn.budget.is_exhausted()
-            && turn.group != METADATA_GROUP
-            && !self.is_modest(&request, turn)
-        {
-            return turn.refuse(ticket, Refusal::busy(100_000));
+        if turn.group != METADATA_GROUP && self.lacks_memory_for(&waiting, turn) {
+            return turn.refuse(waiting.ticket, Refusal::busy(100_000));
         }
-        if let Some(node) = self.lacks_room_for(&request, turn) {
-            return turn.refuse(ticket, Refusal::disk_full(node));
+        if waiting.adds_data()
+            && let Some(node) = full_voter(&self.consensus, turn)
+        {
+            return turn.refuse(waiting.ticket, Refusal::disk_full(node));
         }
         if self.consensus.membership().has_sole_voter()
-            && request.writes()
+            && waiting.request.writes()
             && turn.group != METADATA_GROUP
         {
             let message =
                 "this group was revived, and takes writes once it has other copies".into();
-            return turn.refuse(ticket, Refusal { message, ..Refusal::busy(100_000) });
+            return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
-        self.requests.enqueue(request, ticket);
+        self.requests.enqueue(waiting);
     }
 
-    /// Whether `request` is small, and all that this group asks of the node's memory. The entries that
+    fn lacks_memory_for(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {
+        // Only a hot group's index can grow too large to be dropped.
+        let grows_index = || {
+            !waiting.request.request_id.is_empty()
+                && waiting.request.writes()
+                && self.lasting.pace.urgency(turn.now) == Urgency::Hot
+        };
+        waiting.is_oversized && !turn.budget.has_room_for_large_replies()
+            || turn.budget.is_exhausted() && !self.is_modest(waiting, turn)
+            || turn.budget.index_bytes() > turn.budget.limits.index_bytes && grows_index()
+    }
+
+    /// Whether a request is small, and all that this group asks of the node's memory. The entries that
     /// fill it may belong to groups without a majority, which must not stop those that have one.
-    fn is_modest(&self, request: &Request, turn: &Turn<'_, T>) -> bool {
+    fn is_modest(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {
         self.requests.is_empty()
             && self.lasting.retention.budgeted_bytes.pending == 0
-            && requests::is_small(request)
+            && waiting.is_small()
             && !turn.budget.is_behind_with_applying()
     }
+}
 
-    /// A node whose disk is too full for `request`. Only the leader can ask this, before it
-    /// proposes: every replica must apply what is committed, whatever room it has.
-    fn lacks_room_for(&self, request: &Request, turn: &Turn<'_, T>) -> Option<NodeId> {
-        if turn.group == METADATA_GROUP || !self.consensus.is_leader() {
-            return None;
-        }
-        if turn.budget.is_disk_exhausted() && request.writes() {
-            return Some(self.id().node());
-        }
-        let membership = self.consensus.membership();
-        let is_full = |id| turn.world.presence(id).is_some_and(|it| it.is_disk_full);
-        let full = membership.members().find(|&id| membership.votes(id) && is_full(id))?;
-        request.adds_data().then_some(full.node())
+/// A voter whose disk is full. Only the leader can ask this, before it proposes: every replica must
+/// apply what is committed, whatever room it has.
+pub(super) fn full_voter<T>(consensus: &Consensus, turn: &Turn<'_, T>) -> Option<NodeId> {
+    if turn.group == METADATA_GROUP || !consensus.is_leader() {
+        return None;
     }
+    let membership = consensus.membership();
+    let is_full = |id| turn.world.presence(id).is_some_and(|it| it.is_disk_full);
+    membership.members().find(|&id| membership.votes(id) && is_full(id)).map(ReplicaId::node)
+}
+
+/// Counts a write that is about to be proposed against this node's disk, or says why it cannot be.
+pub(super) fn take_room<T>(
+    write: &Waiting<T>,
+    is_alone: bool,
+    full_voter: Option<NodeId>,
+    turn: &Turn<'_, T>,
+) -> Result<(), Refusal> {
+    if let Some(node) = full_voter.filter(|_| write.adds_data()) {
+        return Err(Refusal::disk_full(node));
+    }
+    let is_modest = !write.adds_data() || is_alone && write.is_small();
+    let claim = if is_modest { Claim::Modest } else { Claim::Grow };
+    if turn.group == METADATA_GROUP || turn.budget.disk.take(write.weight(), claim) {
+        Ok(())
+    } else if turn.budget.disk.is_gone() {
+        Err(Refusal::disk_full(turn.world.node()))
+    } else {
+        Err(Refusal::busy(100_000))
+    }
+}
+
+/// Counts a leader's entries against this node's disk, unless they must be ignored for now.
+pub(super) fn takes_entries<T>(entries: &[Entry], turn: &Turn<'_, T>) -> bool {
+    let is_bare = |entry: &Entry| entry.kind == EntryKind::Requests && Batch::is_bare(&entry.data);
+    let has_room = || turn.budget.disk.take(entries.iter().map(memory_of).sum(), Claim::Follow);
+    entries.iter().all(is_bare)
+        || !turn.budget.is_behind_with_applying() && (turn.group == METADATA_GROUP || has_room())
 }

@@ -16,6 +16,8 @@ mod repair;
 mod requests;
 mod retention;
 mod roles;
+mod sweep;
+mod waiting;
 
 use crate::{
     Delivery, Revival, Status, Task, Turn,
@@ -52,6 +54,8 @@ struct Lasting {
     pace: Pace,
     /// When the move that the map wants may begin.
     move_at: Option<Moment>,
+    /// When a leader is to have its group forget outcomes.
+    sweep_at: Option<Moment>,
     /// The last round of reads.
     round: u64,
     retention: Retention,

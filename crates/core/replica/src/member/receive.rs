@@ -1,10 +1,8 @@
 //! What a member does with messages and snapshots from the others.
 
-use super::Member;
+use super::{Member, intake};
 use crate::{Snapshot, Turn, consensus::Dormant, writes::Writes};
-use quillmark_model::{
-    Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
-};
+use quillmark_model::{Body, Envelope, LogRecord, Position, ReplicaId, Tail, Urgency};
 
 impl<T> Member<T> {
     pub(crate) fn receive(&mut self, mut envelope: Envelope, turn: &mut Turn<'_, T>) {
@@ -33,9 +31,7 @@ impl<T> Member<T> {
                 return;
             }
             Body::Append { entries, .. } => {
-                let has_data = entries.iter().any(|entry| !entry.data.is_empty());
-                let lacks_room = turn.budget.is_disk_exhausted() && turn.group != METADATA_GROUP;
-                if has_data && (lacks_room || turn.budget.is_behind_with_applying()) {
+                if !intake::takes_entries(entries, turn) {
                     return;
                 }
                 self.lasting.pace.note(envelope.cost(), turn.now);

@@ -3,30 +3,22 @@
 //! A queued request or a read can always be refused, since it has had no effect. A proposed write
 //! cannot: if it must be given up, its outcome is unknown.
 
-use super::pace::Pace;
+use super::{intake, pace::Pace, waiting::Waiting};
 use crate::{Task, Turn, consensus::Consensus};
-use prost::Message;
 use quillmark_ledger::Batch;
 use quillmark_model::{Moment, NodeId, Position};
-use quillmark_proto::{Refusal, Request, op::Kind, refusal::Reason};
+use quillmark_proto::{Refusal, Request, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
 
 /// How much is started at once. It bounds a turn, here and at every later stage.
 const QUANTUM_BYTES: usize = 64 << 10;
-/// What handling a request costs besides its bytes, and what seeking for a scan does.
-const REQUEST_OVERHEAD_BYTES: usize = 64;
-const SCAN_OVERHEAD_BYTES: usize = 1 << 10;
-/// What each group may hold beyond the node's budget, if it holds nothing else.
-const MAX_SMALL_BYTES: usize = 512;
-/// A write this large waits for a slot, so that the store is given no more than it can compact.
-const MIN_BULK_BYTES: usize = 2 << 10;
 /// Entries and rounds of reads in flight. More requests wait, and then share an entry.
 const IN_FLIGHT: usize = 8;
 /// The longest gap between looks at deadlines, since the wall clock may jump.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Requests<T> {
-    queue: VecDeque<(Request, T)>,
+    queue: VecDeque<Waiting<T>>,
     proposals: VecDeque<Proposal<T>>,
     rounds: VecDeque<Round<T>>,
     /// No deadline is earlier.
@@ -80,9 +72,9 @@ impl<T> Requests<T> {
         self.inspect_at.filter(|_| !self.is_empty())
     }
 
-    pub(super) fn enqueue(&mut self, request: Request, ticket: T) {
-        self.earliest_deadline = self.earliest_deadline.min(request.deadline_unix_micros);
-        self.queue.push_back((request, ticket));
+    pub(super) fn enqueue(&mut self, waiting: Waiting<T>) {
+        self.earliest_deadline = self.earliest_deadline.min(waiting.request.deadline_unix_micros);
+        self.queue.push_back(waiting);
     }
 
     /// Starts one quantum of the queue. Returns when to come back for more, if that is up to a timer.
@@ -102,27 +94,36 @@ impl<T> Requests<T> {
             return Some(until);
         }
         let may_read = consensus.has_committed_in_term();
-        let (mut writes, mut reads, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while bytes < QUANTUM_BYTES
-            && let Some((request, ticket)) =
-                self.queue.pop_front_if(|(request, _)| may_read || request.writes())
+        let full_voter = intake::full_voter(consensus, turn);
+        let (mut writes, mut reads, mut bytes, mut weight) = (Vec::new(), Vec::new(), 0, 0);
+        while weight < QUANTUM_BYTES
+            && let Some(waiting) = self.queue.pop_front_if(|it| may_read || it.request.writes())
         {
-            if request.deadline_unix_micros <= turn.unix_micros {
-                turn.refuse(ticket, expired());
+            if waiting.request.deadline_unix_micros <= turn.unix_micros {
+                turn.refuse(waiting.ticket, expired());
                 continue;
             }
-            let cost = cost(&request);
-            // The first has had its slot. Any others go with it, and put off later ones.
-            if bytes > 0 && is_bulk(&request, cost) {
-                turn.budget.book_bulk(cost, turn.now);
+            if !waiting.request.writes() {
+                (bytes, weight) = (bytes + waiting.cost, weight + waiting.cost);
+                reads.push((waiting.request, waiting.ticket));
+                continue;
             }
-            bytes += cost;
-            if request.writes() { &mut writes } else { &mut reads }.push((request, ticket));
+            let is_alone = uncommitted == 0 && writes.is_empty();
+            if let Err(refusal) = intake::take_room(&waiting, is_alone, full_voter, turn) {
+                turn.refuse(waiting.ticket, refusal);
+                continue;
+            }
+            // The first has had its slot. Any others go with it, and put off later ones.
+            if bytes > 0 && waiting.is_bulk() {
+                turn.budget.book_bulk(waiting.known_bytes(), turn.now);
+            }
+            (bytes, weight) = (bytes + waiting.cost, weight + waiting.weight());
+            writes.push(waiting);
         }
         if !writes.is_empty() {
             self.propose(writes, consensus, turn.unix_micros);
             if let Some(rate) = ceiling {
-                pace.hold_to(rate, bytes, turn.now);
+                pace.hold_to(rate, weight, turn.now);
             }
         }
         if !reads.is_empty() {
@@ -136,24 +137,28 @@ impl<T> Requests<T> {
             });
         }
         pace.spend(bytes, turn);
-        (bytes >= QUANTUM_BYTES && !self.queue.is_empty())
+        (weight >= QUANTUM_BYTES && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
     }
 
     /// When the request at the head of the queue may start, if it is a large write that must wait.
     fn await_bulk_slot(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
-        let (booked, (request, _)) = (self.bulk_at.take(), self.queue.front()?);
-        let cost = Some(cost(request)).filter(|&cost| is_bulk(request, cost))?;
-        let at = booked.unwrap_or_else(|| turn.budget.book_bulk(cost, turn.now));
+        let booked = self.bulk_at.take();
+        let bytes = self.queue.front().filter(|it| it.is_bulk())?.known_bytes();
+        let at = booked.unwrap_or_else(|| turn.budget.book_bulk(bytes, turn.now));
         self.bulk_at = (at > turn.now).then_some(at);
         self.bulk_at
     }
 
-    fn propose(&mut self, writes: Vec<(Request, T)>, consensus: &mut Consensus, unix_micros: u64) {
-        let (requests, tickets): (Vec<_>, _) =
-            writes.into_iter().map(|(request, ticket)| (request, Some(ticket))).unzip();
-        let deadlines = requests.iter().map(|request| request.deadline_unix_micros).collect();
-        let index = consensus.propose(Batch { unix_micros, requests }.to_bytes());
+    fn propose(&mut self, writes: Vec<Waiting<T>>, consensus: &mut Consensus, unix_micros: u64) {
+        let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
+        let mut batch = Batch::new(unix_micros, Vec::with_capacity(writes.len()));
+        let mut tickets = Vec::with_capacity(writes.len());
+        for Waiting { request, allowance, ticket, .. } in writes {
+            batch.push(request, allowance);
+            tickets.push(Some(ticket));
+        }
+        let index = consensus.propose(batch.to_bytes());
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
             deadlines,
@@ -210,13 +215,16 @@ impl<T> Requests<T> {
             earliest = if deadline > now { earliest.min(deadline) } else { earliest };
             deadline <= now
         };
-        let mut queue = Vec::from(mem::take(&mut self.queue));
-        for waiting in self.rounds.iter_mut().map(|round| &mut round.reads).chain([&mut queue]) {
+        for waiting in self.rounds.iter_mut().map(|round| &mut round.reads) {
             for (_, ticket) in
                 waiting.extract_if(.., |(request, _)| overdue(request.deadline_unix_micros))
             {
                 turn.refuse(ticket, expired());
             }
+        }
+        let mut queue = Vec::from(mem::take(&mut self.queue));
+        for waiting in queue.extract_if(.., |it| overdue(it.request.deadline_unix_micros)) {
+            turn.refuse(waiting.ticket, expired());
         }
         self.queue = queue.into();
         for proposal in &mut self.proposals {
@@ -235,7 +243,7 @@ impl<T> Requests<T> {
     /// Gives up on everything, sending clients to `leader`.
     pub(super) fn abandon(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         self.abandon_in_flight(leader, turn);
-        for (_, ticket) in self.queue.drain(..) {
+        for Waiting { ticket, .. } in self.queue.drain(..) {
             turn.refuse(ticket, Refusal::not_leader(leader));
         }
     }
@@ -255,19 +263,6 @@ impl<T> Requests<T> {
             turn.refuse(ticket, Refusal::not_leader(leader));
         }
     }
-}
-
-pub(super) fn is_small(request: &Request) -> bool {
-    cost(request) <= MAX_SMALL_BYTES
-}
-
-fn is_bulk(request: &Request, cost: usize) -> bool {
-    cost >= MIN_BULK_BYTES && request.adds_data()
-}
-
-fn cost(request: &Request) -> usize {
-    let scans = request.ops.iter().filter(|op| matches!(op.kind, Some(Kind::Scan(_)))).count();
-    request.encoded_len() + REQUEST_OVERHEAD_BYTES + scans * SCAN_OVERHEAD_BYTES
 }
 
 fn expired() -> Refusal {

@@ -16,13 +16,14 @@ impl<T> Member<T> {
         let fit = turn.is_present(self.id())
             && !is_condemned
             && self.consensus.membership().has_quorum(|id| turn.is_present(id));
-        let (mut resume, mut move_at) = (None, None);
+        let (mut resume, mut move_at, mut sweep_at) = (None, None, None);
         if !fit {
             let successor =
                 election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
             self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
         } else if !self.lasting.leader_transfer.is_under_way() {
             move_at = self.reconfigure(reviewing, turn);
+            sweep_at = self.sweep(turn);
             let Lasting { pace, round, followers, .. } = &mut self.lasting;
             resume =
                 self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
@@ -44,13 +45,14 @@ impl<T> Member<T> {
             urgency,
             turn,
         );
-        earliest([resume, move_at, retry, leader_transfer])
+        earliest([resume, move_at, sweep_at, retry, leader_transfer])
     }
 
     pub(super) fn follow(&mut self, writes: &Writes, turn: &mut Turn<'_, T>) -> Option<Moment> {
         self.lasting.followers = Followers::default();
         self.lasting.leader_transfer = LeaderTransfer::default();
         self.lasting.move_at = None;
+        self.lasting.sweep_at = None;
         let election = &mut self.lasting.election;
         let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
         let timer = election.tend(&mut self.consensus, demand, writes.is_idle(), turn);

@@ -58,7 +58,9 @@ pub(crate) struct Group {
     assignment: Assignment,
     /// `None` for a node that is absent.
     pub(crate) boots: [Option<BootId>; NODES as usize + 1],
-    now: Moment,
+    /// A node whose disk counts as full.
+    pub(crate) full: Option<NodeId>,
+    pub(crate) now: Moment,
     pub(crate) in_flight: VecDeque<Envelope>,
     pub(crate) replies: Vec<Reply>,
     pub(crate) orders: Vec<SnapshotOrder>,
@@ -69,6 +71,7 @@ struct Surroundings<'a> {
     node: NodeId,
     assignment: &'a Assignment,
     boots: &'a [Option<BootId>],
+    full: Option<NodeId>,
     floor: VoteFloor,
 }
 
@@ -99,7 +102,8 @@ impl World for Surroundings<'_> {
 
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
         let boot = (*self.boots.get(replica.node() as usize)?)?;
-        Some(Presence { boot, willingness: Willingness::Willing, is_disk_full: false })
+        let is_disk_full = self.full == Some(replica.node());
+        Some(Presence { boot, willingness: Willingness::Willing, is_disk_full })
     }
 
     fn shuts_out(&self, _: GroupId, _: ReplicaId) -> bool {
@@ -149,6 +153,7 @@ impl Group {
             nodes: (0..NODES).map(|_| Node::new(limits, MemoryData::default(), None)).collect(),
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
             boots: [Some(BootId(0)); _],
+            full: None,
             now: Moment(0),
             in_flight: VecDeque::new(),
             replies: Vec::new(),
@@ -278,7 +283,7 @@ impl Group {
     pub(crate) fn turn(&mut self, node: NodeId, input: Option<Input<()>>) {
         let own = &mut self.nodes[node as usize - 1];
         let (assignment, boots) = (&self.assignment, &self.boots);
-        let world = &Surroundings { node, assignment, boots, floor: own.floor };
+        let world = &Surroundings { node, assignment, boots, full: self.full, floor: own.floor };
         let (mut effects, now, budget) = (Effects::default(), self.now, &own.budget);
         let mut turn =
             Turn { group: GROUP, now, unix_micros: now.0, world, budget, effects: &mut effects };
@@ -289,16 +294,16 @@ impl Group {
         self.replies.extend(effects.replies.into_iter().map(|((), reply)| reply));
         self.sealed.extend(effects.sealed);
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);
-        let mut unreadable = None;
+        let mut returned = Vec::new();
         own.applier.turn(GROUP, tasks, &own.data, budget, &mut |outcome| match outcome {
             Outcome::Replies(replies) => self.replies.extend(replies.into_iter().map(|it| it.1)),
             Outcome::SendSnapshot(order) => self.orders.push(order),
-            Outcome::Unreadable(replica) => unreadable = Some(replica),
+            Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
+            Outcome::Oversized(request, by, ()) => returned.push(Input::Oversized(request, by, ())),
+            Outcome::SweepAfter(time) => returned.push(Input::SweepAfter(time)),
             Outcome::Charge(_) | Outcome::Enforced(_) => {}
         });
-        if let Some(replica) = unreadable {
-            self.turn(node, Some(Input::Condemn(replica)));
-        }
+        returned.into_iter().for_each(|input| self.turn(node, Some(input)));
         // These nodes have no room for a spool.
         let orders = effects.spool_tasks.into_iter().filter_map(|(_, task)| match task {
             SpoolTask::Send(order) => Some(Input::EntriesEnded(order.to, Delivery::Missing)),

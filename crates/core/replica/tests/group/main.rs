@@ -4,6 +4,7 @@
 mod answers;
 mod fixture;
 mod forgetting;
+mod room;
 mod scrubbing;
 mod traps;
 mod wire;

@@ -224,7 +224,7 @@ fn a_worker_leaves_an_entry_to_the_appliers_if_a_snapshot_may_follow_it() {
         applier.turn(0, [install].into_iter(), data, &budget, &mut drop);
         let ops = vec![Op::add("key", 1, None)];
         let requests = vec![Request { account: "account".into(), ops, ..Request::default() }];
-        let batch = Batch { unix_micros: 0, requests };
+        let batch = Batch::new(0, requests);
         let entry = Entry { term: 1, kind: EntryKind::Requests, data: batch.to_bytes() };
         let task = Task::<()>::Apply { index: applied.position.index + 1, entry, tickets: vec![] };
         applier.run_if_cached(0, task, data, &budget, &mut drop).is_none()

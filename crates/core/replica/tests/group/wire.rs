@@ -33,8 +33,7 @@ fn position() -> impl Strategy<Value = Position> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    let batch =
-        any::<u64>().prop_map(|unix_micros| Batch { unix_micros, requests: vec![] }.to_bytes());
+    let batch = any::<u64>().prop_map(|unix_micros| Batch::new(unix_micros, vec![]).to_bytes());
     let contents = prop_oneof![
         7 => (Just(EntryKind::Requests), batch),
         2 => Just((EntryKind::Requests, Bytes::new())),

@@ -20,7 +20,7 @@ impl Expiry {
         let copy = CopyId::BOOTSTRAP;
         let mut ledger = Ledger::open(&self.data, 0, copy, &self.summary, &mut self.cache);
         let mut refusals = Vec::new();
-        ledger.apply(batch, |reply| refusals.push(reply.refusal().is_some()));
+        ledger.apply(batch, |reply| refusals.push(reply.map_or(true, |it| it.refusal().is_some())));
         let (summary, changes) = ledger.close();
         let applied = Applied {
             replica: ReplicaId(0),

@@ -97,6 +97,6 @@ fn outline(group: u64) -> (Bytes, Vec<Change>) {
     };
     let (data, mut cache) = (MemoryData::default(), Cache::default());
     let mut ledger = Ledger::open(&data, group, CopyId::BOOTSTRAP, &[], &mut cache);
-    ledger.apply(&Batch { unix_micros: 0, requests: (0..ACCOUNTS).map(open).collect() }, drop);
+    ledger.apply(&Batch::new(0, (0..ACCOUNTS).map(open).collect()), drop);
     ledger.close()
 }

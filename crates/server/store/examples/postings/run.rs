@@ -76,7 +76,7 @@ fn post(
         let load = || (state.applied(group).expect("the group was filled"), Cache::default());
         let (applied, cache) = appliers[place as usize].get_or_insert_with(load);
         let mut ledger = Ledger::open(state, group, applied.copy, &applied.summary, cache);
-        ledger.apply(&batch, check);
+        ledger.apply(&batch, |reply| check(reply.unwrap()));
         let (summary, changes) = ledger.close();
         (applied.summary, applied.position.index) = (summary, applied.position.index + 1);
         state.write(group, applied, &changes);
@@ -110,7 +110,7 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Batch {
         deadline_unix_micros: unix_micros + DEADLINE_MICROS,
         request_id: noise(random, 16),
     };
-    Batch { unix_micros, requests: vec![request] }
+    Batch::new(unix_micros, vec![request])
 }
 
 fn check(reply: Reply) {

@@ -1,0 +1,102 @@
+//! What outcomes may take, and how they are forgotten.
+
+use super::*;
+use prost::Message;
+
+const SECOND: u64 = 1_000_000;
+const DAY: u64 = 86_400 * SECOND;
+
+fn take(id: u128) -> Request {
+    Request { ops: vec![Op::get("large"), Op::add("taken", 1, None)], ..deposit(id, 100) }
+}
+
+fn entry(request: Request, allowance: u32) -> Bytes {
+    let mut batch = Batch::new(1, Vec::new());
+    batch.push(request, allowance);
+    batch.to_bytes()
+}
+
+/// As version 0.2 wrote it.
+fn first_format(unix_micros: u64, requests: &[Request]) -> Bytes {
+    let mut bytes = vec![1];
+    prost::encoding::fixed64::encode(1, &unix_micros, &mut bytes);
+    prost::encoding::message::encode_repeated(2, requests, &mut bytes);
+    bytes.into()
+}
+
+#[test]
+fn a_write_beyond_its_allowance_has_no_effect_until_it_is_given_more() {
+    let mut group = Group::default();
+    group.run([Op::put("large", vec![7; 64 << 10])]);
+    let before = (group.summary.clone(), group.data.contents(0, CopyId::BOOTSTRAP));
+    let aborting = Request { ops: vec![Op::add("large", 1, None)], ..deposit(2, 100) };
+    for write in [take(1), aborting] {
+        let oversized = group.apply_entry(Batch::new(1, vec![write]).to_bytes()).remove(0);
+        assert!(oversized.unwrap_err().reply_bytes > 64 << 10);
+        assert!(before == (group.summary.clone(), group.data.contents(0, CopyId::BOOTSTRAP)));
+    }
+    let allowed = entry(take(1), 65 << 10);
+    assert!(Batch::growth_of(&allowed) >= 65 << 10);
+    let first = group.apply_entry(allowed).remove(0).unwrap();
+    assert!(first.encoded_len() > 64 << 10 && first.version == 2);
+    assert_eq!(group.apply(2, vec![take(1)]), [first], "a copy stores nothing, so it needs none");
+}
+
+#[test]
+fn entries_of_the_first_format_apply_as_they_did() {
+    let mut group = Group::default();
+    group.apply_entry(first_format(1, &[request([Op::put("large", vec![7; 64 << 10])])]));
+    assert_eq!(group.apply_entry(first_format(1, &[take(1)])).remove(0).unwrap().version, 2);
+    group.apply_entry(first_format(DAY, &[deposit(2, DAY)]));
+    group.apply_entry(first_format(2 * DAY, &[]));
+    let (summary, mut twin) = (group.summary.clone(), Group::default());
+    twin.summary = summary.clone();
+    group.apply_entry(Bytes::new());
+    twin.apply_entry(first_format(0, &[request([Op::expect("none", "")])]));
+    assert!(group.summary != summary && group.summary == twin.summary && summary[0] == 1);
+}
+
+#[test]
+fn the_second_format_can_still_be_read() {
+    let mut group =
+        Group { summary: include_bytes!("samples/summary-2")[..].into(), ..Group::default() };
+    let replies = group.apply_entry(include_bytes!("samples/entry-2")[..].into());
+    assert_eq!(Vec::from_iter(replies.into_iter().map(|it| it.unwrap().version)), [1, 2]);
+}
+
+#[test]
+fn only_a_write_loads_the_index_and_a_sweep_forgets_the_same_without_it() {
+    let mut groups = [Group::default(), Group::default()];
+    for (group, is_restarted) in groups.iter_mut().zip([false, true]) {
+        for first in (0..3_000).step_by(100) {
+            group.apply(1, (first..first + 100).map(|id| deposit(id, 100 + id as u64)).collect());
+        }
+        if is_restarted {
+            group.cache = Cache::default();
+        }
+        group.apply_entry(Bytes::new());
+        for _ in 0..2 {
+            group.apply(2_950, Vec::new());
+        }
+        assert_eq!(group.cache.bytes() == 0, is_restarted);
+    }
+    let state = |it: &Group| (it.summary.clone(), it.data.contents(0, CopyId::BOOTSTRAP));
+    assert!(state(&groups[0]) == state(&groups[1]));
+    assert_eq!(state(&groups[0]).1.len(), 1 + 8, "the balance, and 8 of the 30 records");
+}
+
+#[test]
+fn an_election_does_not_make_a_group_forget_the_true_time() {
+    let (mut group, mut now, mut id) = (Group::default(), 20_000 * DAY, 0);
+    let mut last = None;
+    for (error, entries) in [(0, 3), (DAY, 3), (0, 3), (400 * DAY, 60), (0, 1)] {
+        if error == 400 * DAY {
+            group.apply_entry(Bytes::new());
+        }
+        for _ in 0..entries {
+            (now, id) = (now + 20 * SECOND, id + 1);
+            last = group.apply(now + error, vec![deposit(id, now + error + 5 * SECOND)]).pop();
+        }
+    }
+    assert_eq!(last.unwrap().refusal(), None);
+}

@@ -1,0 +1,50 @@
+//! How much more a node's disk can take, with everything counted that is already on its way there.
+//!
+//! An entry in the log must be applied, whatever room is left by then, and again at every start. So
+//! each is counted before it enters the log, on followers as on leaders, at the most that it may store.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// Who wants room. Each may fill only one part in so many of it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Claim {
+    /// Another leader's entries. They take room in the log, and again in the state store.
+    Follow = 2,
+    /// A write that frees space, or a small one on its own. Leaders get less than followers, or
+    /// nodes that were full of their own entries would wait for each other for ever.
+    Modest = 4,
+    /// Any other write.
+    Grow = 8,
+}
+
+#[derive(Debug)]
+pub(crate) struct Headroom {
+    /// As last measured.
+    free_bytes: AtomicU64,
+    /// The entries that were unapplied then, and all that have been taken since.
+    owed_bytes: AtomicU64,
+}
+
+impl Default for Headroom {
+    fn default() -> Headroom {
+        Headroom { free_bytes: u64::MAX.into(), owed_bytes: 0.into() }
+    }
+}
+
+impl Headroom {
+    pub(crate) fn measure(&self, free_bytes: u64, unapplied_bytes: usize) {
+        self.free_bytes.store(free_bytes, Relaxed);
+        self.owed_bytes.store(unapplied_bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn is_gone(&self) -> bool {
+        self.free_bytes.load(Relaxed) == 0
+    }
+
+    /// Counts `bytes`, if they fit.
+    pub(crate) fn take(&self, bytes: usize, claim: Claim) -> bool {
+        let limit = self.free_bytes.load(Relaxed) / claim as u64;
+        let add = |owed: u64| Some(owed + bytes as u64).filter(|&owed| owed <= limit);
+        self.owed_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
+    }
+}

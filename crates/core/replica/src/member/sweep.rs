@@ -1,0 +1,33 @@
+//! How a group that has fallen idle comes to forget its outcomes.
+//!
+//! Only an entry may make it forget them, or replicas would differ. So once their deadlines have
+//! passed, the leader proposes a *sweep*: an entry with the time and no requests. Its applier says
+//! when, at the first record and again after each entry without requests, such as a new leader's
+//! first. That ends once no record is left.
+
+use super::Member;
+use crate::Turn;
+use quillmark_ledger::Batch;
+use quillmark_model::Moment;
+use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
+use std::time::Duration;
+
+/// Beyond the last deadline, so that one sweep is enough though clocks differ a little.
+const GRACE_MICROS: u64 = 1_000_000;
+
+impl<T> Member<T> {
+    pub(crate) fn plan_sweep(&mut self, after_unix_micros: u64, turn: &Turn<'_, T>) {
+        // The clock may have gone back since that time was worked out.
+        let due = after_unix_micros.min(turn.unix_micros + DEADLINE_AHEAD_MICROS) + GRACE_MICROS;
+        let wait = Duration::from_micros(due.saturating_sub(turn.unix_micros));
+        self.lasting.sweep_at = Some(turn.now + wait);
+    }
+
+    /// Proposes a sweep if one is due, and otherwise returns when it will be.
+    pub(super) fn sweep(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
+        if self.lasting.sweep_at.take_if(|at| *at <= turn.now).is_some() {
+            self.consensus.propose(Batch::new(turn.unix_micros, Vec::new()).to_bytes());
+        }
+        self.lasting.sweep_at
+    }
+}

@@ -1,0 +1,58 @@
+//! A request in a group's queue, and what it will cost.
+
+use prost::Message;
+use quillmark_ledger::{Batch, Oversized};
+use quillmark_proto::{Request, op::Kind};
+
+/// What handling a request costs besides its bytes, and what seeking for a scan does.
+const REQUEST_OVERHEAD_BYTES: usize = 64;
+const SCAN_OVERHEAD_BYTES: usize = 1 << 10;
+/// What each group may hold beyond the node's budget, if it holds nothing else.
+const MAX_SMALL_BYTES: usize = 512;
+/// A write this large waits for a slot, so that the store is given no more than it can compact.
+const MIN_BULK_BYTES: usize = 2 << 10;
+
+pub(super) struct Waiting<T> {
+    pub(super) request: Request,
+    pub(super) ticket: T,
+    /// The work of starting it. That of a large reply is charged once it is known.
+    pub(super) cost: usize,
+    pub(super) allowance: u32,
+    /// Whether it is known to store a large reply.
+    pub(super) is_oversized: bool,
+}
+
+impl<T> Waiting<T> {
+    pub(super) fn new(request: Request, oversized: Option<Oversized>, ticket: T) -> Waiting<T> {
+        let scans = request.ops.iter().filter(|op| matches!(op.kind, Some(Kind::Scan(_)))).count();
+        let cost = request.encoded_len() + REQUEST_OVERHEAD_BYTES + scans * SCAN_OVERHEAD_BYTES;
+        let allowance = match oversized {
+            // With a margin, since what it reads may grow meanwhile.
+            Some(Oversized { reply_bytes }) => (reply_bytes + reply_bytes / 4) as u32,
+            None => Batch::usual_allowance(&request),
+        };
+        Waiting { request, ticket, cost, allowance, is_oversized: oversized.is_some() }
+    }
+
+    /// Roughly the most that it can add to a store, if it writes.
+    pub(super) fn weight(&self) -> usize {
+        self.cost + Batch::growth(&self.request, self.allowance)
+    }
+
+    /// Its cost, with the reply that it is known to store.
+    pub(super) fn known_bytes(&self) -> usize {
+        self.cost + if self.is_oversized { self.allowance as usize } else { 0 }
+    }
+
+    pub(super) fn adds_data(&self) -> bool {
+        self.is_oversized || self.request.adds_data()
+    }
+
+    pub(super) fn is_small(&self) -> bool {
+        self.known_bytes() <= MAX_SMALL_BYTES
+    }
+
+    pub(super) fn is_bulk(&self) -> bool {
+        self.known_bytes() >= MIN_BULK_BYTES && self.adds_data()
+    }
+}

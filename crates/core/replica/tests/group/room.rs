@@ -1,0 +1,144 @@
+//! What writes may store is counted before it enters a log, and is given back without a client's help.
+
+use crate::fixture::Group;
+use quillmark_model::{CopyId, NodeId};
+use quillmark_proto::{Op, Request, refusal::Reason};
+use quillmark_replica::{Input, Limits};
+use std::time::Duration;
+
+const MIB: usize = 1 << 20;
+
+fn send(group: &mut Group, node: NodeId, id: u128, ops: Vec<Op>) {
+    let request = Request {
+        account: "account".into(),
+        ops,
+        request_id: id.to_be_bytes().to_vec().into(),
+        deadline_unix_micros: 30_000_000,
+        ..Request::default()
+    };
+    group.turn(node, Some(Input::Request(Box::new(request), ())));
+}
+
+/// About 150 bytes, which store nearly 1 MiB.
+fn greedy() -> Vec<Op> {
+    [vec![Op::delete("none")], vec![Op::get("key"); 15]].concat()
+}
+
+fn with_a_large_value() -> Group {
+    let mut group = Group::new();
+    group.write_bytes(1, 64 << 10);
+    pass(&mut group, 1);
+    group.replies.clear();
+    group
+}
+
+fn pass(group: &mut Group, seconds: u64) {
+    for _ in 0..seconds * 20 {
+        group.deliver_all();
+        group.wait(Duration::from_millis(50));
+    }
+}
+
+fn stored_bytes(group: &mut Group, node: NodeId) -> usize {
+    group.node(node).data.contents(0, CopyId::BOOTSTRAP).values().map(|it| it.len()).sum()
+}
+
+fn count_busy(group: &Group) -> usize {
+    let refusals = group.replies.iter().filter_map(|reply| reply.refusal());
+    refusals.inspect(|refusal| assert_eq!(refusal.reason(), Reason::Busy)).count()
+}
+
+#[test]
+fn large_replies_are_stored_only_as_far_as_the_leader_has_room() {
+    let mut group = with_a_large_value();
+    group.node(1).budget.set_disk_headroom(32 * MIB as u64);
+    (0..40).for_each(|id| send(&mut group, 1, id, greedy()));
+    pass(&mut group, 10);
+    assert_eq!(group.replies.len(), 40);
+    assert!((1..40).contains(&count_busy(&group)));
+    assert!(stored_bytes(&mut group, 1) < 4 * MIB);
+}
+
+#[test]
+fn a_follower_takes_only_the_entries_whose_replies_it_has_room_for() {
+    let mut group = with_a_large_value();
+    group.node(3).budget.set_disk_headroom(8 * MIB as u64);
+    (0..20).for_each(|id| send(&mut group, 1, id, greedy()));
+    pass(&mut group, 10);
+    assert_eq!((group.replies.len(), count_busy(&group)), (20, 0));
+    assert!(stored_bytes(&mut group, 3) < 4 * MIB);
+
+    group.node(3).budget.set_disk_headroom(u64::MAX);
+    pass(&mut group, 10);
+    assert_eq!(stored_bytes(&mut group, 3), stored_bytes(&mut group, 1));
+}
+
+#[test]
+fn a_full_disk_takes_deletes_unless_they_would_store_large_replies() {
+    let mut group = with_a_large_value();
+    group.full = Some(3);
+    send(&mut group, 1, 1, vec![Op::get("key"), Op::delete("key")]);
+    pass(&mut group, 1);
+    send(&mut group, 1, 2, vec![Op::get("none"), Op::delete("key")]);
+    pass(&mut group, 1);
+    assert_eq!((group.versions(), count_busy(&group)), (vec![None, Some(2)], 1));
+}
+
+#[test]
+fn a_write_that_has_waited_is_refused_if_a_disk_has_filled_meanwhile() {
+    let mut group = Group::new();
+    (0..20).for_each(|_| group.write(1));
+    group.full = Some(3);
+    pass(&mut group, 1);
+    assert_eq!((group.replies.len(), count_busy(&group)), (20, 12), "8 had been proposed");
+}
+
+#[test]
+fn an_idle_group_forgets_its_outcomes_whoever_leads_it_and_then_rests() {
+    for fails_over in [false, true] {
+        let mut group = Group::new();
+        (0..3_000).for_each(|id| send(&mut group, 1, id, vec![Op::add("n", 1, None)]));
+        pass(&mut group, 5);
+        assert!(group.node(3).budget.index_bytes() > 0 && stored_bytes(&mut group, 3) > 50_000);
+        // Only a sweep can bring room back.
+        (1..=3).for_each(|node| group.node(node).budget.set_disk_headroom(0));
+        if fails_over {
+            group.restart(1);
+            group.review();
+        }
+        pass(&mut group, 30);
+        for node in [2, 3] {
+            assert!(stored_bytes(&mut group, node) < 10, "only the number is left");
+            assert_eq!(group.node(node).budget.index_bytes(), 0);
+        }
+        let applied = group.status(3).applied;
+        pass(&mut group, 200);
+        assert_eq!(group.status(3).applied, applied);
+    }
+}
+
+#[test]
+fn a_small_index_is_dropped_when_memory_is_short_and_no_write_runs_twice() {
+    let mut group = Group::with_limits(Limits { index_bytes: 4 << 10, ..Limits::default() });
+    for id in (0..300).chain(0..300) {
+        send(&mut group, 1, id, vec![Op::add("n", 1, None)]);
+        group.wait(Duration::from_millis(1));
+        group.deliver_all();
+        assert!((1..=3).all(|node| group.node(node).budget.index_bytes() <= 4 << 10));
+    }
+    assert_eq!(group.versions(), Vec::from_iter((1..=300).chain(1..=300).map(Some)));
+}
+
+#[test]
+fn a_hot_group_refuses_ids_once_its_index_has_taken_the_share() {
+    let mut group = Group::with_limits(Limits { index_bytes: 2 * MIB, ..Limits::default() });
+    for id in 0..80_000 {
+        send(&mut group, 1, id, vec![Op::add("n", 1, None)]);
+        if id % 500 == 0 {
+            group.deliver_all();
+            group.wait(Duration::from_millis(5));
+        }
+    }
+    assert!(count_busy(&group) > 0);
+    assert!(group.node(1).budget.index_bytes() < 4 * MIB);
+}
