@@ -1,0 +1,26 @@
+# 48. A bulk load overran a small disk's reserve
+
+**Status:** fixed.
+
+## How it showed
+
+In one run of six, a load with 2,700 large writes in flight took three disks of 512 MiB to nothing. The nodes exited, and could not start again.
+
+## Cause
+
+By reading: what was in flight was bounded by memory alone, and room was checked only before a request queued.
+
+## Fix
+
+Ten times a second the node learns its *headroom*: the free space above 3/8 of the reserve. The entries that were unapplied then, and all that it has taken since, count against that.
+A leader proposes new data up to an eighth of it, and deletes or a lone small write up to a quarter. A follower takes entries up to half.
+Whether a voter's disk is full is asked again as a write is proposed.
+
+## Test
+
+`a_write_that_has_waited_is_refused_if_a_disk_has_filled_meanwhile`, `large_replies_are_stored_only_as_far_as_the_leader_has_room`,
+`a_follower_takes_only_the_entries_whose_replies_it_has_room_for`.
+
+## Cost
+
+Near the reserve, a burst gets `BUSY` before the disk is full. A disk of 512 MiB then takes about 7 MiB in a tenth of a second.
