@@ -1,8 +1,10 @@
 //! Listing a new node in `cluster.toml`. It joins by being started with that file.
 
 use crate::target::Target;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use quillmark_config::{ClusterFile, NodeEntry};
+use quillmark_proto::{InspectRequest, NodeView};
 use std::{fs, path::Path};
 
 #[derive(clap::Args)]
@@ -16,22 +18,25 @@ pub(super) struct Arguments {
     /// Nodes in one zone may fail together
     #[arg(long)]
     zone: Option<String>,
-    /// An id that this cluster has never used [default: one above the highest in the file]
+    /// An id that this cluster has never used [default: one above the highest that it or the file has]
     #[arg(long)]
     id: Option<u32>,
 }
 
-/// Returns the node's id. A node that is listed already is left as it is.
-pub(super) fn list_node(arguments: Arguments, target: &Target) -> Result<u32> {
+/// A node that is listed already is left as it is.
+pub(super) async fn list_node(arguments: Arguments, target: &Target) -> Result<NodeEntry> {
     let Arguments { client, peer, zone, id } = arguments;
     let path = &target.cluster_file().context("name the file to add the node to with --cluster")?;
     let file = ClusterFile::load(path)?;
-    let listed = file.nodes.iter().find(|node| node.client == client).map(|node| node.id);
-    let next = file.nodes.iter().map(|node| node.id + 1).max().unwrap_or(1);
-    let id = id.or(listed).unwrap_or(next);
+    // The file may be an old copy, and a node that starts under a running one's id takes its place.
+    let known = match known_nodes(target).await {
+        Err(_) if id.is_some() => Vec::new(),
+        known => known.context("only the cluster knows which ids are free; or else pass --id")?,
+    };
+    let id = choose_id(id, &client, &file, &known)?;
     let entry = NodeEntry { id, client, peer, zone };
     if !file.nodes.contains(&entry) {
-        append(path, file, entry)?;
+        append(path, file, entry.clone())?;
     }
     let tls = target.tls().map(|path| format!(" --tls {}", path.display()));
     println!(
@@ -41,6 +46,37 @@ pub(super) fn list_node(arguments: Arguments, target: &Target) -> Result<u32> {
         data = path.with_file_name(format!("node-{id}")).display(),
         tls = tls.unwrap_or_default(),
     );
+    Ok(entry)
+}
+
+/// Every node that was ever admitted, once for each node that answers, since any may be behind.
+async fn known_nodes(target: &Target) -> Result<Vec<NodeView>> {
+    let client = target.connect().await?;
+    let inspect =
+        |id| target.ask(&client, id, async |it| it.admin().inspect(InspectRequest {}).await);
+    let inspections = join_all(client.map().nodes().iter().map(|it| inspect(it.id))).await;
+    let known: Vec<_> = inspections.into_iter().flatten().flat_map(|it| it.nodes).collect();
+    ensure!(!known.is_empty(), "no node answers");
+    Ok(known)
+}
+
+fn choose_id(
+    named: Option<u32>,
+    client: &str,
+    file: &ClusterFile,
+    known: &[NodeView],
+) -> Result<u32> {
+    let is_retired = |id| known.iter().any(|it| it.id == id && it.standing == "retired");
+    let listed = file.nodes.iter().find(|node| node.client == client).map(|node| node.id);
+    let joined = known.iter().find(|it| it.client_address == client && !is_retired(it.id));
+    let ids = file.nodes.iter().map(|node| node.id).chain(known.iter().map(|it| it.id));
+    let next = ids.max().unwrap_or(0).saturating_add(1);
+    let id = named.or(listed).or(joined.map(|it| it.id)).unwrap_or(next);
+    ensure!(!is_retired(id), "node {id} is retired; take it out of the file, and use another id");
+    if let Some(holder) = known.iter().find(|it| it.id == id) {
+        let is_same = known.iter().any(|it| it.id == id && it.client_address == client);
+        ensure!(is_same, "the cluster has a node {id} already, at {}", holder.client_address);
+    }
     Ok(id)
 }
 

@@ -3,7 +3,7 @@
 use crate::{progress::Progress, survey::survey, target::Target};
 use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
-use quillmark_client::Client;
+use quillmark_client::{Client, NodeConnection};
 use quillmark_health::Verdict;
 use quillmark_proto::{GetStatusRequest, InspectRequest, Inspection, NodeStatus, NodeView};
 use rand::seq::IndexedRandom;
@@ -15,14 +15,19 @@ const CALM: Duration = Duration::from_secs(3);
 /// Nodes that have just been started do not listen until they have opened their stores.
 const START_TIMEOUT: Duration = Duration::from_secs(45);
 
-#[derive(Clone, Copy)]
 pub(super) enum Goal {
-    Joined(u32),
+    /// With its client address.
+    Joined(u32, String),
     Drained(u32),
     Resumed(u32),
     Retired(u32),
     Settled,
 }
+
+/// Two nodes were listed under one id, in two copies of the file, before either had joined.
+#[derive(Debug, thiserror::Error)]
+#[error("another node has joined as node {0}, at {1}; do not start this one under that id")]
+struct Taken(u32, String);
 
 /// How far off a goal is.
 struct Distance {
@@ -43,11 +48,12 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
         }
     };
     let mut last_unreached = Instant::now();
-    let calm = if matches!(goal, Goal::Joined(_) | Goal::Settled) { CALM } else { Duration::ZERO };
+    let calm = if matches!(goal, Goal::Joined(..) | Goal::Settled) { CALM } else { Duration::ZERO };
     let description = loop {
         let Distance { mut remaining, mut description } =
             match goal.measure(target, &client, version).await {
                 Ok(distance) => distance,
+                Err(error) if error.is::<Taken>() => return Err(error),
                 Err(error) => {
                     // The map that this client holds may predate the node in question.
                     client = target.connect().await.unwrap_or(client);
@@ -83,13 +89,18 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
 }
 
 impl Goal {
-    async fn measure(self, target: &Target, client: &Client, version: u64) -> Result<Distance> {
+    async fn measure(&self, target: &Target, client: &Client, version: u64) -> Result<Distance> {
         let cluster = inspect(target, client, version).await?;
         let moving = cluster.groups_moving;
-        let (remaining, description) = match self {
+        let (remaining, description) = match *self {
             Goal::Settled => (moving, format!("{moving} groups are moving")),
-            Goal::Joined(node) => {
+            Goal::Joined(node, ref address) => {
                 let NodeView { replicas, .. } = view_of(&cluster, node)?;
+                // Only its own word counts, since others may know it by a proxy.
+                let own = async |it: NodeConnection| it.admin().inspect(InspectRequest {}).await;
+                let own = target.ask(client, node, own).await?;
+                let found = &view_of(&own, node)?.client_address;
+                ensure!(found == address, Taken(node, found.clone()));
                 let held = status(target, client, node).await?.replicas;
                 let paused = if cluster.rebalancer_paused { "; rebalancer paused" } else { "" };
                 let text = format!("node {node} holds {held} replicas, {moving} moving{paused}");

@@ -57,7 +57,10 @@ enum Action {
 
 pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Result<()> {
     let (change, goal) = match action {
-        Action::Add(arguments) => (None, Some(Goal::Joined(add::list_node(arguments, &target)?))),
+        Action::Add(arguments) => {
+            let entry = add::list_node(arguments, &target).await?;
+            (None, Some(Goal::Joined(entry.id, entry.client)))
+        }
         Action::Drain { node } => (Some(Change::Drain(node)), Some(Goal::Drained(node))),
         Action::Resume { node } => (Some(Change::Resume(node)), Some(Goal::Resumed(node))),
         Action::Retire { node } => (Some(Change::Retire(node)), Some(Goal::Retired(node))),

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, TIMEOUT, quillmark, run, until};
 use quillmark_proto::{ChangeRequest, DiskName, change_request::Change};
-use std::{process::Stdio, time::Duration};
+use std::{fs, process::Stdio, time::Duration};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tonic::Code;
 
@@ -83,4 +83,32 @@ async fn a_late_copy_of_a_command_does_not_undo_a_later_one() {
     cluster.nodes.network().heal_all();
     tokio::time::sleep(PASSED_ON_FOR).await;
     assert!(!cluster.inspect(2).await.rebalancer_paused);
+}
+
+#[tokio::test]
+async fn an_old_copy_of_the_file_does_not_hand_out_the_id_of_a_running_node() {
+    let mut cluster = Cluster::start(3).await;
+    let copies = ["early.toml", "late.toml"].map(|name| cluster.path(name));
+    for copy in &copies {
+        fs::copy(cluster.nodes.cluster_file_path(), copy).unwrap();
+    }
+    let add = |copy: usize, flags: &str| {
+        let addresses = "--client 127.0.0.1:1 --peer 127.0.0.1:2";
+        let mut command = quillmark(&format!("cluster add {addresses} --timeout 30s {flags}"));
+        command.arg("--cluster").arg(&copies[copy]);
+        command
+    };
+    // This one is listed while the id is still free, and must not take another's joining for its own.
+    let mut early = add(0, "").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut said = BufReader::new(early.stdout.take().unwrap()).lines();
+    assert!(said.next_line().await.unwrap().unwrap().starts_with("Node 4 is listed"));
+    let node = cluster.nodes.add_node().await.unwrap();
+    cluster.nodes.wait_node_ready(node, TIMEOUT).await.unwrap();
+    let exit = tokio::time::timeout(TIMEOUT, early.wait()).await.unwrap().unwrap();
+    assert_eq!(exit.code(), Some(1));
+
+    run(&mut add(1, "--no-wait --id 4")).await.fails_with("has a node 4 already");
+    for _ in 0..2 {
+        assert!(run(&mut add(1, "--no-wait")).await.succeeds().contains("--id 5"));
+    }
 }

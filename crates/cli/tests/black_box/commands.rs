@@ -87,10 +87,12 @@ async fn cluster_add_lists_the_node_and_keeps_the_comments() {
     let add = async |flags| {
         run(quillmark(&format!("cluster add --no-wait {flags} --cluster")).arg(&path)).await
     };
+    add("--client a:9 --peer b:9 --timeout 1s").await.fails_with("pass --id");
     for _ in 0..2 {
-        assert!(add("--client a:9 --peer b:9 --zone east").await.succeeds().contains("--id 6"));
+        let added = add("--client a:9 --peer b:9 --zone east --id 6 --timeout 1s").await;
+        assert!(added.succeeds().contains("--id 6"));
     }
-    add("--client a:10 --peer b:9").await.fails_with("listed twice");
+    add("--client a:10 --peer b:9 --id 7 --timeout 1s").await.fails_with("listed twice");
     assert_eq!(ClusterFile::load(&path).unwrap().nodes.len(), 4);
     assert!(fs::read_to_string(&path).unwrap().starts_with("# Ours"));
 }
