@@ -409,3 +409,4 @@ The verifier's nodes now have four workers, where they had two, because with two
 | `chaos` and the verifier name the disks that they declare destroyed. | The command [no longer guesses](../bugs/13-destroyed-hits-a-sound-disk.md) a node's second lost disk. | Yes. They name only disks that they have discarded. |
 | Two tests of the coordinator expect `--disk` in the command that `status` offers. | Without it the advice could hit a replacement. | Stricter. |
 | `cluster_add_lists_the_node_and_keeps_the_comments` passes `--id`, and expects a refusal without it. | It had no cluster, and expected an id from the file alone, which is [bug 34](../bugs/34-add-reuses-an-id.md). | Yes. The choice of an id, and its repeat, are now tested on a running cluster. |
+| `reads_and_writes` and `up_serves_until_a_signal_and_keeps_its_data` expect code 5, not 1, of a `get` that reaches no node. | Code 1 also meant a missing key, which is [bug 30](../bugs/30-exit-codes.md). | Yes. The words are the same. |

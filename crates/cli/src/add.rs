@@ -1,6 +1,6 @@
 //! `quillmark add`
 
-use crate::target::Target;
+use crate::{exit, target::Target};
 use anyhow::Result;
 
 #[derive(clap::Args)]
@@ -19,6 +19,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { account, key, delta, floor, target }: Arguments) -> Result<()> {
-    println!("{}", target.connect().await?.add(account, key, delta, floor).await?);
+    let sum = target.connect().await?.add(account, key, delta, floor).await;
+    println!("{}", sum.map_err(exit::of_write)?);
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! `quillmark delete`
 
-use crate::target::Target;
+use crate::{exit, target::Target};
 use anyhow::Result;
 use quillmark_client::Op;
 
@@ -16,7 +16,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { account, key, target }: Arguments) -> Result<()> {
     let client = target.connect().await?;
     let group = client.map().group_of(account.as_bytes());
-    let version = client.execute(account, [Op::delete(key)]).await?.version;
+    let version = client.execute(account, [Op::delete(key)]).await.map_err(exit::of_write)?.version;
     println!("committed in group {group} at version {version}");
     Ok(())
 }

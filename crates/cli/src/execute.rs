@@ -1,6 +1,6 @@
 //! `quillmark execute`
 
-use crate::target::Target;
+use crate::{exit, output::shown, target::Target};
 use anyhow::{Context, Result, bail};
 use quillmark_client::Op;
 use quillmark_proto::op::Kind;
@@ -14,7 +14,8 @@ use quillmark_proto::op::Kind;
   expect KEY VALUE
   expect-missing KEY
 
-Each get and add prints one line, which is empty for a missing key. For example:
+Each get and add prints one line, which is empty for a missing key. A value that is not plain text,
+or has a backslash, is shown with escapes; `quillmark get` gives it exactly. For example:
   quillmark execute alice expect-missing rent-1 put rent-1 -900 add balance -900 floor 0")]
 pub(crate) struct Arguments {
     account: String,
@@ -26,10 +27,10 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { account, operations, target }: Arguments) -> Result<()> {
     let ops = parse(operations)?;
-    let committed = target.connect().await?.execute(account, ops.clone()).await?;
-    for (op, result) in ops.iter().zip(committed.results) {
+    let committed = target.connect().await?.execute(account, ops.clone()).await;
+    for (op, result) in ops.iter().zip(committed.map_err(exit::of_write)?.results) {
         if matches!(op.kind, Some(Kind::Get(_) | Kind::Add(_))) {
-            println!("{}", String::from_utf8_lossy(&result.value.unwrap_or_default()));
+            println!("{}", shown(&result.value.unwrap_or_default()));
         }
     }
     Ok(())

@@ -1,8 +1,8 @@
 //! The `quillmark` command. Each subcommand has a file of its own.
 
-// Its `println!` and the like take the place of the standard ones, which abort on a closed pipe.
+// It comes first, since its `println!` and the like take the place of the standard ones.
 #[macro_use]
-extern crate anstream;
+mod output;
 
 mod accounts;
 mod add;
@@ -15,6 +15,7 @@ mod cluster;
 mod confirm;
 mod delete;
 mod execute;
+mod exit;
 mod export;
 mod get;
 mod init;
@@ -23,7 +24,6 @@ mod logging;
 mod missing_map;
 mod move_groups;
 mod node;
-mod output;
 mod progress;
 mod put;
 mod restore;
@@ -39,7 +39,7 @@ use std::process::ExitCode;
 
 /// A replicated ledger whose quiet accounts never wait for its busy ones.
 #[derive(Parser)]
-#[command(name = "quillmark", version)]
+#[command(name = "quillmark", version, after_help = exit::CODES)]
 enum Command {
     /// Run one node
     Node(node::Arguments),
@@ -106,13 +106,7 @@ fn main() -> ExitCode {
         Command::Bench(arguments) => bench::run(*arguments),
         Command::Limit(arguments) => limit::run(arguments),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    exit::report(outcome)
 }
 
 /// Runs a command that needs no more than one thread.

@@ -2,7 +2,53 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::process;
+use std::{process, sync::OnceLock};
+
+// The standard macros abort if they cannot write, and by then a command may have taken effect.
+macro_rules! print {
+    ($($text:tt)*) => { $crate::output::result(format_args!($($text)*)) };
+}
+macro_rules! println {
+    () => { print!("\n") };
+    ($($text:tt)*) => { print!("{}\n", format_args!($($text)*)) };
+}
+macro_rules! eprint {
+    ($($text:tt)*) => { $crate::output::remark(format_args!($($text)*)) };
+}
+macro_rules! eprintln {
+    () => { eprint!("\n") };
+    ($($text:tt)*) => { eprint!("{}\n", format_args!($($text)*)) };
+}
+
+static FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// Prints to standard output, without colours unless that is a terminal.
+pub(crate) fn result(text: impl Display) {
+    note(write!(anstream::stdout(), "{text}"));
+}
+
+/// Prints exactly these bytes, and ends the line.
+pub(crate) fn raw_line(bytes: &[u8]) {
+    note(io::stdout().write_all(&[bytes, b"\n"].concat()));
+}
+
+/// Prints to standard error, if it can.
+pub(crate) fn remark(text: impl Display) {
+    let _ = write!(anstream::stderr(), "{text}");
+}
+
+fn note(written: io::Result<()>) {
+    if let Err(error) = written
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        let _ = FAILURE.set(error);
+    }
+}
+
+/// Why a result could not be printed, unless it was only that its reader had seen enough.
+pub(crate) fn failure() -> Option<&'static io::Error> {
+    FAILURE.get()
+}
 
 /// Prints a line of a listing. If the reader, such as `head`, has seen enough, the command has succeeded.
 pub(crate) fn line(text: impl Display) -> io::Result<()> {
@@ -12,10 +58,11 @@ pub(crate) fn line(text: impl Display) -> io::Result<()> {
     }
 }
 
-/// Text as it is, and anything that could upset a terminal or a line reader as escapes.
+/// Text as it is, and anything that could upset a terminal or a line reader as escapes. A backslash
+/// is escaped too, so that no two values look alike.
 pub(crate) fn shown(bytes: &[u8]) -> String {
     match str::from_utf8(bytes) {
-        Ok(text) if !text.contains(char::is_control) => text.to_owned(),
+        Ok(text) if !text.contains(char::is_control) => text.replace('\\', r"\\"),
         _ => bytes.escape_ascii().to_string(),
     }
 }

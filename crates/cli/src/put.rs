@@ -1,6 +1,6 @@
 //! `quillmark put`
 
-use crate::target::Target;
+use crate::{exit, target::Target};
 use anyhow::Result;
 
 #[derive(clap::Args)]
@@ -16,7 +16,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { account, key, value, target }: Arguments) -> Result<()> {
     let client = target.connect().await?;
     let group = client.map().group_of(account.as_bytes());
-    let version = client.put(account, key, value).await?;
+    let version = client.put(account, key, value).await.map_err(exit::of_write)?;
     println!("committed in group {group} at version {version}");
     Ok(())
 }

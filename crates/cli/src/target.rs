@@ -1,12 +1,13 @@
 //! The flags that say which cluster a command talks to.
 
-use crate::missing_map::explain_missing_map;
+use crate::{exit, missing_map::explain_missing_map};
 use anyhow::{Context, Result, anyhow};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
 use quillmark_config::ClusterFile;
 use quillmark_tls::{Identity, Role};
 use std::{
+    cell::Cell,
     env,
     path::{Path, PathBuf},
     time::Duration,
@@ -102,20 +103,30 @@ impl Target {
         Ok(answer.ok().with_context(|| format!("node {node} did not answer"))??.into_inner())
     }
 
-    /// Makes one call to the first node that answers it or refuses it for a lasting reason.
+    /// Makes one call to the first node that answers it or refuses it for a lasting reason. If
+    /// any node gave no such answer, a failure leaves the outcome unknown.
     pub(crate) async fn ask_any<T>(
         &self,
         client: &Client,
         call: impl AsyncFn(NodeConnection) -> Result<Response<T>, Status>,
     ) -> Result<T> {
-        let mut failure = anyhow!("the cluster has no nodes");
+        let (mut failure, is_unknown) = (anyhow!("the cluster has no nodes"), Cell::new(false));
         for node in client.map().nodes() {
-            match self.ask(client, node.id, &call).await {
-                Err(error) if !error.is::<Refused>() => failure = error,
-                outcome => return outcome,
+            let was_unknown = is_unknown.get();
+            let send = async |connection| {
+                is_unknown.set(true);
+                call(connection).await
+            };
+            match self.ask(client, node.id, send).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => failure = error,
+            }
+            if failure.is::<Refused>() {
+                is_unknown.set(was_unknown);
+                break;
             }
         }
-        Err(failure)
+        Err(if is_unknown.get() { exit::unknown(failure) } else { failure })
     }
 }
 

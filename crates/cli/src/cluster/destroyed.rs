@@ -1,6 +1,7 @@
 //! `quillmark cluster destroyed`
 
-use crate::{confirm::confirm, target::Target};
+use crate::target::{Refused, Target};
+use crate::{confirm::confirm, exit};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::Client;
@@ -37,7 +38,7 @@ pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Targe
             |to| target.ask(&client, to, async |it| it.admin().change(request.clone()).await);
         // The node that is best placed to hear the disk goes first, and its refusal stops the rest.
         let (first, others) = reachable.split_first().context("no node answers")?;
-        tell(*first).await?;
+        tell(*first).await.map_err(|it| if it.is::<Refused>() { it } else { exit::unknown(it) })?;
         let answers = join_all(others.iter().copied().map(tell)).await;
         let told = 1 + answers.iter().flatten().count();
         println!(

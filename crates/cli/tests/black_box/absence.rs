@@ -74,7 +74,6 @@ async fn two_interim_directories_that_were_rebuilt_can_be_discarded_together() {
     let load = Load::everywhere(&cluster);
     load.advance().await;
     fail_two_mounts_in_turn(&mut cluster).await;
-    await_status(&cluster, "is provisional, and 0 of its groups have a majority").await;
     for node in [1, 2] {
         cluster.kill(node).await;
     }

@@ -22,7 +22,7 @@ async fn reads_and_writes() {
     cluster.shell("get alice age").await.fails_with("has no key `age`");
     cluster.shell("add alice balance -8 --floor 0").await.fails_with("below the floor");
     cluster.shell("add alice name 1").await.fails_with("does not hold a number");
-    run(&mut quillmark("get alice name --address 127.0.0.1:1")).await.fails_with("quillmark up");
+    run(&mut quillmark("get alice name --address 127.0.0.1:1")).await.exits_with(5, "quillmark up");
 }
 
 #[tokio::test]
@@ -112,7 +112,7 @@ async fn up_serves_until_a_signal_and_keeps_its_data() {
 
         kill(Pid::from_raw(up.id().unwrap() as i32), signal).unwrap();
         assert!(tokio::time::timeout(TIMEOUT, up.wait()).await.unwrap().unwrap().success());
-        client("get alice starts").await.fails_with("cannot reach");
+        client("get alice starts").await.exits_with(5, "cannot reach");
     }
     run(quillmark("up --groups 10 --data").arg(directory.path())).await.fails_with("--groups 9");
 }

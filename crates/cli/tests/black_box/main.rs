@@ -10,6 +10,7 @@ mod custody;
 mod degraded;
 mod disputes;
 mod examples;
+mod exit_codes;
 mod formats;
 mod full_disk;
 mod harness;

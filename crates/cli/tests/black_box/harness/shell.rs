@@ -35,7 +35,12 @@ impl Output {
     /// It must have exited by itself, not by a panic or a signal, and named the problem.
     #[track_caller]
     pub(crate) fn fails_with(self, words: &str) {
-        assert_eq!(self.code, Some(1), "{self:?}");
+        self.exits_with(1, words);
+    }
+
+    #[track_caller]
+    pub(crate) fn exits_with(self, code: i32, words: &str) {
+        assert_eq!(self.code, Some(code), "{self:?}");
         assert!(self.stderr.contains(words), "no `{words}` in {self:?}");
     }
 }

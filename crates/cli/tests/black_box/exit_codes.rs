@@ -1,0 +1,71 @@
+//! What a command prints, and how it exits, must not misstate what happened.
+
+use crate::harness::{Cluster, account_in, quillmark, run, until};
+use futures::future::join_all;
+use std::fs::File;
+
+#[tokio::test]
+async fn an_unknown_outcome_and_a_missing_answer_have_exit_codes_of_their_own() {
+    let mut cluster = Cluster::start(3).await;
+    let (group, address) = (cluster.group_led_by(1), cluster.address(1));
+    let account = account_in(group, "a");
+    let briefly = |line: &str| {
+        quillmark(&format!("{} --timeout 2s --address {address}", line.replace('@', &account)))
+    };
+    let mut left = vec![
+        "add @ n 1",
+        "put @ k v",
+        "delete @ k",
+        "execute @ put k v",
+        "cluster pause-rebalancer",
+    ];
+    // A leader refuses writes once it has missed its followers, so a command may come too late.
+    until("each has had an unknown outcome", async || {
+        cluster.await_leader(1, group).await;
+        cluster.client.put(account.clone(), "awake", "").await.unwrap();
+        cluster.pause(2).await;
+        cluster.pause(3).await;
+        let outputs = join_all(left.iter().map(async |line| briefly(line).output().await)).await;
+        run(&mut briefly("get @ missing")).await.exits_with(5, "error");
+        let mut outputs = outputs.into_iter().map(Result::unwrap);
+        left.retain(|line| {
+            let output = outputs.next().unwrap();
+            let is_unknown = String::from_utf8_lossy(&output.stderr).contains("outcome unknown");
+            let code = output.status.code().unwrap();
+            assert!(code == 4 || code == 1 && !is_unknown, "{line}: {output:?}");
+            code != 4
+        });
+        cluster.nodes.resume(2).unwrap();
+        cluster.nodes.resume(3).unwrap();
+        left.is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn different_values_are_printed_differently_and_on_one_line() {
+    let cluster = Cluster::start(3).await;
+    let values: [(&[u8], &str); 5] = [
+        (b"10\x0100\x1b[0m5", r"10\x0100\x1b[0m5"),
+        (b"\xff\x00A", r"\xff\x00A"),
+        (b"x\n", r"x\n"),
+        (br"x\n", r"x\\n"),
+        ("\"é\"".as_bytes(), "\"é\""),
+    ];
+    for (value, shown) in values {
+        cluster.client.put("a", "k", value).await.unwrap();
+        assert_eq!(cluster.shell("execute a get k").await.succeeds(), format!("{shown}\n"));
+        assert_eq!(cluster.shell("scan a").await.succeeds(), format!("k\t{shown}\n"));
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_result_cannot_be_printed_does_not_pass_for_a_failure() {
+    let cluster = Cluster::start(3).await;
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    for line in ["add a n 1", "put a k v", "execute a add n 1", "cluster pause-rebalancer"] {
+        let status = cluster.command(line).stdout(full()).stderr(full()).status().await.unwrap();
+        assert_eq!(status.code(), Some(6), "{line}");
+    }
+    assert_eq!(cluster.shell("get a n").await.succeeds(), "2\n");
+}
