@@ -1,12 +1,19 @@
 //! `quillmark up`
 
 use crate::{node, target::credentials};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, parser::ValueSource};
+use quillmark_client::NodeConnection;
 use quillmark_config::ClusterFile;
-use quillmark_launcher::{FILE_HEADING, LocalCluster, Options};
-use std::{path::PathBuf, time::Duration};
+use quillmark_launcher::{Error, FILE_HEADING, LocalCluster, Options};
+use quillmark_proto::InspectRequest;
+use std::fs::{self, File, TryLockError};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 use tokio::signal::unix::{SignalKind, signal};
+use tonic::transport::ClientTlsConfig;
 
 const START_LIMIT: Duration = Duration::from_secs(300);
 const STOP_GRACE: Duration = Duration::from_secs(10);
@@ -67,19 +74,21 @@ impl FromArgMatches for NodeFlags {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let _lock = lock(&arguments.data)?;
     check_earlier_cluster(&arguments)?;
     let Arguments { nodes, groups, data, port, node } = arguments;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let tls = node.parsed.tls.as_deref().map(credentials).transpose()?;
     let mut cluster = LocalCluster::start(Options {
         base_port: Some(port),
         node_arguments: node.typed,
-        tls: node.parsed.tls.as_deref().map(credentials).transpose()?,
+        tls: tls.clone(),
         ..Options::new(std::env::current_exe()?, data, nodes, groups)
     })
     .await?;
     tokio::select! {
-        outcome = watch(&mut cluster) => outcome?,
+        outcome = watch(&mut cluster, tls.as_ref()) => outcome?,
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
@@ -87,10 +96,23 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     Ok(cluster.stop(STOP_GRACE).await?)
 }
 
+/// Keeps a second `up` from rewriting the file of a cluster that is running.
+fn lock(data: &Path) -> Result<File> {
+    let directory = fs::create_dir_all(data).and_then(|()| File::open(data));
+    let directory = directory.with_context(|| format!("cannot open {}", data.display()))?;
+    match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("{} is in use by another `quillmark up`", data.display())
+        }
+        // A file system without locks on directories still has each node's own.
+        Ok(()) | Err(TryLockError::Error(_)) => Ok(directory),
+    }
+}
+
 /// Refuses to write to files that are someone else's, or those of a cluster of another shape.
 fn check_earlier_cluster(Arguments { nodes, groups, data, .. }: &Arguments) -> Result<()> {
     let path = data.join("cluster.toml");
-    let is_own = std::fs::read_to_string(&path).is_ok_and(|text| text.starts_with(FILE_HEADING));
+    let is_own = fs::read_to_string(&path).is_ok_and(|text| text.starts_with(FILE_HEADING));
     let logs = (1..=*nodes).map(|id| data.join(format!("node-{id}.log")));
     for file in logs.chain([path.clone()]) {
         ensure!(
@@ -114,13 +136,12 @@ fn check_earlier_cluster(Arguments { nodes, groups, data, .. }: &Arguments) -> R
 }
 
 /// Once the cluster has formed it outlives the loss of a node, so that one can be killed on purpose.
-async fn watch(cluster: &mut LocalCluster) -> Result<()> {
+async fn watch(cluster: &mut LocalCluster, tls: Option<&ClientTlsConfig>) -> Result<()> {
     for node in &cluster.file().nodes {
         let (pid, log) = (cluster.pid(node.id).unwrap_or_default(), cluster.log_path(node.id));
         println!("node {}  {}  pid {pid}  log {}", node.id, node.client, log.display());
     }
-    cluster.wait_ready(START_LIMIT).await?;
-    let first = &cluster.file().nodes[0].client;
+    let first = await_ready(cluster, tls).await?;
     println!("Ready. Try `quillmark status --address {first}`. Ctrl-C stops the cluster.");
     loop {
         tokio::time::sleep(WATCH_INTERVAL).await;
@@ -129,6 +150,36 @@ async fn watch(cluster: &mut LocalCluster) -> Result<()> {
         }
         ensure!(!cluster.running().is_empty(), "every node has exited");
     }
+}
+
+/// Returns the address of a node that is ready. A node may exit meanwhile only if the cluster has
+/// shut it out, as it has after `cluster retire` or `cluster destroyed`.
+async fn await_ready(cluster: &mut LocalCluster, tls: Option<&ClientTlsConfig>) -> Result<String> {
+    let mut exits = Vec::new();
+    loop {
+        match cluster.wait_ready(START_LIMIT).await {
+            Ok(()) => break,
+            Err(exit @ Error::Exited { node, .. }) if !cluster.is_new() => exits.push((node, exit)),
+            Err(error) => return Err(exits.into_iter().next().map_or(error, |it| it.1).into()),
+        }
+    }
+    let mut views = Vec::new();
+    let address = |id| cluster.file().node(id).expect("it was listed").client.clone();
+    for node in cluster.running().into_iter().filter(|_| !exits.is_empty()) {
+        let mut admin = NodeConnection::open(&address(node), tls).await?.admin();
+        views.extend(admin.inspect(InspectRequest {}).await?.into_inner().nodes);
+    }
+    for (node, exit) in exits {
+        let views = || views.iter().filter(|view| view.id == node);
+        if views().any(|view| view.standing == "retired") {
+            println!("node {node} is retired, and has exited");
+        } else if views().any(|view| view.disks.iter().any(|disk| disk.destroyed)) {
+            eprintln!("{exit}");
+        } else {
+            return Err(exit.into());
+        }
+    }
+    Ok(address(*cluster.running().first().context("every node has exited")?))
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use quillmark_config::ClusterFile;
 use serde_json::Value;
-use std::{fs, net::TcpListener, process::Stdio};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::{fs, path::Path, process::Stdio};
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout};
 
 #[tokio::test]
 async fn reads_and_writes() {
@@ -117,11 +119,60 @@ async fn up_serves_until_a_signal_and_keeps_its_data() {
     run(quillmark("up --groups 10 --data").arg(directory.path())).await.fails_with("--groups 9");
 }
 
+/// Starts `up` with four nodes, and waits until it says that it is ready.
+async fn up(data: &Path, port: u16) -> (Child, Lines<BufReader<ChildStdout>>) {
+    let mut up = quillmark(&format!("up --nodes 4 --groups 9 --port {port} --workers 2 --data"));
+    let mut up = up.arg(data).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().expect("it ended").starts_with("Ready") {}
+    (up, lines)
+}
+
+async fn interrupt((mut up, _): (Child, Lines<BufReader<ChildStdout>>)) {
+    kill(Pid::from_raw(up.id().unwrap() as i32), Signal::SIGINT).unwrap();
+    assert!(tokio::time::timeout(TIMEOUT, up.wait()).await.unwrap().unwrap().success());
+}
+
+#[tokio::test]
+async fn up_changes_nothing_if_its_ports_or_its_directory_are_in_use() {
+    let (first, second, port) = (scratch(), scratch(), free_base_port());
+    let running = up(first.path(), port).await;
+    let again = |port| quillmark(&format!("up --nodes 4 --groups 9 --port {port} --data"));
+    run(again(port).arg(second.path())).await.fails_with(&format!("cannot use port {port}"));
+    assert_eq!(fs::read_dir(second.path()).unwrap().count(), 0);
+
+    let file = || fs::read_to_string(first.path().join("cluster.toml")).unwrap();
+    let before = file();
+    run(again(free_base_port()).arg(first.path())).await.fails_with("in use by another");
+    assert_eq!(file(), before);
+    interrupt(running).await;
+    interrupt(up(second.path(), port).await).await;
+}
+
+#[tokio::test]
+async fn up_starts_a_directory_again_after_a_node_has_retired() {
+    let (directory, port) = (scratch(), free_base_port());
+    let client = async |line| {
+        run(&mut quillmark(&format!("{line} --timeout 30s --address 127.0.0.1:{}", port + 1))).await
+    };
+    let running = up(directory.path(), port).await;
+    client("put alice name Alice").await.succeeds();
+    client("cluster retire 1").await.succeeds();
+    until("node 1 has exited", async || TcpStream::connect(("127.0.0.1", port)).is_err()).await;
+    interrupt(running).await;
+
+    let running = up(directory.path(), port).await;
+    assert_eq!(client("get alice name").await.succeeds(), "Alice\n");
+    interrupt(running).await;
+}
+
 /// Below the ports that the launcher gives to the other tests.
 fn free_base_port() -> u16 {
     let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut candidates = std::iter::repeat_with(|| rand::random_range(2000..7000));
-    candidates.find(|base| [0, 1, 2, 100, 101, 102].iter().all(|it| is_free(base + it))).unwrap()
+    candidates
+        .find(|base| [0, 1, 2, 3, 100, 101, 102, 103].iter().all(|it| is_free(base + it)))
+        .unwrap()
 }
 
 #[tokio::test]

@@ -13,6 +13,11 @@ impl LocalCluster {
         self.options.directory.join("unbootstrapped")
     }
 
+    /// Whether the directory has yet to be bootstrapped.
+    pub fn is_new(&self) -> bool {
+        self.unbootstrapped_marker().exists()
+    }
+
     /// Call it before `cluster.toml` is written.
     pub(crate) fn mark_if_new(&self) -> Result<(), Error> {
         if self.cluster_file_path().exists() {
@@ -23,7 +28,7 @@ impl LocalCluster {
 
     /// Does what `quillmark init` does. Fails at once if any node exits.
     pub(crate) async fn bootstrap_if_new(&mut self, timeout: Duration) -> Result<(), Error> {
-        if !self.unbootstrapped_marker().exists() {
+        if !self.is_new() {
             return Ok(());
         }
         let init = Init {

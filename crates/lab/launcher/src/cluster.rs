@@ -232,6 +232,9 @@ impl LocalCluster {
     fn list_node(&mut self) -> Result<u32, Error> {
         let id = self.file.nodes.len() as u32 + 1;
         let (client, peer) = self.ports.for_node(id, self.options.base_port, self.options.nodes)?;
+        for port in [client, peer].into_iter().filter(|_| self.options.base_port.is_some()) {
+            self.ports.claim(port).map_err(failed_to(format!("use port {port}")))?;
+        }
         let (client, peer) = (loopback(client), loopback(peer));
         self.file.nodes.push(NodeEntry { id, client, peer, zone: None });
         self.make_volume(id)?;

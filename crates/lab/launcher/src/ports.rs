@@ -5,6 +5,10 @@ use std::{
     fs, io,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{self, UnixDatagram},
+    },
 };
 use tokio::net::TcpSocket;
 
@@ -22,6 +26,7 @@ const PEER_OFFSET: u32 = 100;
 #[derive(Debug, Default)]
 pub(crate) struct Ports {
     reservations: Vec<UdpSocket>,
+    claims: Vec<UnixDatagram>,
 }
 
 impl Ports {
@@ -36,6 +41,17 @@ impl Ports {
         let client = u32::from(base) + id - 1;
         let peer = client + initial_nodes.next_multiple_of(PEER_OFFSET);
         u16::try_from(client).ok().zip(u16::try_from(peer).ok()).ok_or(Error::NoPorts)
+    }
+
+    /// Fails if a port that the caller chose is in use, or is about to be by another launcher.
+    /// Whoever has it would otherwise answer in place of our node.
+    ///
+    /// The caller may hold the UDP port, having reserved it just as [`Ports::free`] does. So the
+    /// claim is an abstract socket's name.
+    pub(crate) fn claim(&mut self, port: u16) -> io::Result<()> {
+        let name = net::SocketAddr::from_abstract_name(format!("quillmark-port-{port}"))?;
+        self.claims.push(UnixDatagram::bind_addr(&name)?);
+        can_bind((Ipv4Addr::LOCALHOST, port).into())
     }
 
     pub(crate) fn free(&mut self) -> Result<u16, Error> {
