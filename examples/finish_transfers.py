@@ -2,27 +2,49 @@
 
     quillmark export | python3 examples/finish_transfers.py > finish.sh
 
-It takes each leg to be one request that adds to `balance`, and puts the key `transfer/ID` with the
-value {"from": ..., "to": ..., "amount": ...}. Running a command that it prints twice does no harm.
+It takes each leg to be one request that adds to `balance`, and puts a key under `transfer/` with the
+value {"from": ..., "to": ..., "amount": ...}, as clients/python/examples/transfer.py does. Running a
+command that it prints twice does no harm. It names whatever it cannot mend, and then exits 1.
 """
 
 import json
 import shlex
 import sys
 
-lone_legs = {}
-for line in sys.stdin:
-    record = json.loads(line)
-    key = record.get("key", "")
-    if key.startswith("transfer/") and lone_legs.pop(key, None) is None:
-        lone_legs[key] = record
 
-for key, leg in lone_legs.items():
-    transfer = json.loads(leg["value"])
-    if leg["account"] == transfer["from"]:
-        account, delta = transfer["to"], transfer["amount"]
-    else:
-        # No floor: the debit was allowed once, and the deposit that covered it may be missing too.
-        account, delta = transfer["from"], -transfer["amount"]
+def order_in(record):
+    try:
+        order = json.loads(record["value"])
+        return order.get("from"), order["to"], order["amount"]
+    except (AttributeError, KeyError, ValueError):
+        return None, None, None
+
+
+lone_legs, lone_old_legs, problems = {}, {}, []
+for line in sys.stdin.buffer:
+    record = json.loads(line)
+    account, key = record.get("account"), record.get("key", "")
+    if key.startswith("transfer/"):
+        payer, payee, amount = order_in(record)
+        names_accounts = all(isinstance(it, str) and "\0" not in it for it in (payer, payee))
+        if not names_accounts or type(amount) is not int or [payer, payee].count(account) != 1:
+            problems.append((record, "it describes no transfer between this account and another"))
+        # The key alone would take the legs of two transfers with one id for a pair.
+        elif lone_legs.pop((key, payer, payee, amount), None) is None:
+            lone_legs[key, payer, payee, amount] = record
+    elif key.startswith(("sent/", "received/")) and (payee := order_in(record)[1]):
+        credit = f"received/{account}/{key[len('sent/'):]}" if key.startswith("sent/") else key
+        if lone_old_legs.pop((credit, str(payee)), None) is None:
+            lone_old_legs[credit, str(payee)] = record
+problems += [(it, "it is a lone leg by version 0.2 of transfer.py") for it in lone_old_legs.values()]
+
+for (key, payer, payee, amount), leg in lone_legs.items():
+    # No floor: the debit was allowed once, and the deposit that covered it may be missing too.
+    account, delta = (payee, amount) if leg["account"] == payer else (payer, -amount)
     operations = ["expect-missing", key, "put", key, leg["value"], "add", "balance", str(delta)]
-    print(shlex.join(["quillmark", "execute", account, *operations]))
+    command = shlex.join(["quillmark", "execute", "--", account, *operations])
+    sys.stdout.buffer.write(command.encode() + b"\n")
+
+for record, why in problems:
+    print(f"Cannot mend {json.dumps(record)}: {why}", file=sys.stderr)
+sys.exit(1 if problems else 0)

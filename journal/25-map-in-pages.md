@@ -45,8 +45,8 @@ A change of liveness is matched against the map 32,768 spans at a time (`coordin
 
 **Clients** may give `GetMap` a `start` and `max_spans`. The whole map
 exceeds gRPC's default limit of 4 MiB once there are about 250,000 spans, which at this rate is the third day. A client that knew nothing of pages could then not start.
-Compression would not help, since the limit applies afterwards. So an empty request is now answered with a map that fits, in which short spans have joined their
-longer neighbours, and which says that it is approximate (`gateway/coarse_map.rs`). A map is only a hint, and any node redirects. The Rust client asks for pages, and the
+Compression would not help, since the limit applies afterwards. So for a while an empty request was answered with a map that fitted, in which short spans had joined their
+longer neighbours. That was [a wrong answer](bugs/33-approximate-map.md), and it now gets the exact map or an error. The Rust client asks for pages, and the
 larger the map is the longer it waits between refreshes. Its test fetches 4.8 million spans from a scripted node.
 
 ## The year

@@ -410,3 +410,8 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Two tests of the coordinator expect `--disk` in the command that `status` offers. | Without it the advice could hit a replacement. | Stricter. |
 | `cluster_add_lists_the_node_and_keeps_the_comments` passes `--id`, and expects a refusal without it. | It had no cluster, and expected an id from the file alone, which is [bug 34](../bugs/34-add-reuses-an-id.md). | Yes. The choice of an id, and its repeat, are now tested on a running cluster. |
 | `reads_and_writes` and `up_serves_until_a_signal_and_keeps_its_data` expect code 5, not 1, of a `get` that reaches no node. | Code 1 also meant a missing key, which is [bug 30](../bugs/30-exit-codes.md). | Yes. The words are the same. |
+## The map without pages
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_have_moved` became `a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them`. | Yes. It demanded [bug 33](../bugs/33-approximate-map.md): a map that shows groups on nodes which never had them. | Yes. On the same 524,288 spans it demands the exact map with and without pages, and beyond 64 MiB an error that names them. |

@@ -3,7 +3,17 @@
 from . import ops
 from .aio import AsyncClient
 from .blocking import Client
-from .errors import Aborted, Busy, Denied, Error, Invalid, NotRun, OutcomeUnknown
+from .errors import (
+    Aborted,
+    Busy,
+    Closed,
+    Denied,
+    Error,
+    Invalid,
+    NotRun,
+    OtherCluster,
+    OutcomeUnknown,
+)
 from .ops import Committed, Op, Result
 from .tls import credentials
 
@@ -12,12 +22,14 @@ __all__ = [
     "AsyncClient",
     "Busy",
     "Client",
+    "Closed",
     "Committed",
     "Denied",
     "Error",
     "Invalid",
     "NotRun",
     "Op",
+    "OtherCluster",
     "OutcomeUnknown",
     "Result",
     "credentials",

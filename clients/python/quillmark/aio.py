@@ -11,14 +11,16 @@ import grpc
 
 from . import errors, ops
 from . import quillmark_pb2 as wire
+from .discovery import Discovery
 from .link import Attempt, Link
+from .node import Node
 from .ops import Committed, Data, Op
 from .routing import Map
-from .tls import SERVER_NAME
 
 ATTEMPT_SECONDS = 1.0
-SILENCE_SECONDS = 5.0
 REFRESH_SECONDS = 2.0
+# How long the finding that only another cluster answers is trusted. It outlasts the next search.
+VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
 MAX_REQUEST_BYTES = 256 << 10
 
@@ -32,7 +34,9 @@ class AsyncClient:
         credentials: grpc.ChannelCredentials | None = None,
         timeout: float = 5.0,
     ):
-        self._seeds, self._credentials, self._timeout = list(addresses), credentials, timeout
+        self._credentials, self._timeout = credentials, timeout
+        self._discovery = Discovery(addresses, credentials, timeout)
+        self._is_closed, self._supplanted_until = False, 0.0
         self._map: Map | None = None
         self._links: dict[int, Link] = {}
         self._refresh: asyncio.Task[None] | None = None
@@ -45,23 +49,22 @@ class AsyncClient:
         await self.close()
 
     async def connect(self) -> None:
-        """Fetches the cluster's map from the first node that answers."""
-        known = [*self._seeds, *(self._map.addresses.values() if self._map else ())]
-        problems = []
-        for address in random.sample(known, len(known)):
-            try:
-                async with self._channel(address) as channel:
-                    self._map = await Map.fetch(channel, self._timeout)
-                    return
-            except grpc.aio.AioRpcError as error:
-                problems.append(f"{address}: {error.details()}")
-        raise errors.NotRun("no node answered: " + "; ".join(problems))
+        """Fetches the map. The client belongs for good to the cluster that it first reaches."""
+        self._is_closed = False
+        known = self._map
+        found = await (self._discovery.next_map(known) if known else self._discovery.first_map())
+        self._adopt(found)
 
     async def close(self) -> None:
+        """Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run."""
+        self._is_closed = True
+        for link in self._links.values():
+            link.close()
         tasks = [link.task for link in self._links.values()]
-        tasks += [self._refresh] if self._refresh else []
-        for task in tasks:
-            task.cancel()
+        if self._refresh:
+            self._refresh.cancel()
+            tasks.append(self._refresh)
+        self._links.clear()
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def execute(
@@ -78,8 +81,13 @@ class AsyncClient:
 
         end = time.monotonic() + timeout
         may_have_run, was_busy, tries = False, False, 0
-        while (left := end - time.monotonic()) > 0:
-            reply, was_sent = await self._attempt(request, min(left, ATTEMPT_SECONDS))
+        while not self._is_closed and (left := end - time.monotonic()) > 0:
+            try:
+                reply, was_sent = await self._attempt(request, min(left, ATTEMPT_SECONDS))
+            except errors.OtherCluster as error:
+                if may_have_run:
+                    raise errors.OutcomeUnknown(f"the write may have run, and {error}") from None
+                raise
             refusal = reply.refusal if reply else wire.Refusal()
             if reply and reply.HasField("done"):
                 return Committed.of(reply)
@@ -97,7 +105,10 @@ class AsyncClient:
             await asyncio.sleep(min(max(backoff, refusal.retry_after_micros / 1e6), left))
             tries = min(tries + 1, 10)
         if may_have_run:
-            raise errors.OutcomeUnknown(f"no answer in {timeout} s: the write may have run")
+            why = "the client was closed" if self._is_closed else f"no answer in {timeout} s"
+            raise errors.OutcomeUnknown(f"{why}: the write may have run")
+        if self._is_closed:
+            raise errors.Closed("the client is closed")
         if was_busy:
             raise errors.Busy(f"the group or its node was busy for {timeout} s")
         raise errors.NotRun(f"the group's leader was not reached in {timeout} s")
@@ -114,42 +125,59 @@ class AsyncClient:
         return int(committed.results[0].value or 0)
 
     async def _attempt(self, request: wire.Request, wait: float) -> tuple[wire.Reply | None, bool]:
-        """Sends one copy. Returns its reply, if one came, and whether it left this process."""
+        """Sends one copy. Returns its reply, if one came, and whether a node may have read it."""
         if self._map is None:
             raise errors.NotRun("call connect() first")
-        routes = self._map
-        group = routes.group_of(request.account)
-        node = routes.leader(group)
-        if node not in self._links or self._links[node].task.done():
-            self._links[node] = Link(self._channel(routes.addresses[node]))
-        link, attempt = self._links[node], Attempt(group, request)
-        link.send(attempt)
+        group = self._map.group_of(request.account)
+        candidates = self._map.candidates(group)
+        node = next((node for node in candidates if self._is_usable(node, self._map)), None)
+        if node is None:
+            self._suspect_stale()
+            if time.monotonic() < self._supplanted_until:
+                raise errors.OtherCluster("only another cluster answers at this client's addresses")
+            return None, False
+        attempt = Attempt(group, request)
+        self._links[node].send(attempt)
         try:
             reply = await asyncio.wait_for(attempt.reply, wait)
         except TimeoutError:
             reply = None
-            if time.monotonic() - link.last_heard > SILENCE_SECONDS:
-                link.task.cancel()
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
-            routes.redirect(group, node, reply.refusal.leader if reply else 0)
-            if self._refresh is None or self._refresh.done():
-                self._refresh = asyncio.create_task(self._refresh_map())
+            self._map.redirect(group, candidates[0], node, reply.refusal.leader if reply else 0)
+            self._suspect_stale()
         return reply, attempt.was_sent
+
+    def _is_usable(self, node: int, routes: Map) -> bool:
+        """Whether the node should get requests now. Asking is what connects, and reconnects."""
+        link, address = self._links.get(node), routes.addresses.get(node)
+        if address is None:
+            return False
+        if link is None or link.retry_at is not None and link.retry_at <= time.monotonic():
+            connection = Node(address, self._credentials, routes.cluster)
+            link = self._links[node] = Link(connection, is_trusted=link is None)
+        return link.is_trusted
+
+    def _adopt(self, routes: Map) -> None:
+        if self._map:
+            routes.keep_hints(self._map)
+        self._map, self._supplanted_until = routes, 0.0
+        # Whoever has a node's old address may keep its link open for ever.
+        for node, link in self._links.items():
+            if link.node.address != routes.addresses.get(node):
+                link.close()
+
+    def _suspect_stale(self) -> None:
+        if not self._is_closed and (self._refresh is None or self._refresh.done()):
+            self._refresh = asyncio.create_task(self._refresh_map())
 
     async def _refresh_map(self) -> None:
         try:
-            await self.connect()
+            self._adopt(await self._discovery.next_map(cast(Map, self._map)))
+        except errors.OtherCluster:
+            self._supplanted_until = time.monotonic() + VERDICT_SECONDS
         except errors.NotRun:
             pass  # Requests report it.
         await asyncio.sleep(REFRESH_SECONDS)
-
-    def _channel(self, address: str) -> grpc.aio.Channel:
-        # Otherwise a new channel would inherit an old one's back-off.
-        options: list[tuple[str, int | str]] = [("grpc.use_local_subchannel_pool", 1)]
-        if self._credentials is None:
-            return grpc.aio.insecure_channel(address, options)
-        options.append(("grpc.ssl_target_name_override", SERVER_NAME))
-        return grpc.aio.secure_channel(address, self._credentials, options)
 
 
 def _aborted(reply: wire.Reply) -> errors.Aborted:

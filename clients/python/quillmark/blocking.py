@@ -1,12 +1,15 @@
 """The client for programs without asyncio."""
 
 import asyncio
+import concurrent.futures
+import os
 import threading
 from collections.abc import Coroutine, Iterable, Sequence
 from typing import Any, Self, TypeVar
 
 import grpc
 
+from . import errors
 from .aio import AsyncClient
 from .ops import Committed, Data, Op
 
@@ -14,7 +17,10 @@ T = TypeVar("T")
 
 
 class Client:
-    """`AsyncClient` on a thread of its own. Threads that share one have their requests batched."""
+    """`AsyncClient` on a thread of its own. Threads that share one have their requests batched.
+
+    A forked process has no such thread, so there every call raises `Closed`.
+    """
 
     def __init__(
         self,
@@ -23,6 +29,8 @@ class Client:
         timeout: float = 5.0,
     ):
         self._inner = AsyncClient(addresses, credentials, timeout)
+        self._process, self._lock, self._is_closed = os.getpid(), threading.Lock(), False
+        self._open_calls: set[concurrent.futures.Future[Any]] = set()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
@@ -39,7 +47,15 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._wait(self._inner.close())
+        """Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run."""
+        if os.getpid() != self._process:
+            return
+        with self._lock:
+            if self._is_closed:
+                return
+            self._is_closed, calls = True, list(self._open_calls)
+        closing = asyncio.run_coroutine_threadsafe(self._inner.close(), self._loop)
+        concurrent.futures.wait([closing, *calls])
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
 
@@ -60,4 +76,18 @@ class Client:
         return self._wait(self._inner.add(account, key, delta, floor))
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
-        return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+        # First, since the lock may have been held at the fork.
+        if os.getpid() != self._process:
+            work.close()
+            raise errors.Closed("the client was made before this process was forked")
+        with self._lock:
+            if self._is_closed:
+                work.close()
+                raise errors.Closed("the client is closed")
+            call = asyncio.run_coroutine_threadsafe(work, self._loop)
+            self._open_calls.add(call)
+        try:
+            return call.result()
+        finally:
+            with self._lock:
+                self._open_calls.remove(call)

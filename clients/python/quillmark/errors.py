@@ -16,6 +16,9 @@ class Aborted(Error):
         super().__init__(f"operation {op} aborted the request: {reason}, with {current!r} there")
         self.reason, self.op, self.current, self.version = reason, op, current, version
 
+    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
+        return type(self), (self.reason, self.op, self.current, self.version)
+
 
 class NotRun(Error):
     """The time ran out, and the request has had no effect and never will. It may be made again."""
@@ -23,6 +26,14 @@ class NotRun(Error):
 
 class Busy(NotRun):
     """It was not run because its group or node is overloaded."""
+
+
+class OtherCluster(NotRun):
+    """Only another cluster answers at this client's addresses, as after a restore."""
+
+
+class Closed(Error):
+    """It was not run, because the client was closed, or belongs to the parent of this process."""
 
 
 class OutcomeUnknown(Error):

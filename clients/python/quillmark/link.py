@@ -8,10 +8,16 @@ from collections import Counter, deque
 import grpc
 
 from . import quillmark_pb2 as wire
+from .node import REFUSAL_TRAILER, Node
 
 BATCH_BYTES = 256 << 10
 MAX_REQUESTS = 16_384
 WINDOW_SECONDS = 1.0
+# A node is silent after so many ticks with requests waiting on it and no reply. Counting ticks, not
+# time, keeps a client that was itself held up from blaming anyone.
+TICK_SECONDS, SILENT_TICKS = 0.05, 5
+PROBE_SECONDS = 1.0
+RECONNECT_SECONDS = 0.1
 
 
 class Attempt:
@@ -27,8 +33,11 @@ class Attempt:
 
 
 class Link:
-    def __init__(self, channel: grpc.aio.Channel):
-        self._channel = channel
+    """A link that is not trusted should get no requests. It probes its node until it is, or ends."""
+
+    def __init__(self, node: Node, is_trusted: bool):
+        self.node, self.is_trusted = node, is_trusted
+        self.retry_at: float | None = None  # Once it has ended.
         self._tags = itertools.count(1)
         self._ready: deque[Attempt] = deque()
         self._held: dict[int, deque[Attempt]] = {}
@@ -37,10 +46,23 @@ class Link:
         self._windows: dict[int, tuple[int, float]] = {}
         self._count = 0
         self._wakeup = asyncio.Event()
-        self.last_heard = time.monotonic()
+        self._used = asyncio.Event()
+        self._silent_ticks = 0
         self.task = asyncio.create_task(self._run())
+        self.task.add_done_callback(lambda _: self._end())
+
+    def close(self) -> None:
+        if self.retry_at is None:
+            self._end()
+            self.task.cancel()
+
+    def _end(self) -> None:
+        self.is_trusted, self.retry_at = False, time.monotonic() + RECONNECT_SECONDS
+        for attempt in itertools.chain(self._ready, self._sent.values(), *self._held.values()):
+            attempt.finish(None)
 
     def send(self, attempt: Attempt) -> None:
+        self._used.set()
         if self._count >= MAX_REQUESTS:
             busy = wire.Refusal(reason=wire.Refusal.BUSY, retry_after_micros=50_000)
             return attempt.finish(wire.Reply(refusal=busy))
@@ -73,22 +95,39 @@ class Link:
         self._release(group)
 
     async def _run(self) -> None:
-        call = self._channel.stream_stream(
-            "/quillmark.v1.Ledger/Pipeline",
-            wire.RequestBatch.SerializeToString,
-            wire.ReplyBatch.FromString,
-        )()
+        call = self.node.pipeline()
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._write(call))
                 tasks.create_task(self._read(call))
+                tasks.create_task(self._write(call))
+                tasks.create_task(self._watch())
         except* (grpc.RpcError, asyncio.InvalidStateError, EOFError):
-            pass
+            # A stream that is refused, as by another cluster, is refused unread.
+            if call.done() and REFUSAL_TRAILER in dict(tuple(await call.trailing_metadata() or ())):
+                for attempt in self._sent.values():
+                    attempt.was_sent = False
         finally:
             call.cancel()
-            for attempt in itertools.chain(self._ready, self._sent.values(), *self._held.values()):
-                attempt.finish(None)
-            await self._channel.close()
+            self._end()
+            await self.node.aclose()
+
+    async def _watch(self) -> None:
+        while True:
+            if not self.is_trusted:
+                # The stream stays open meanwhile: if the node was only slow, its replies still count.
+                await self.node.probe(PROBE_SECONDS)
+                self._hear()
+            if not self._count:
+                self._silent_ticks = 0
+                self._used.clear()
+                await self._used.wait()
+            await asyncio.sleep(TICK_SECONDS)
+            self._silent_ticks += 1
+            if self._count and self._silent_ticks >= SILENT_TICKS:
+                self.is_trusted = False
+
+    def _hear(self) -> None:
+        self.is_trusted, self._silent_ticks = self.retry_at is None, 0
 
     async def _write(self, call: grpc.aio.StreamStreamCall) -> None:
         # Nothing counts as sent while there is no connection to send it on.
@@ -112,9 +151,9 @@ class Link:
 
     async def _read(self, call: grpc.aio.StreamStreamCall) -> None:
         async for batch in call:
-            self.last_heard = time.monotonic()
+            self._hear()
             for window in batch.windows:
-                self._windows[window.group] = (window.requests, self.last_heard + WINDOW_SECONDS)
+                self._windows[window.group] = (window.requests, time.monotonic() + WINDOW_SECONDS)
             for reply in batch.replies:
                 attempt = self._sent.pop(reply.tag)
                 attempt.finish(reply)

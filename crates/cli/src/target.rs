@@ -67,6 +67,9 @@ impl Target {
             Ok(client) => return Ok(client),
             Err(error) => error,
         };
+        if error.reason.ends_with("different clusters") {
+            return Err(anyhow!("{}. Name only the nodes of one.", error.reason));
+        }
         let advice = match options.tls {
             Some(_) => {
                 "If those nodes are up, they may have refused this certificate. Their audit logs \

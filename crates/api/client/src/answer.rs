@@ -3,6 +3,10 @@
 use bytes::Bytes;
 use quillmark_proto::{Aborted, Entry, OpResult, Reply, aborted, refusal::Reason, reply::Outcome};
 
+/// The message of the `NOT_LEADER` refusal that stands for [`Error::OtherCluster`].
+pub(crate) const OTHER_CLUSTER: &str =
+    "only another cluster answers at this client's addresses; a new client would join that one";
+
 /// Every operation ran, and what they wrote is durable on a majority of the group.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Committed {
@@ -51,6 +55,9 @@ pub enum Error {
     /// The group had no leader within reach before the deadline.
     #[error("unavailable: no leader of the account's group answered in time")]
     Unavailable,
+    /// No node of this client's cluster answers, and nodes of another do, as after a restore.
+    #[error("{OTHER_CLUSTER}")]
+    OtherCluster,
     /// A write was sent, and no answer came in time. It may have been applied, or may yet be.
     #[error("outcome unknown: the write may or may not have been applied")]
     OutcomeUnknown,
@@ -80,6 +87,7 @@ impl TryFrom<Reply> for Committed {
             Outcome::Refusal(refusal) => Err(match refusal.reason() {
                 Reason::Busy => Error::Busy,
                 Reason::Expired => Error::Expired,
+                Reason::NotLeader if refusal.message == OTHER_CLUSTER => Error::OtherCluster,
                 Reason::NotLeader => Error::Unavailable,
                 Reason::Invalid => Error::Invalid(refusal.message),
                 Reason::Denied => Error::Denied(refusal.message),

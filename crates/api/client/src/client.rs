@@ -6,8 +6,8 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_proto::{
-    ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request, limits,
-    refusal::Reason, unix_micros,
+    CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request,
+    limits, refusal::Reason, unix_micros,
 };
 use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
@@ -28,6 +28,7 @@ pub struct Client {
 
 impl Client {
     /// Fetches the map from any of `seeds`, each a node's `host:port`.
+    /// The client belongs to that cluster for good. It is an error if the seeds are of several.
     /// The client's tasks run on the Tokio runtime that this is called from.
     pub async fn connect(
         seeds: impl IntoIterator<Item = impl ToString>,
@@ -56,7 +57,7 @@ impl Client {
         let map = self.map();
         let unknown = || ConnectError::new(&format!("node {id}"), "it is not in the map");
         let address = map.address_of(id).ok_or_else(unknown)?;
-        NodeConnection::open(address, self.options.tls.as_ref()).await
+        Ok(NodeConnection::open(address, self.options.tls.as_ref()).await?.only_in(map.cluster()))
     }
 
     /// Runs `ops` on `account`: in order, atomically, and at most once.
@@ -139,16 +140,21 @@ impl Client {
             async |node| Some(self.node(node).await.ok()?.accounts().list(request.clone()).await);
         let mut nodes: Vec<u32> = self.map().nodes().iter().map(|node| node.id).collect();
         nodes.shuffle(&mut rand::rng());
+        let (mut members, mut strangers) = (0, 0);
         for node in nodes {
             match tokio::time::timeout(self.options.timeout, ask(node)).await {
                 Ok(Some(Ok(page))) => return Ok(page.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
                     return Err(Error::Invalid(status.message().into()));
                 }
+                Ok(Some(Err(status))) if status.metadata().contains_key(CLUSTER_HEADER) => {
+                    strangers += 1;
+                }
+                Ok(Some(Err(_))) => members += 1,
                 _ => {}
             }
         }
-        Err(Error::Unavailable)
+        Err(if strangers > 0 && members == 0 { Error::OtherCluster } else { Error::Unavailable })
     }
 
     /// Like [`submit`](Client::submit), but waits: for room among those in flight, then the reply.

@@ -2,6 +2,7 @@
 
 use crate::{
     Options,
+    answer::OTHER_CLUSTER,
     call::{Call, Flight, Tag},
     hints::Hints,
     link::{Closure, Event},
@@ -178,13 +179,16 @@ impl Dispatcher {
 
     fn handle_closure(&mut self, node: u32, closure: &Closure, now: Instant) {
         self.links.closed(node, now);
+        if matches!(closure, Closure::Stranger) {
+            self.map.note_stranger();
+        }
         for (id, mut call) in self.take_flights(|_, flight| flight.node == node) {
             if !matches!(closure, Closure::Broken) {
                 call.rule_out_copy();
             }
             match closure {
                 Closure::Denied(message) => call.refuse(Refusal::new(Reason::Denied, message)),
-                Closure::Unreachable | Closure::Broken => self.send(id, call, Route::Leader, now),
+                _ => self.send(id, call, Route::Leader, now),
             }
         }
     }
@@ -262,6 +266,9 @@ impl Dispatcher {
             call.rule_out_copy();
         }
         self.map.suspect_stale();
+        if self.map.is_supplanted(now) {
+            return call.refuse(Refusal::new(Reason::NotLeader, OTHER_CLUSTER));
+        }
         let pause = call.poll_interval(now);
         self.pause(id, call, Route::Leader, pause, now);
     }

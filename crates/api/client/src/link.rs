@@ -5,7 +5,7 @@ use crate::{
     wire::{Batch, Tagged},
 };
 use futures::Stream;
-use quillmark_proto::{GetStatusRequest, ReplyBatch, limits};
+use quillmark_proto::{CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, ReplyBatch, limits};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time};
 use tonic::{Code, Status};
@@ -29,8 +29,10 @@ pub(crate) enum Event {
 
 /// How a link ended.
 pub(crate) enum Closure {
-    /// No request left this process.
+    /// No request left this process, or the node refused the stream unread, for now.
     Unreachable,
+    /// A node of another cluster refused the stream unread.
+    Stranger,
     /// The node refused the stream, and so ran nothing.
     Denied(String),
     /// Any request may have arrived.
@@ -51,6 +53,7 @@ impl From<time::error::Elapsed> for Closure {
 
 /// The lane's end of a link. Dropping it ends the task.
 pub(crate) struct Link {
+    pub(crate) address: String,
     requests: mpsc::Sender<Tagged>,
     probes: mpsc::Sender<()>,
 }
@@ -59,17 +62,19 @@ impl Link {
     pub(crate) fn open(
         node: u32,
         address: String,
+        cluster: String,
         options: Arc<Options>,
         events: mpsc::Sender<(u32, Event)>,
     ) -> Link {
         let (requests, queued) = mpsc::channel(options.max_in_flight);
         let (probes, wanted) = mpsc::channel(1);
+        let link = Link { address: address.clone(), requests, probes };
         tokio::spawn(async move {
             let reporter = Reporter { node, events };
-            let Err(closure) = run(&address, &options, queued, wanted, &reporter).await;
+            let Err(closure) = run(&address, &cluster, &options, queued, wanted, &reporter).await;
             reporter.report(Event::Closed(closure)).await;
         });
-        Link { requests, probes }
+        link
     }
 
     /// Whether the request was queued.
@@ -97,13 +102,14 @@ impl Reporter {
 
 async fn run(
     address: &str,
+    cluster: &str,
     options: &Options,
     queued: mpsc::Receiver<Tagged>,
     mut probes: mpsc::Receiver<()>,
     reporter: &Reporter,
 ) -> Result<std::convert::Infallible, Closure> {
     let node = NodeConnection::open(address, options.tls.as_ref()).await;
-    let node = node.map_err(|_| Closure::Unreachable)?;
+    let node = node.map_err(|_| Closure::Unreachable)?.only_in(cluster);
     let opened = time::timeout(TIMEOUT, node.pipeline(batches(queued))).await?;
     let mut replies = opened.map_err(refused)?;
     reporter.report(Event::Alive).await;
@@ -131,6 +137,8 @@ async fn run(
 fn refused(status: Status) -> Closure {
     match status.code() {
         Code::PermissionDenied | Code::Unauthenticated => Closure::Denied(status.message().into()),
+        _ if status.metadata().contains_key(CLUSTER_HEADER) => Closure::Stranger,
+        _ if status.metadata().contains_key(REFUSAL_TRAILER) => Closure::Unreachable,
         _ => Closure::Broken,
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     wire::Tagged,
 };
 use rustc_hash::FxHashMap;
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
 /// A node is silent after this many sweeps that found requests waiting on it, with no reply in
@@ -21,6 +21,8 @@ enum State {
     },
     /// Silent, or reconnecting. It gets no requests until it is heard from.
     Doubted(Link),
+    /// Dropped. No other is opened until its `Closed` has come, which could be taken for that one's.
+    Closing,
     Closed {
         retry_at: Instant,
     },
@@ -40,13 +42,21 @@ impl Links {
     /// Whether `node` should get requests now. Asking is what connects to it, and reconnects.
     pub(crate) fn usable(&mut self, node: u32, map: &Map, now: Instant) -> bool {
         let first_use = match self.nodes.get(&node) {
+            // Whoever has the node's old address may keep the link open for ever.
+            Some(State::Trusted { link, .. } | State::Doubted(link))
+                if map.address_of(node) != Some(&link.address) =>
+            {
+                self.nodes.insert(node, State::Closing);
+                return false;
+            }
             Some(State::Trusted { .. }) => return true,
             Some(State::Closed { retry_at }) if *retry_at <= now => false,
             Some(_) => return false,
             None => true,
         };
         let Some(address) = map.address_of(node) else { return false };
-        let link = Link::open(node, address.to_owned(), self.options.clone(), self.events.clone());
+        let (address, cluster) = (address.to_owned(), map.cluster().to_owned());
+        let link = Link::open(node, address, cluster, self.options.clone(), self.events.clone());
         let state = match first_use {
             true => State::Trusted { link, unanswered_sweeps: 0 },
             false => State::Doubted(link),
@@ -61,9 +71,13 @@ impl Links {
     }
 
     pub(crate) fn heard_from(&mut self, node: u32) {
-        if let Some(State::Trusted { link, .. } | State::Doubted(link)) = self.nodes.remove(&node) {
-            self.nodes.insert(node, State::Trusted { link, unanswered_sweeps: 0 });
-        }
+        let Some(state) = self.nodes.get_mut(&node) else { return };
+        *state = match mem::replace(state, State::Closing) {
+            State::Trusted { link, .. } | State::Doubted(link) => {
+                State::Trusted { link, unanswered_sweeps: 0 }
+            }
+            ended => ended,
+        };
     }
 
     pub(crate) fn closed(&mut self, node: u32, now: Instant) {

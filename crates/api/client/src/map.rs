@@ -18,6 +18,11 @@ impl Map {
         (covered > 0 && covered == map.groups).then_some(Map { map })
     }
 
+    /// The name that the cluster drew when it was founded.
+    pub fn cluster(&self) -> &str {
+        &self.map.cluster
+    }
+
     /// Rises with every edit to the map.
     pub fn version(&self) -> u64 {
         self.map.version

@@ -3,8 +3,9 @@
 use crate::wire::Batch;
 use futures::Stream;
 use quillmark_proto::{
-    ReplyBatch, accounts_client::AccountsClient, admin_client::AdminClient,
-    archive_client::ArchiveClient, cluster_client::ClusterClient, ledger_client::LedgerClient,
+    ClusterName, NamedChannel, ReplyBatch, accounts_client::AccountsClient,
+    admin_client::AdminClient, archive_client::ArchiveClient, cluster_client::ClusterClient,
+    ledger_client::LedgerClient,
 };
 use std::{error::Error, iter, time::Duration};
 use tonic::{
@@ -50,6 +51,7 @@ impl ConnectError {
 #[derive(Debug, Clone)]
 pub struct NodeConnection {
     channel: Channel,
+    cluster: ClusterName,
 }
 
 impl NodeConnection {
@@ -60,15 +62,24 @@ impl NodeConnection {
     ) -> Result<NodeConnection, ConnectError> {
         let connect = async { endpoint(address, tls)?.connect().await };
         match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
-            Ok(Ok(channel)) => Ok(NodeConnection { channel }),
+            Ok(Ok(channel)) => Ok(NodeConnection { channel, cluster: ClusterName::default() }),
             Ok(Err(error)) => Err(ConnectError::caused_by(address, &error)),
             Err(_) => Err(ConnectError::new(address, "timed out")),
         }
     }
 
+    /// Has every call name this [cluster](crate::Map::cluster), so that a node of another refuses it.
+    pub fn only_in(self, cluster: &str) -> NodeConnection {
+        NodeConnection { cluster: ClusterName::new(cluster), ..self }
+    }
+
+    fn channel(&self) -> NamedChannel {
+        self.cluster.on(self.channel.clone())
+    }
+
     /// `Execute` and `Pipeline`.
-    pub fn ledger(&self) -> LedgerClient<Channel> {
-        LedgerClient::new(self.channel.clone())
+    pub fn ledger(&self) -> LedgerClient<NamedChannel> {
+        LedgerClient::new(self.channel())
     }
 
     /// `Pipeline`, for requests that are already encoded.
@@ -76,7 +87,7 @@ impl NodeConnection {
         &self,
         batches: impl Stream<Item = Batch> + Send + 'static,
     ) -> Result<Streaming<ReplyBatch>, Status> {
-        let mut grpc = Grpc::new(self.channel.clone());
+        let mut grpc = Grpc::new(self.channel());
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let path = PathAndQuery::from_static("/quillmark.v1.Ledger/Pipeline");
         let call = grpc.streaming(tonic::Request::new(batches), path, ProstCodec::default());
@@ -84,23 +95,23 @@ impl NodeConnection {
     }
 
     /// The listing of accounts.
-    pub fn accounts(&self) -> AccountsClient<Channel> {
-        AccountsClient::new(self.channel.clone())
+    pub fn accounts(&self) -> AccountsClient<NamedChannel> {
+        AccountsClient::new(self.channel())
     }
 
     /// Reading whole groups.
-    pub fn archive(&self) -> ArchiveClient<Channel> {
-        ArchiveClient::new(self.channel.clone())
+    pub fn archive(&self) -> ArchiveClient<NamedChannel> {
+        ArchiveClient::new(self.channel())
     }
 
     /// `GetMap`, `Move` and `GetStatus`.
-    pub fn cluster(&self) -> ClusterClient<Channel> {
-        ClusterClient::new(self.channel.clone()).max_decoding_message_size(MAP_BYTES)
+    pub fn cluster(&self) -> ClusterClient<NamedChannel> {
+        ClusterClient::new(self.channel()).max_decoding_message_size(MAP_BYTES)
     }
 
     /// `Inspect`, `Change`, `Release` and `InjectFault`.
-    pub fn admin(&self) -> AdminClient<Channel> {
-        AdminClient::new(self.channel.clone())
+    pub fn admin(&self) -> AdminClient<NamedChannel> {
+        AdminClient::new(self.channel())
     }
 }
 

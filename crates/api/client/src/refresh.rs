@@ -1,12 +1,22 @@
 //! Fetching the map, and fetching it again when it seems stale.
 
 use crate::{ConnectError, Map, NodeConnection, Options};
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::{StreamExt, stream::FuturesUnordered};
-use quillmark_proto::{ClusterMap, GetMapRequest, GetStatusRequest};
-use rand::seq::IteratorRandom;
-use std::{pin::pin, sync::Arc, time::Duration};
-use tokio::{sync::mpsc, time};
+use quillmark_proto::{CLUSTER_HEADER, ClusterMap, GetMapRequest, GetStatusRequest, NodeStatus};
+use rand::seq::IndexedRandom;
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::mpsc,
+    time::{self, Instant},
+};
 
 /// The least time between two refreshes, however many redirects arrive.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -17,28 +27,54 @@ const PAGE_SPANS: u32 = 16_384;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one node may take, before another is asked.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the other seeds are awaited after one has answered, to see whether they all agree.
+const SECOND_OPINIONS: Duration = Duration::from_millis(250);
+/// How long the finding that only another cluster answers is trusted. It outlasts the next search.
+const VERDICT_LIFE: Duration = Duration::from_secs(3);
 
 /// The latest map, readable without a lock.
 #[derive(Clone)]
 pub(crate) struct SharedMap {
-    current: Arc<ArcSwap<Map>>,
+    known: Arc<Knowledge>,
     stale: mpsc::Sender<()>,
 }
 
+struct Knowledge {
+    map: ArcSwap<Map>,
+    /// If so, the next refresh asks at every address before it gives up.
+    met_stranger: AtomicBool,
+    supplanted_until: ArcSwapOption<Instant>,
+}
+
 impl SharedMap {
-    /// Takes the map of whichever seed answers first, and keeps it fresh until every clone is gone.
+    /// Takes the map of the seeds' cluster, and keeps it fresh until every clone is gone.
     pub(crate) async fn connect(
         seeds: Vec<String>,
         options: &Options,
     ) -> Result<SharedMap, ConnectError> {
-        let current = Arc::new(ArcSwap::from_pointee(first_map(&seeds, options).await?));
+        let known = Arc::new(Knowledge {
+            map: ArcSwap::from_pointee(first_map(&seeds, options).await?),
+            met_stranger: false.into(),
+            supplanted_until: ArcSwapOption::empty(),
+        });
         let (stale, reports) = mpsc::channel(1);
-        tokio::spawn(keep_fresh(current.clone(), reports, seeds, options.clone()));
-        Ok(SharedMap { current, stale })
+        tokio::spawn(keep_fresh(known.clone(), reports, seeds, options.clone()));
+        Ok(SharedMap { known, stale })
     }
 
     pub(crate) fn load(&self) -> arc_swap::Guard<Arc<Map>> {
-        self.current.load()
+        self.known.map.load()
+    }
+
+    /// Notes that a node of another cluster has one of this cluster's addresses.
+    pub(crate) fn note_stranger(&self) {
+        self.known.met_stranger.store(true, Relaxed);
+        self.suspect_stale();
+    }
+
+    /// Whether another cluster answered a moment ago, and this one at none of its addresses.
+    pub(crate) fn is_supplanted(&self, now: Instant) -> bool {
+        self.known.supplanted_until.load().as_deref().is_some_and(|&until| now < until)
     }
 
     pub(crate) fn suspect_stale(&self) {
@@ -49,16 +85,38 @@ impl SharedMap {
 
 async fn first_map(seeds: &[String], options: &Options) -> Result<Map, ConnectError> {
     let attempts: FuturesUnordered<_> = seeds.iter().map(|seed| ask_seed(seed, options)).collect();
-    let mut attempts = pin!(attempts.take_until(time::sleep(options.timeout)));
-    let mut reasons = Vec::new();
-    while let Some(attempt) = attempts.next().await {
-        match attempt {
-            Ok((address, node, page)) => match complete(address, &node, page).await {
+    let mut attempts = pin!(attempts.take_until(time::sleep(options.timeout)).fuse());
+    let (mut reasons, mut first) = (Vec::new(), None);
+    loop {
+        let (mut answers, mut until) = (Vec::new(), None);
+        while let Some(attempt) = match until {
+            Some(until) => time::timeout_at(until, attempts.next()).await.ok().flatten(),
+            None => attempts.next().await,
+        } {
+            match attempt {
+                Ok(answer) => {
+                    answers.push(answer);
+                    until.get_or_insert(Instant::now() + SECOND_OPINIONS);
+                }
+                Err(error) if reasons.contains(&error.reason) => {}
+                Err(error) => reasons.push(error.reason),
+            }
+        }
+        if answers.is_empty() {
+            break;
+        }
+        for (address, _, page) in &answers {
+            let (other, cluster) = first.get_or_insert_with(|| (*address, page.cluster.clone()));
+            if *cluster != page.cluster {
+                let reason = format!("{other} and {address} belong to different clusters");
+                return Err(ConnectError::new(&seeds.join(", "), reason));
+            }
+        }
+        for (address, node, page) in answers {
+            match complete(address, node, page).await {
                 Ok(map) => return Ok(map),
                 Err(error) => reasons.push(error.reason),
-            },
-            Err(error) if reasons.contains(&error.reason) => {}
-            Err(error) => reasons.push(error.reason),
+            }
         }
     }
     let reason = if reasons.is_empty() { "no answer".to_owned() } else { reasons.join("; ") };
@@ -87,11 +145,12 @@ async fn fetch_page(
 /// Adds the later pages to the first, whose version the map keeps.
 async fn complete(
     address: &str,
-    node: &NodeConnection,
+    node: NodeConnection,
     mut map: ClusterMap,
 ) -> Result<Map, ConnectError> {
+    let node = node.only_in(&map.cluster);
     while let Some(end) = map.spans.last().map(|span| span.end).filter(|&end| end < map.groups) {
-        let page = time::timeout(PAGE_TIMEOUT, fetch_page(address, node, end)).await;
+        let page = time::timeout(PAGE_TIMEOUT, fetch_page(address, &node, end)).await;
         let page = page.map_err(|_| ConnectError::new(address, "it stopped answering"))??;
         if page.spans.last().is_none_or(|span| span.end <= end) {
             break;
@@ -103,39 +162,92 @@ async fn complete(
 }
 
 async fn keep_fresh(
-    current: Arc<ArcSwap<Map>>,
+    known: Arc<Knowledge>,
     mut reports: mpsc::Receiver<()>,
     seeds: Vec<String>,
     options: Options,
 ) {
     while reports.recv().await.is_some() {
-        let known = current.load_full();
+        let map = known.map.load_full();
+        let addresses = map.nodes().iter().map(|node| &node.client_address).chain(&seeds);
+        let mut addresses: Vec<_> = addresses.map(String::as_str).collect();
+        addresses.sort_unstable();
+        addresses.dedup();
         // A random node, so that no dead or lagging one is relied on twice.
-        let addresses = known.nodes().iter().map(|node| &node.client_address).chain(&seeds);
-        let address = addresses.choose(&mut rand::rng()).expect("a seed gave the first map");
+        let chosen = *addresses.choose(&mut rand::rng()).expect("a seed gave the first map");
+        let met_stranger = known.met_stranger.swap(false, Relaxed);
+        let found = match find_member(&[chosen], &map, &options).await {
+            member @ Found::Member { .. } => member,
+            Found::Nobody if !met_stranger => Found::Nobody,
+            _ => find_member(&addresses, &map, &options).await,
+        };
         let mut pause = PAUSE;
-        let first = time::timeout(TIMEOUT, newer_page(address, &known, &options)).await;
-        if let Ok(Some((node, page))) = first
-            && let Ok(map) = complete(address, &node, page).await
-        {
-            pause += PAUSE_PER_SPAN * map.spans().len() as u32;
-            current.store(Arc::new(map));
+        match found {
+            Found::Member { address, node, map_version } => {
+                known.supplanted_until.store(None);
+                // A map is large, and most redirects come from failover, not edits.
+                if map_version > map.version()
+                    && let Some(newer) = newer_map(address, node, &map).await
+                {
+                    pause += PAUSE_PER_SPAN * newer.spans().len() as u32;
+                    known.map.store(Arc::new(newer));
+                }
+            }
+            Found::Stranger => {
+                known.met_stranger.store(true, Relaxed);
+                known.supplanted_until.store(Some(Arc::new(Instant::now() + VERDICT_LIFE)));
+            }
+            Found::Nobody => {}
         }
         time::sleep(pause).await;
     }
 }
 
-/// Asks for the version first: a map is large, and most redirects come from failover, not edits.
-async fn newer_page(
-    address: &str,
-    known: &Map,
-    options: &Options,
-) -> Option<(NodeConnection, ClusterMap)> {
-    let node = NodeConnection::open(address, options.tls.as_ref()).await.ok()?;
-    let status = node.cluster().get_status(GetStatusRequest::default()).await.ok()?;
-    if status.get_ref().map_version <= known.version() {
+enum Found<'a> {
+    Member {
+        address: &'a str,
+        node: NodeConnection,
+        map_version: u64,
+    },
+    /// Only nodes of another cluster answered.
+    Stranger,
+    Nobody,
+}
+
+/// Asks at all the addresses at once, until a node of the map's cluster answers.
+async fn find_member<'a>(addresses: &[&'a str], map: &Map, options: &Options) -> Found<'a> {
+    let answers: FuturesUnordered<_> = addresses.iter().map(|it| greet(it, map, options)).collect();
+    let mut answers = pin!(answers.take_until(time::sleep(TIMEOUT)));
+    let mut found = Found::Nobody;
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Found::Member { .. } => return answer,
+            Found::Stranger => found = answer,
+            Found::Nobody => {}
+        }
+    }
+    found
+}
+
+async fn greet<'a>(address: &'a str, map: &Map, options: &Options) -> Found<'a> {
+    let Ok(node) = NodeConnection::open(address, options.tls.as_ref()).await else {
+        return Found::Nobody;
+    };
+    let node = node.only_in(map.cluster());
+    match node.cluster().get_status(GetStatusRequest::default()).await.map(|it| it.into_inner()) {
+        Ok(NodeStatus { map_version: 0, .. }) => Found::Nobody,
+        Ok(NodeStatus { map_version, .. }) => Found::Member { address, node, map_version },
+        Err(status) if status.metadata().contains_key(CLUSTER_HEADER) => Found::Stranger,
+        Err(_) => Found::Nobody,
+    }
+}
+
+async fn newer_map(address: &str, node: NodeConnection, known: &Map) -> Option<Map> {
+    let page = time::timeout(TIMEOUT, fetch_page(address, &node, 0)).await.ok()?.ok()?;
+    // Nodes of version 0.2 give no name, and ignore the one in a call.
+    let is_ours = known.cluster().is_empty() || page.cluster == known.cluster();
+    if !is_ours || page.version <= known.version() {
         return None;
     }
-    let page = fetch_page(address, &node, 0).await.ok()?;
-    (page.version > known.version()).then_some((node, page))
+    complete(address, node, page).await.ok()
 }

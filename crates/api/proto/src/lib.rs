@@ -4,10 +4,12 @@
 mod generated {
     tonic::include_proto!("quillmark.v1");
 }
+mod cluster_name;
 pub mod limits;
 mod refusals;
 mod requests;
 
+pub use cluster_name::{CLUSTER_HEADER, ClusterName, NamedChannel};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;
 

@@ -2,6 +2,7 @@
 //! command line and the gRPC API.
 
 mod absence;
+mod addresses;
 mod backup;
 mod backup_faults;
 mod changes;
@@ -32,3 +33,4 @@ mod scrub;
 mod security;
 mod shutdown;
 mod startup;
+mod transfers;

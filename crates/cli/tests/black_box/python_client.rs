@@ -1,10 +1,49 @@
 //! The client in `clients/python`.
 
 use crate::{
-    harness::{Cluster, run, until},
+    harness::{Cluster, GROUPS, account_in, run, until},
     python::python,
 };
 use std::{collections::BTreeMap, fs, process::Stdio};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::{Child, ChildStdout},
+};
+
+/// A Python client that stays connected, and writes when it is told to.
+pub(crate) struct PythonClient {
+    child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl PythonClient {
+    pub(crate) fn start(seeds: &[String], timeout_seconds: u32) -> PythonClient {
+        let mut command = python("clients/python/tests/obey.py");
+        command.arg(timeout_seconds.to_string()).args(seeds).kill_on_drop(true);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        PythonClient { child, output }
+    }
+
+    /// Puts `key` in all the accounts at once. Each outcome is `done`, or the name of an error.
+    pub(crate) async fn put(&mut self, accounts: &[String], key: &str) -> Vec<String> {
+        let mut line = format!("{key} {}\n", accounts.join(" "));
+        self.child.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
+        line.clear();
+        self.output.read_line(&mut line).await.unwrap();
+        serde_json::from_str(&line).unwrap()
+    }
+
+    async fn await_service(&mut self, accounts: &[String]) {
+        let is_served = async || self.put(accounts, "k").await.iter().all(|it| it == "done");
+        until("every group serves it", is_served).await;
+    }
+}
+
+/// One in each group.
+pub(crate) fn accounts() -> Vec<String> {
+    (0..GROUPS).map(|group| account_in(group, "a")).collect()
+}
 
 /// The account, whether it adds one, the outcome, the count returned, the start and the end.
 type Call = (String, bool, String, u64, u64, u64);
@@ -70,6 +109,45 @@ async fn its_history_is_linearizable_while_nodes_are_killed_and_paused() {
         accounts.entry(call.0.clone()).or_default().push(call);
     }
     accounts.into_values().for_each(check_counter);
+}
+
+#[tokio::test]
+async fn a_burst_of_calls_to_a_paused_node_does_not_jam_it() {
+    let mut cluster = Cluster::start(3).await;
+    let mut client = PythonClient::start(&cluster.nodes.client_addresses(), 5);
+    client.await_service(&accounts()).await;
+    let account = account_in(cluster.group_led_by(3), "a");
+    cluster.pause(3).await;
+    client.put(&vec![account; 20_000], "k").await;
+    client.await_service(&accounts()).await;
+}
+
+#[tokio::test]
+async fn with_a_short_timeout_it_goes_round_a_paused_node() {
+    let mut cluster = Cluster::start(3).await;
+    let mut client = PythonClient::start(&cluster.nodes.client_addresses(), 1);
+    client.await_service(&accounts()).await;
+    let map = cluster.client.map();
+    let mut orphans = accounts();
+    orphans.retain(|account| map.nodes_of(map.group_of(account.as_bytes()))[0] == 3);
+    cluster.pause(3).await;
+    // Each is new to it, so it must have learnt something about the node, and not about a group.
+    for account in orphans.chunks(1) {
+        cluster.client.put(account[0].clone(), "k", "x").await.unwrap();
+        if client.put(account, "k").await == ["done"] {
+            return;
+        }
+    }
+    panic!("it reached none of the groups that the node had led");
+}
+
+#[tokio::test]
+async fn no_call_hangs_after_it_is_closed_or_forked() {
+    let cluster = Cluster::start(3).await;
+    let mut command = python("clients/python/tests/close.py");
+    command.arg(cluster.nodes.client_addresses().join(","));
+    command.args((1..=3).map(|node| cluster.nodes.pid(node).unwrap().to_string()));
+    run(&mut command).await.succeeds();
 }
 
 /// The counts order a counter's history, so checking it takes no search.

@@ -114,6 +114,8 @@ pub struct Turn<'a, T> {
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,
     pub budget: &'a Budget,
+    /// Whether a request's caller has cancelled it.
+    pub is_withdrawn: fn(&T) -> bool,
     pub effects: &'a mut Effects<T>,
 }
 

@@ -32,6 +32,9 @@ pub trait Io {
     /// Whether the client's group asks for so much work that it is being paced.
     fn is_hot(ticket: &Self::Ticket) -> bool;
 
+    /// Whether the client has cancelled its request.
+    fn is_withdrawn(ticket: &Self::Ticket) -> bool;
+
     /// Answers clients.
     fn reply(&self, replies: impl IntoIterator<Item = (Self::Ticket, Reply)>);
 

@@ -20,7 +20,8 @@ pub fn take_turn<I: Io>(
 ) -> Option<Moment> {
     let view = io.view().expect("no replica has a turn before there is a map");
     let (now, unix_micros, budget) = (io.now(), io.unix_micros(), io.budget());
-    let mut turn = Turn { group, now, unix_micros, world: &*view, budget, effects };
+    let is_withdrawn = |it: &_| matches!(it, Waiter::Client(ticket) if I::is_withdrawn(ticket));
+    let mut turn = Turn { group, now, unix_micros, world: &*view, budget, is_withdrawn, effects };
     replica.turn(inputs.drain(..), &mut turn)
 }
 

@@ -129,7 +129,7 @@ impl Subject {
             groups: known.groups(),
             nodes,
             spans,
-            approximate: false,
+            ..ClusterMap::default()
         };
         let local = local.map(|cluster| Box::new(Mutex::new(cluster)));
         let address = Address::Quillmark { seeds, options: Box::new(setup.client.clone()) };

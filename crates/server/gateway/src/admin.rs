@@ -1,11 +1,11 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Removals, coarse_map, connection::caller::Caller,
-    monitoring::latency_history::LatencyHistory, monitoring::process,
-    monitoring::surveyor::Surveyor, shared::Shared,
+    Backend, Removals, connection::caller::Caller, monitoring::latency_history::LatencyHistory,
+    monitoring::process, monitoring::surveyor::Surveyor, shared::Shared,
 };
 use futures::StreamExt;
+use prost::Message;
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
     Digest, ExamineCopyRequest, GetCensusRequest, GetDigestRequest, GetHealthRequest,
@@ -28,6 +28,8 @@ const HOT_SPOTS: usize = 10;
 const DESCRIBERS: usize = 2;
 /// How many calls may be waiting for a move or a change.
 const OPEN_COMMANDS: usize = 16_384;
+/// The largest map that is sent to a caller who does not ask for pages.
+const WHOLE_MAP_BYTES: usize = 64 << 20;
 const BUSY_RETRY_MICROS: u32 = 1_000_000;
 
 type Outcome<T> = Result<Response<T>, Status>;
@@ -112,9 +114,15 @@ impl<B: Backend> Cluster for AdminService<B> {
 
     async fn get_map(&self, call: Request<GetMapRequest>) -> Outcome<ClusterMap> {
         let request = call.into_inner();
-        let fit = move |map| if request.max_spans == 0 { coarse_map::fit(map) } else { map };
-        let map = self.describe(move |backend, _| backend.map(request).map(fit)).await?;
-        map.map(Response::new).ok_or_else(|| Status::unavailable("this node has no map yet"))
+        let describe = move |backend: &B, _: &Shared| match backend.map(request) {
+            None => Err(Status::unavailable("this node has no map yet")),
+            Some(map) if request.max_spans == 0 && map.encoded_len() > WHOLE_MAP_BYTES => {
+                let message = "the map is over 64 MiB: ask for pages, with `max_spans` and `start`";
+                Err(Status::resource_exhausted(message))
+            }
+            Some(map) => Ok(Response::new(map)),
+        };
+        self.describe(describe).await?
     }
 
     async fn r#move(&self, call: Request<MoveRequest>) -> Outcome<Removals> {

@@ -36,11 +36,21 @@ pub trait Backend: Send + Sync + 'static {
     /// Hears how long the network takes to a client and back, each time that one sends quiet requests.
     fn note_round_trip(&self, _round_trip: Duration) {}
 
+    /// The name of the node's cluster, which is empty until it has one. It must not block.
+    fn cluster(&self) -> String {
+        String::new()
+    }
+
     /// How many groups the cluster has.
     fn groups(&self) -> u64;
 
     /// Where to forward a request for `node`, as `host:port`.
     fn client_address(&self, node: u32) -> Option<String>;
+
+    /// The nodes that hold `group`, or none if this is one of them. It must not block.
+    fn holders_elsewhere(&self, _group: u64) -> Vec<u32> {
+        Vec::new()
+    }
 
     /// The latest map, or `None` until the node has one.
     fn map(&self, request: GetMapRequest) -> Option<ClusterMap>;

@@ -13,7 +13,6 @@ mod admin;
 mod admission;
 mod archive;
 mod backend;
-mod coarse_map;
 mod connection;
 mod monitoring;
 mod options;
@@ -21,6 +20,7 @@ mod peers;
 mod replies;
 mod requests;
 mod shared;
+mod strangers;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, Pieces, Removals};
@@ -58,7 +58,8 @@ pub async fn serve<B: Backend>(
     monitoring::process::register(&telemetry, options.tls.as_ref());
     let closing = CancellationToken::new();
     let shared = Shared::new(options.credits, telemetry.clone());
-    let peers = Arc::new(Peers::new(options.tls.as_ref()));
+    let node = backend.clone();
+    let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let surveyor = Surveyor::new(backend.clone(), peers.clone(), telemetry.clone());
     let ledger =
         LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
@@ -74,7 +75,7 @@ pub async fn serve<B: Backend>(
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let routes = Routes::new(HealthServer::new(Readiness(backend)))
+    let routes = Routes::new(HealthServer::new(Readiness(backend.clone())))
         .add_service(ClusterServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(AdminServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(AccountsServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
@@ -83,6 +84,7 @@ pub async fn serve<B: Backend>(
         .add_service(reflection().build_v1alpha().expect("the descriptors are valid"))
         .into_axum_router()
         .merge(ledger.routes())
+        .route_layer(axum::middleware::from_fn_with_state(backend, strangers::turn_away::<B>))
         .route_layer(from_fn(guard_calls))
         .merge(pages)
         .fallback(monitoring::web::not_found);

@@ -3,7 +3,7 @@
 use crate::requests::redirect_policy::unknown;
 use parking_lot::Mutex;
 use quillmark_proto::{
-    REFUSAL_TRAILER, Refusal, Reply, Request, admin_client::AdminClient,
+    ClusterName, NamedChannel, REFUSAL_TRAILER, Refusal, Reply, Request, admin_client::AdminClient,
     ledger_client::LedgerClient, refusal::Reason,
 };
 use quillmark_tls::Identity;
@@ -22,6 +22,9 @@ use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 /// Marks an `Execute` call that must not be forwarded again.
 pub(crate) const FORWARDED_HEADER: &str = "quillmark-forwarded";
+/// The deadline of a forwarded request that names none, in Unix microseconds. Written into the
+/// request, it could make that too large, or lie too far ahead by the leader's clock.
+pub(crate) const DEADLINE_HEADER: &str = "quillmark-deadline";
 
 /// A node that has not been heard from for this long is probed before it gets a request.
 const FRESH: Duration = Duration::from_millis(50);
@@ -30,6 +33,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Peers {
     tls: Option<Identity>,
+    /// The name of this node's cluster. Every call gives it, since another may have a peer's address.
+    cluster: Box<dyn Fn() -> String + Send + Sync>,
     known: Mutex<FxHashMap<u32, Arc<Peer>>>,
 }
 
@@ -37,13 +42,17 @@ pub(crate) struct Peer {
     address: String,
     /// Of the certificates that the channel presents.
     generation: Option<u64>,
-    channel: Channel,
+    cluster: String,
+    channel: NamedChannel,
     heard: Mutex<Option<Instant>>,
 }
 
 impl Peers {
-    pub(crate) fn new(identity: Option<&Identity>) -> Peers {
-        Peers { tls: identity.cloned(), known: Mutex::default() }
+    pub(crate) fn new(
+        identity: Option<&Identity>,
+        cluster: impl Fn() -> String + Send + Sync + 'static,
+    ) -> Peers {
+        Peers { tls: identity.cloned(), cluster: Box::new(cluster), known: Mutex::default() }
     }
 
     /// The node, if it is answering. A write sent to a dead or paused node would have an unknown
@@ -65,16 +74,19 @@ impl Peers {
     }
 
     fn find(&self, node: u32, address: String) -> Option<Arc<Peer>> {
+        let cluster = (self.cluster)();
         let mut known = self.known.lock();
         let generation = self.tls.as_ref().map(Identity::generation);
-        if known.get(&node).is_none_or(|it| it.address != address || it.generation != generation) {
+        let wanted = (&address, generation, &cluster);
+        if known.get(&node).is_none_or(|it| (&it.address, it.generation, &it.cluster) != wanted) {
             let channel = self
                 .channel(&address)
                 .inspect_err(|error| tracing::debug!(node, address, %error, "cannot forward"))
                 .ok()?;
+            let channel = ClusterName::new(&cluster).on(channel);
             known.insert(
                 node,
-                Arc::new(Peer { address, generation, channel, heard: Mutex::new(None) }),
+                Arc::new(Peer { address, generation, cluster, channel, heard: Mutex::new(None) }),
             );
         }
         known.get(&node).cloned()
@@ -99,13 +111,14 @@ impl Peers {
 }
 
 impl Peer {
-    pub(crate) fn admin(&self) -> AdminClient<Channel> {
+    pub(crate) fn admin(&self) -> AdminClient<NamedChannel> {
         AdminClient::new(self.channel.clone())
     }
 
-    pub(crate) async fn forward(&self, request: Request) -> Reply {
+    pub(crate) async fn forward(&self, request: Request, deadline: u64) -> Reply {
         let mut call = tonic::Request::new(request);
         call.metadata_mut().insert(FORWARDED_HEADER, MetadataValue::from_static("1"));
+        call.metadata_mut().insert(DEADLINE_HEADER, deadline.into());
         let result = LedgerClient::new(self.channel.clone()).execute(call).await;
         *self.heard.lock() = result.is_ok().then(Instant::now);
         result.map_or_else(|status| refusal_in(&status), tonic::Response::into_inner)

@@ -3,6 +3,7 @@
 use crate::admin::{changes, init, moves, revival, status};
 use crate::{Node, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals};
+use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
@@ -29,12 +30,24 @@ impl Backend for Front {
         average.set((average.get() * 15 + round_trip.as_micros() as u64) / 16);
     }
 
+    fn cluster(&self) -> String {
+        self.0.cluster_name()
+    }
+
     fn groups(&self) -> u64 {
         self.0.settings.cluster.groups
     }
 
     fn client_address(&self, node: u32) -> Option<String> {
         self.0.client_address(node)
+    }
+
+    fn holders_elsewhere(&self, group: u64) -> Vec<u32> {
+        let view = self.0.view.load();
+        let elsewhere = view.as_ref().filter(|view| view.own_replica(group).is_none());
+        let assignment = elsewhere.and_then(|view| view.assignment(group));
+        let holders = assignment.into_iter().flat_map(Assignment::replicas).map(ReplicaId::node);
+        holders.filter(|&node| node != self.0.settings.id).collect()
     }
 
     fn map(&self, request: GetMapRequest) -> Option<ClusterMap> {
@@ -122,6 +135,13 @@ impl Backend for Front {
 }
 
 impl Node {
+    /// Empty until the node has a map on its disk.
+    pub(crate) fn cluster_name(&self) -> String {
+        let published = self.view.load().as_ref().map(|view| view.map().cluster());
+        let cluster = published.or_else(|| self.control.report().cluster);
+        cluster.map_or_else(String::new, |id| format!("{:016x}", id.0))
+    }
+
     /// This node's file comes before the map, so that it can name a proxy, except for another node
     /// that has moved.
     pub(crate) fn client_address(&self, node: u32) -> Option<String> {

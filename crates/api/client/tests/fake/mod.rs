@@ -115,7 +115,12 @@ impl cluster_server::Cluster for FakeNode {
             (self.cluster.map.lock(), call.into_inner());
         let rest = &whole.spans[whole.spans.partition_point(|span| span.end <= start)..];
         let spans = rest[..rest.len().min(max_spans as usize)].to_vec();
-        let map = ClusterMap { spans, nodes: whole.nodes.clone(), ..*whole };
+        let map = ClusterMap {
+            spans,
+            nodes: whole.nodes.clone(),
+            cluster: whole.cluster.clone(),
+            ..*whole
+        };
         Ok(Response::new(map))
     }
 

@@ -103,6 +103,10 @@ impl<T> Requests<T> {
                 turn.refuse(waiting.ticket, expired());
                 continue;
             }
+            if (turn.is_withdrawn)(&waiting.ticket) {
+                turn.refuse(waiting.ticket, expired());
+                continue;
+            }
             if !waiting.request.writes() {
                 (bytes, weight) = (bytes + waiting.cost, weight + waiting.cost);
                 reads.push((waiting.request, waiting.ticket));

@@ -63,6 +63,7 @@ pub(crate) struct Group {
     pub(crate) now: Moment,
     pub(crate) in_flight: VecDeque<Envelope>,
     pub(crate) replies: Vec<Reply>,
+    pub(crate) is_withdrawn: fn(&()) -> bool,
     pub(crate) orders: Vec<SnapshotOrder>,
     pub(crate) sealed: Vec<(GroupId, MapVersion)>,
 }
@@ -157,6 +158,7 @@ impl Group {
             now: Moment(0),
             in_flight: VecDeque::new(),
             replies: Vec::new(),
+            is_withdrawn: |()| false,
             orders: Vec::new(),
             sealed: Vec::new(),
         }
@@ -285,8 +287,15 @@ impl Group {
         let (assignment, boots) = (&self.assignment, &self.boots);
         let world = &Surroundings { node, assignment, boots, full: self.full, floor: own.floor };
         let (mut effects, now, budget) = (Effects::default(), self.now, &own.budget);
-        let mut turn =
-            Turn { group: GROUP, now, unix_micros: now.0, world, budget, effects: &mut effects };
+        let mut turn = Turn {
+            group: GROUP,
+            now,
+            unix_micros: now.0,
+            world,
+            budget,
+            is_withdrawn: self.is_withdrawn,
+            effects: &mut effects,
+        };
         own.timer = own.replica.turn(input.into_iter(), &mut turn);
 
         own.unsynced.extend(effects.writes);

@@ -8,3 +8,4 @@ mod room;
 mod scrubbing;
 mod traps;
 mod wire;
+mod withdrawal;

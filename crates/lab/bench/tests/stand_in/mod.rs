@@ -177,7 +177,7 @@ impl Cluster for StandIn {
         };
         let (nodes, spans) = ((1..=NODES).map(node).collect(), (0..NODES).map(span).collect());
         let groups = u64::from(NODES) * GROUPS_EACH;
-        Ok(Response::new(ClusterMap { version: 1, groups, nodes, spans, approximate: false }))
+        Ok(Response::new(ClusterMap { version: 1, groups, nodes, spans, ..ClusterMap::default() }))
     }
 
     async fn r#move(&self, _: tonic::Request<MoveRequest>) -> Answered<Self::MoveStream> {

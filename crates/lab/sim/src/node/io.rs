@@ -67,6 +67,10 @@ impl Io for Host<'_> {
     }
 
     /// It only decides how soon mail is read, and here all mail may wait.
+    fn is_withdrawn(_: &AttemptId) -> bool {
+        false
+    }
+
     fn is_hot(_: &AttemptId) -> bool {
         false
     }

@@ -1,5 +1,6 @@
 //! Who is on the other end of a connection.
 
+use crate::connection::roll_call::RollCall;
 use quillmark_tls::{Holder, Role, audit};
 use std::{fmt::Debug, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -9,6 +10,9 @@ pub(crate) struct Caller {
     pub(crate) connection: u64,
     pub(crate) address: SocketAddr,
     pub(crate) round_trip: Duration,
+    /// The call had reached this machine by then.
+    pub(crate) arrived_unix_micros: u64,
+    pub(crate) roll_call: RollCall,
     /// On a plain port there is none, and every caller is an admin.
     pub(crate) holder: Option<Arc<Holder>>,
 }

@@ -4,6 +4,7 @@ use crate::{
     Options,
     connection::PIPELINE_PATH,
     connection::caller::Caller,
+    connection::roll_call::RollCall,
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
 };
 use axum::Router;
@@ -12,12 +13,14 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
+use quillmark_proto::unix_micros;
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
     error::Error,
     future::pending,
     net,
+    os::fd::{AsRawFd, RawFd},
     pin::pin,
     sync::{
         Arc,
@@ -83,7 +86,14 @@ pub(crate) async fn accept(
                 let home = runtimes.next().unwrap_or(&own_runtime).clone();
                 let seat = Seat::new(home, poller.clone());
                 let round_trip = crate::connection::round_trip::of_handshake(&socket);
-                let caller = Caller { connection: id, address, round_trip, holder: None };
+                let caller = Caller {
+                    connection: id,
+                    address,
+                    round_trip,
+                    arrived_unix_micros: 0,
+                    roll_call: RollCall::default(),
+                    holder: None,
+                };
                 let (socket, its_seat) = (socket.into_std(), seat.clone());
                 let serve = async move {
                     let served = async { server.greet(socket?, caller, guest, its_seat).await };
@@ -120,9 +130,10 @@ impl Server {
         seat: Seat,
     ) -> Result<(), Failure> {
         socket.set_nodelay(true)?;
+        let descriptor = socket.as_raw_fd();
         let socket = Socket::new(socket, seat.clone())?;
         let Some((identity, guest)) = self.tls.as_ref().zip(guest) else {
-            return self.converse(socket, caller, seat).await;
+            return self.converse(socket, descriptor, caller, seat).await;
         };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
         let stream =
@@ -132,7 +143,7 @@ impl Server {
         let holder = Arc::new(holder.inspect_err(|why| audit::refusal("client", from, why))?);
         caller.holder = Some(holder.clone());
         tokio::select! {
-            ended = self.converse(stream, caller, seat) => ended,
+            ended = self.converse(stream, descriptor, caller, seat) => ended,
             () = identity.revocation_of(&holder) => {
                 audit::refusal("client", from, format_args!("{holder} is revoked"));
                 Ok(())
@@ -143,13 +154,16 @@ impl Server {
     async fn converse(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        descriptor: RawFd,
         caller: Caller,
         seat: Seat,
     ) -> Result<(), Failure> {
+        let stream = caller.roll_call.attend(stream, descriptor);
         let used = AtomicBool::new(false);
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);
-            request.extensions_mut().insert(caller.clone());
+            let arrived_unix_micros = unix_micros().saturating_sub(caller.roll_call.lag_micros());
+            request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
             if request.uri().path() == PIPELINE_PATH {
                 request.extensions_mut().insert(seat.clone());
             } else {

@@ -2,7 +2,9 @@
 
 pub(crate) mod caller;
 pub(crate) mod cross_site;
+mod frames;
 pub(crate) mod listener;
+pub(crate) mod roll_call;
 pub(crate) mod round_trip;
 pub(crate) mod seat;
 

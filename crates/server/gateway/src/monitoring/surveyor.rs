@@ -8,12 +8,13 @@ use futures::future::join_all;
 use quillmark_health::Survey;
 use quillmark_model::Condition;
 use quillmark_proto::{
-    Census, ClusterHealth, GetCensusRequest, GetHealthRequest, admin_client::AdminClient,
+    Census, ClusterHealth, GetCensusRequest, GetHealthRequest, NamedChannel,
+    admin_client::AdminClient,
 };
 use quillmark_telemetry::{Series, Telemetry};
 use std::{sync::Arc, time::Duration};
 use tokio::{task::spawn_blocking, time::timeout};
-use tonic::{Response, Status, transport::Channel};
+use tonic::{Response, Status};
 
 /// A census takes at most a tenth of one core, however often it is asked for.
 const CENSUS_REST_FACTOR: u32 = 9;
@@ -83,8 +84,9 @@ impl<B: Backend> Surveyor<B> {
         let (own, members) = (self.backend.status(&[]).id, self.backend.members());
         let request = GetHealthRequest { max_age_micros: max_age.as_micros() as u64 };
         for node in members.into_iter().take(MAX_DELEGATES).take_while(|&node| node != own) {
-            let call =
-                |mut admin: AdminClient<Channel>| async move { admin.get_health(request).await };
+            let call = |mut admin: AdminClient<NamedChannel>| async move {
+                admin.get_health(request).await
+            };
             if let Some(health) = self.ask(node, SURVEY_TIMEOUT, call).await {
                 return Some(health);
             }
@@ -101,7 +103,7 @@ impl<B: Backend> Surveyor<B> {
             if node == own {
                 return self.census(Duration::ZERO).await;
             }
-            let call = |mut admin: AdminClient<Channel>| async move {
+            let call = |mut admin: AdminClient<NamedChannel>| async move {
                 admin.get_census(GetCensusRequest {}).await
             };
             self.ask(node, CENSUS_TIMEOUT, call).await
@@ -119,7 +121,7 @@ impl<B: Backend> Surveyor<B> {
         &self,
         node: u32,
         limit: Duration,
-        call: impl FnOnce(AdminClient<Channel>) -> F,
+        call: impl FnOnce(AdminClient<NamedChannel>) -> F,
     ) -> Option<T> {
         let peer = self.peers.reach(node, self.backend.client_address(node)?, limit).await?;
         Some(timeout(limit, call(peer.admin())).await.ok()?.ok()?.into_inner())

@@ -21,6 +21,7 @@ use std::{
     time::Instant,
 };
 use tokio::sync::Notify;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::Status;
 
 /// With this much unsent, the stream's requests are left unread.
@@ -37,6 +38,8 @@ pub(crate) struct ReplyQueue {
     shared: Arc<Shared>,
     contents: Arc<Mutex<Contents>>,
     drained: Notify,
+    /// Cancelled when the stream has ended, so that nobody waits for its replies.
+    ended: CancellationToken,
 }
 
 #[derive(Default)]
@@ -63,7 +66,16 @@ impl ReplyQueue {
         let node_bytes = shared.unsent.bytes.clone();
         let contents = Arc::new(Mutex::new(Contents { node_bytes, ..Contents::default() }));
         shared.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
-        ReplyQueue { shared, contents, drained: Notify::new() }
+        ReplyQueue { shared, contents, drained: Notify::new(), ended: CancellationToken::new() }
+    }
+
+    /// The stream has ended when this is dropped.
+    pub(crate) fn listen(&self) -> DropGuard {
+        self.ended.clone().drop_guard()
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.ended.is_cancelled()
     }
 
     /// Keeps the stream open until this many more answers have come through [`ReplyQueue::fulfil`].

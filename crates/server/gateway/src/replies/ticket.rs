@@ -72,6 +72,14 @@ impl Ticket {
         calls.into_iter().for_each(|(caller, answer)| _ = caller.send(answer));
     }
 
+    /// Whether the request's call has ended, so that it must not be started.
+    pub fn is_withdrawn(&self) -> bool {
+        self.0.as_ref().is_some_and(|open| match &open.destination {
+            Destination::Pipeline(queue) => queue.has_ended(),
+            Destination::Call(caller) => caller.is_closed(),
+        })
+    }
+
     /// Whether the request's group had asked for much lately when it was let in.
     pub fn hot(&self) -> bool {
         self.0.as_ref().is_some_and(|open| open.grant.hot)

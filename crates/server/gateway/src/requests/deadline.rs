@@ -1,23 +1,49 @@
 //! The deadline of a request that names none.
 
+use crate::{connection::caller::Caller, peers::DEADLINE_HEADER};
 use quillmark_proto::limits::{DEADLINE_AHEAD_MICROS, DEFAULT_DEADLINE_MICROS};
 use tonic::metadata::MetadataMap;
 
 /// A gRPC call's own deadline, if it has one, in Unix microseconds.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct CallDeadline(Option<u64>);
+pub(crate) enum CallDeadline {
+    None,
+    /// Counted from the call's arrival, so it leaves out the time that the call spent on its way.
+    Relative(u64),
+    /// Worked out by the node that forwarded the call.
+    Absolute(u64),
+}
 
 impl CallDeadline {
-    pub(crate) fn new(metadata: &MetadataMap, now: u64) -> CallDeadline {
-        let timeout = metadata.get("grpc-timeout").and_then(|value| value.to_str().ok());
-        CallDeadline(timeout.and_then(parse_micros).map(|micros| now.saturating_add(micros)))
+    pub(crate) fn of<T>(call: &tonic::Request<T>) -> CallDeadline {
+        CallDeadline::new(call.metadata(), Caller::of(call).arrived_unix_micros)
+    }
+
+    fn new(metadata: &MetadataMap, arrived: u64) -> CallDeadline {
+        let header = |name| metadata.get(name)?.to_str().ok();
+        let absolute = header(DEADLINE_HEADER).and_then(|value| value.parse().ok());
+        match (absolute, header("grpc-timeout").and_then(parse_micros)) {
+            (Some(deadline), _) => CallDeadline::Absolute(deadline),
+            (None, Some(timeout)) => CallDeadline::Relative(arrived.saturating_add(timeout)),
+            (None, None) => CallDeadline::None,
+        }
+    }
+
+    /// For a call that has only one request.
+    pub(crate) fn or_default(self, arrived: u64) -> CallDeadline {
+        match self {
+            CallDeadline::None => CallDeadline::Relative(arrived + DEFAULT_DEADLINE_MICROS),
+            given => given,
+        }
     }
 
     /// The deadline of a request that names `requested` and arrives `now`.
     pub(crate) fn resolve(self, requested: u64, now: u64) -> u64 {
-        match (requested, self.0) {
-            (0, Some(call)) => call.min(now + DEADLINE_AHEAD_MICROS),
-            (0, None) => now + DEFAULT_DEADLINE_MICROS,
+        match (requested, self) {
+            (0, CallDeadline::None) => now + DEFAULT_DEADLINE_MICROS,
+            (0, CallDeadline::Relative(call) | CallDeadline::Absolute(call)) => {
+                call.min(now + DEADLINE_AHEAD_MICROS)
+            }
             (explicit, _) => explicit,
         }
     }

@@ -6,14 +6,15 @@ use crate::{
     peers::FORWARDED_HEADER,
     replies::ticket::Destination,
     requests::deadline::CallDeadline,
-    requests::ingress::{self, invalid},
+    requests::ingress::{self, expired, invalid},
     requests::outline::Outline,
     requests::redirect_policy::{RedirectPolicy, Step, unknown},
     requests::service::LedgerService,
 };
 use bytes::Bytes;
 use quillmark_proto::{
-    Refusal, Reply, Request, limits::Invalid, refusal::Reason, reply::Outcome, unix_micros,
+    Refusal, Reply, Request, group_of, limits::Invalid, refusal::Reason, reply::Outcome,
+    unix_micros,
 };
 use std::{
     slice,
@@ -21,6 +22,7 @@ use std::{
 };
 use tokio::{
     sync::oneshot,
+    task::yield_now,
     time::{sleep, timeout},
 };
 use tonic::{Code, Response, Status, Streaming};
@@ -42,16 +44,26 @@ pub(crate) async fn run<B: Backend>(
         }
         message => message?.unwrap_or_default(),
     };
-    let now = unix_micros();
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
-    let deadline = CallDeadline::new(call.metadata(), now);
+    let deadline = CallDeadline::of(&call);
     let outline = Outline::of(&encoded).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
+    // Without a timeout, the default runs from the arrival too.
+    let deadline = deadline.or_default(caller.arrived_unix_micros);
+    let (began, now) = (Instant::now(), unix_micros());
     let request =
         ingress::check(&outline, caller, deadline, now).map_err(|why| ledger.shared.refuse(why))?;
 
     let allowed = Duration::from_micros(request.deadline_unix_micros - now);
-    let call = Call { ledger, caller, outline, request, deadline: Instant::now() + allowed };
+    let is_exact =
+        outline.deadline_unix_micros != 0 || matches!(deadline, CallDeadline::Absolute(_));
+    if outline.writes && !is_exact && timeout(allowed, caller.roll_call.take()).await.is_err() {
+        return Err(ledger.shared.refuse(expired()));
+    }
+    // The server drops a call that has been cancelled, but looks only while the call is waiting.
+    yield_now().await;
+
+    let call = Call { ledger, caller, outline, request, deadline: began + allowed };
     if forwarded {
         // The forwarding node does the redirecting, so it needs the refusal whole, hint and all.
         return Ok(Response::new(call.try_here().await));
@@ -84,6 +96,7 @@ impl<B: Backend> Call<'_, B> {
         };
         let mut redirect_policy = RedirectPolicy::new(&self.request);
         let mut reply = self.try_here().await;
+        let (mut last, mut guesses) = (0, 0);
         loop {
             let (node, after) = match redirect_policy.next(reply, self.time_left()) {
                 Step::Answer(reply) => return reply,
@@ -92,12 +105,24 @@ impl<B: Backend> Call<'_, B> {
             if !after.is_zero() {
                 sleep(after).await;
             }
+            let node = if node == 0 { self.guess(last, &mut guesses) } else { node };
+            last = node;
             let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
             reply = match address {
                 Some(address) => self.try_at(node, address, redirect_policy.repeatable).await,
                 None => self.try_here().await,
             };
         }
+    }
+
+    /// Where to go when `last` was no help: here, if this node holds the group. Otherwise it has
+    /// only its map to go by, and would name the same node every time, so each holder gets its turn.
+    fn guess(&self, last: u32, guesses: &mut usize) -> u32 {
+        let backend = &self.ledger.backend;
+        let holders = backend.holders_elsewhere(group_of(self.outline.account, backend.groups()));
+        let in_turn = holders.iter().cycle().skip(*guesses).take(holders.len());
+        let next = in_turn.inspect(|_| *guesses += 1).find(|&&node| node != last);
+        next.copied().unwrap_or(0)
     }
 
     async fn try_here(&self) -> Reply {
@@ -122,7 +147,10 @@ impl<B: Backend> Call<'_, B> {
         let time = self.time_left() + GRACE;
         let time = if repeatable { time.min(TIMEOUT) } else { time };
         self.ledger.shared.tally.forwarded.add(1);
-        let reply = timeout(time, peer.forward(self.request.clone())).await;
+        let deadline_unix_micros = self.outline.deadline_unix_micros;
+        let as_it_came = Request { deadline_unix_micros, ..self.request.clone() };
+        let reply =
+            timeout(time, peer.forward(as_it_came, self.request.deadline_unix_micros)).await;
         reply.unwrap_or_else(|_| unknown("the leader did not answer in time"))
     }
 

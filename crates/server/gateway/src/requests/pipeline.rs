@@ -46,15 +46,16 @@ pub(crate) fn open<B: Backend>(
         seat: seat.clone(),
         arrived: Instant::now(),
         is_oversized: false,
-        deadline: CallDeadline::new(call.metadata(), unix_micros()),
+        deadline: CallDeadline::of(&call),
         replies: replies.clone(),
         ledger,
         work: 0,
         refusals: Vec::new(),
     };
     let reading = seat.spawn(reader.run(call.into_inner()));
+    let listening = replies.listen();
     Ok(stream::poll_fn(move |cx| {
-        let _kept_while_the_client_listens = (&permit, &reading);
+        let _kept_while_the_client_listens = (&permit, &reading, &listening);
         replies.poll_batch(cx)
     }))
 }
@@ -84,6 +85,10 @@ impl<B: Backend> Reader<B> {
 
     /// An error here is no refusal: it says nothing about the requests of the stream.
     async fn read(&mut self, mut batches: Streaming<Bytes>) -> Result<(), Status> {
+        if matches!(self.deadline, CallDeadline::Relative(_)) {
+            self.caller.roll_call.take().await;
+            tokio::task::yield_now().await;
+        }
         while let Some(batch) = self.next_batch(&mut batches).await? {
             self.arrived = Instant::now();
             self.is_oversized = batch.len() > BATCH_BYTES;

@@ -1,6 +1,8 @@
 use crate::harness::*;
+use prost::Message;
 use quillmark_proto::{
-    Op, Refusal, Reply, Request, ledger_client::LedgerClient, refusal::Reason::*, unix_micros,
+    Op, Refusal, Reply, Request, ledger_client::LedgerClient, limits, refusal::Reason::*,
+    unix_micros,
 };
 use std::time::Duration;
 use tokio::{net::TcpListener, task::JoinHandle};
@@ -11,7 +13,7 @@ pub(crate) fn execute(channel: Channel, request: Request) -> JoinHandle<Result<R
 }
 
 /// A write that can outlast any slowness of the test.
-fn patient() -> Request {
+pub(crate) fn patient() -> Request {
     Request { deadline_unix_micros: unix_micros() + 50_000_000, ..write(7, "a") }
 }
 
@@ -19,7 +21,7 @@ fn with_id() -> Request {
     Request { request_id: vec![1; 16].into(), ..patient() }
 }
 
-async fn cluster() -> [Port; 3] {
+pub(crate) async fn cluster() -> [Port; 3] {
     let ports = [Port::open().await, Port::open().await, Port::open().await];
     for port in &ports {
         *port.node.peers.lock() = ports.iter().map(|port| port.address).collect();
@@ -27,7 +29,7 @@ async fn cluster() -> [Port; 3] {
     ports
 }
 
-async fn redirect(port: &mut Port, leader: u32) {
+pub(crate) async fn redirect(port: &mut Port, leader: u32) {
     port.take().await.1.reply(Refusal::not_leader(leader).into());
 }
 
@@ -132,4 +134,53 @@ async fn a_node_that_never_answers_costs_only_the_deadline() {
     let request = Request { deadline_unix_micros: unix_micros() + 500_000, ..write(1, "a") };
     let reason = refusal(soon(execute(port.channel(), request)).await.unwrap());
     assert_eq!(reason, Some(if port.submitted.is_empty() { Expired } else { OutcomeUnknown }));
+}
+
+#[tokio::test]
+async fn forwarding_keeps_a_request_valid_and_its_deadline_the_same() {
+    let [mut first, mut second, _] = cluster().await;
+    let put = |bytes| Op::put("k", vec![0; bytes]);
+    let mut largest = Request { ops: vec![put(65_000); 4], ..write(1, "a") };
+    largest.ops.push(put(1_000));
+    largest.ops[4] = put(1_000 + limits::REQUEST_BYTES - largest.encoded_len());
+    assert_eq!(largest.encoded_len(), limits::REQUEST_BYTES);
+    let mut call = tonic::Request::new(largest);
+    call.set_timeout(Duration::from_secs(120));
+    let channel = first.channel();
+    let call = tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
+    let (request, ticket) = first.take().await;
+    ticket.reply(Refusal::not_leader(2).into());
+    tokio::select! {
+        (forwarded, _) = second.take() => assert!(forwarded == request),
+        ended = call => panic!("{ended:?}"),
+    }
+}
+
+/// So it looks to a leader whose clock is behind that of the node which forwards.
+#[tokio::test]
+async fn a_forwarded_deadline_that_lies_too_far_ahead_is_brought_forward() {
+    let mut port = Port::open().await;
+    let (mut call, sent) = (tonic::Request::new(write(1, "a")), unix_micros());
+    call.metadata_mut().insert("quillmark-deadline", (sent + 600_000_000).into());
+    let channel = port.channel();
+    tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
+    let deadline = port.take().await.0.deadline_unix_micros;
+    assert!((sent..=unix_micros()).contains(&(deadline - limits::DEADLINE_AHEAD_MICROS)));
+}
+
+#[tokio::test]
+async fn a_node_that_holds_no_replica_tries_each_holder_when_its_guess_is_dead() {
+    let [mut first, mut second, mut third] = cluster().await;
+    first.node.peers.lock().push("127.0.0.1:1".parse().unwrap());
+    *first.node.holders.lock() = vec![4, 2, 3];
+    let mut call = execute(first.channel(), patient());
+    let ended = loop {
+        tokio::select! {
+            (_, ticket) = first.take() => ticket.reply(Refusal::not_leader(4).into()),
+            (_, ticket) = second.take() => ticket.reply(Refusal::not_leader(0).into()),
+            (_, ticket) = third.take() => ticket.reply(done()),
+            ended = &mut call => break ended,
+        }
+    };
+    ended.unwrap().unwrap();
 }

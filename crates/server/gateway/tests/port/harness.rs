@@ -30,6 +30,9 @@ pub(crate) struct FakeNode {
     submitted: mpsc::UnboundedSender<(Request, Ticket)>,
     /// The addresses of nodes 1, 2 and so on.
     pub(crate) peers: Mutex<Vec<SocketAddr>>,
+    pub(crate) cluster: Mutex<String>,
+    /// The other nodes that hold every group.
+    pub(crate) holders: Mutex<Vec<u32>>,
     pub(crate) ready: AtomicBool,
     pub(crate) spans: Mutex<Vec<quillmark_proto::Span>>,
 }
@@ -40,6 +43,14 @@ impl Backend for FakeNode {
             assert_eq!(group, group_of(&request.account, GROUPS));
             _ = self.submitted.send((request, ticket));
         }
+    }
+
+    fn cluster(&self) -> String {
+        self.cluster.lock().clone()
+    }
+
+    fn holders_elsewhere(&self, _: u64) -> Vec<u32> {
+        self.holders.lock().clone()
     }
 
     fn groups(&self) -> u64 {
@@ -106,6 +117,8 @@ impl Port {
         let node = FakeNode {
             submitted: sender,
             peers: Mutex::default(),
+            cluster: Mutex::default(),
+            holders: Mutex::default(),
             spans: Mutex::default(),
             ready: true.into(),
         };

@@ -1,7 +1,9 @@
 //! The client port over real sockets, in front of a scripted node.
 
+mod cancelled;
 mod cross_site;
 mod execute;
 mod harness;
 mod operators;
 mod pipeline;
+mod strangers;

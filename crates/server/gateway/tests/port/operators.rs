@@ -228,7 +228,7 @@ async fn a_leader_that_falls_silent_in_the_handshake_is_dialled_again() {
 }
 
 #[tokio::test]
-async fn a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_have_moved() {
+async fn a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them() {
     let port = Port::open().await;
     // One group in every four has moved.
     let spans = (0..GROUPS).step_by(4).flat_map(|start| {
@@ -237,13 +237,15 @@ async fn a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_ha
         [stayed, Span { start: start + 3, end: start + 4, nodes: vec![5, 2, 3] }]
     });
     *port.node.spans.lock() = spans.collect();
-    let mut cluster = ClusterClient::new(port.channel());
-    let map = cluster.get_map(GetMapRequest::default()).await.unwrap().into_inner();
-    let half = |start, last| Span { start, end: start + GROUPS / 2, nodes: vec![1, 2, last] };
-    assert_eq!(map.spans, [half(0, 3), half(GROUPS / 2, 4)]);
-    assert!(map.approximate);
+    let mut cluster = ClusterClient::new(port.channel()).max_decoding_message_size(usize::MAX);
+    let paged = GetMapRequest { start: 0, max_spans: u32::MAX };
+    for request in [GetMapRequest::default(), paged] {
+        let map = cluster.get_map(request).await.unwrap().into_inner();
+        assert!(!map.approximate && map.spans == *port.node.spans.lock());
+    }
 
-    let request = GetMapRequest { start: 0, max_spans: u32::MAX };
-    let exact = cluster.max_decoding_message_size(usize::MAX).get_map(request).await.unwrap();
-    assert!(!exact.get_ref().approximate && exact.get_ref().spans == *port.node.spans.lock());
+    port.node.spans.lock().iter_mut().for_each(|span| span.nodes = vec![u32::MAX; 26]);
+    let refused = cluster.get_map(GetMapRequest::default()).await.map(drop).unwrap_err();
+    assert_eq!(refused.code(), tonic::Code::ResourceExhausted);
+    assert!(refused.message().contains("pages"), "{refused}");
 }

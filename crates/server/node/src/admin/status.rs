@@ -98,6 +98,7 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
         nodes,
         spans,
         approximate: false,
+        cluster: node.cluster_name(),
     })
 }
 

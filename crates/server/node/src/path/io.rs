@@ -58,6 +58,10 @@ impl Io for Node {
         ticket.hot()
     }
 
+    fn is_withdrawn(ticket: &Ticket) -> bool {
+        ticket.is_withdrawn()
+    }
+
     fn reply(&self, replies: impl IntoIterator<Item = (Ticket, Reply)>) {
         Ticket::reply_all(replies);
     }

@@ -58,6 +58,7 @@ async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
     }
     let tls = node.identity.as_ref().map(Identity::tonic_client_config);
     let opened = NodeConnection::open(&node.client_address(id)?, tls.as_ref()).await.ok()?;
+    let opened = opened.only_in(&node.cluster_name());
     let mut connections = connections.lock();
     if connections.len() >= MAX_CONNECTIONS {
         connections.clear();

@@ -1,0 +1,93 @@
+"""Finds the cluster's map among addresses at which another cluster may answer."""
+
+import asyncio
+import random
+from collections.abc import Iterable
+from contextlib import aclosing
+
+import grpc
+
+from . import errors
+from .node import CLUSTER_HEADER, Node, has_trailer
+from .routing import Map
+
+PAGE_SPANS = 20_000
+# How long the other seeds are awaited after one has answered, to see whether they all agree.
+SECOND_OPINIONS_SECONDS = 0.25
+# How long a node may take to show that it is there, once the cluster is known.
+GREETING_SECONDS = 1.0
+
+
+class Discovery:
+    def __init__(
+        self, seeds: Iterable[str], credentials: grpc.ChannelCredentials | None, timeout: float
+    ):
+        self._seeds, self._credentials, self._timeout = set(seeds), credentials, timeout
+
+    async def first_map(self) -> Map:
+        """The map of the seeds' cluster. It is an error if they are of several."""
+        return await self._find(self._seeds, "", self._timeout, SECOND_OPINIONS_SECONDS)
+
+    async def next_map(self, known: Map) -> Map:
+        """The same cluster's map, from a random node, or else from any."""
+        addresses = self._seeds | set(known.addresses.values())
+        try:
+            return await self._find([random.choice([*addresses])], known.cluster, GREETING_SECONDS)
+        except errors.NotRun:
+            return await self._find(addresses, known.cluster, max(GREETING_SECONDS, self._timeout))
+
+    async def _find(
+        self, addresses: Iterable[str], cluster: str, timeout: float, patience: float = 0
+    ) -> Map:
+        asked = {asyncio.create_task(self._greet(it, cluster, timeout)): it for it in addresses}
+        waiting, clusters, problems, met_stranger = set(asked), {}, [], False
+        clock = asyncio.get_running_loop().time
+        end = clock() + timeout + GREETING_SECONDS
+        try:
+            while waiting and (left := end - clock()) > 0:
+                first = asyncio.FIRST_COMPLETED
+                done, waiting = await asyncio.wait(waiting, timeout=left, return_when=first)
+                if patience and waiting and any(not task.exception() for task in done):
+                    more, waiting = await asyncio.wait(waiting, timeout=patience)
+                    done |= more
+                for task in done:
+                    if error := task.exception():
+                        problems.append(f"{asked[task]}: {_explain(error)}")
+                        if has_trailer(error, CLUSTER_HEADER):
+                            met_stranger, end = True, min(end, clock() + GREETING_SECONDS)
+                    else:
+                        clusters[task.result()] = asked[task]
+                if len(clusters) > 1:
+                    which = " and ".join(clusters.values())
+                    raise errors.OtherCluster(f"{which} belong to different clusters")
+                for task in (task for task in done if not task.exception()):
+                    try:
+                        return await self._fetch(asked[task], task.result())
+                    except grpc.RpcError as error:
+                        problems.append(f"{asked[task]}: {_explain(error)}")
+        finally:
+            for task in asked:
+                task.cancel()
+            await asyncio.gather(*asked, return_exceptions=True)
+        if met_stranger and not clusters:
+            raise errors.OtherCluster("only another cluster answers at this client's addresses")
+        raise errors.NotRun("no node answered: " + "; ".join(problems))
+
+    async def _greet(self, address: str, cluster: str, timeout: float) -> str:
+        async with aclosing(Node(address, self._credentials, cluster)) as node:
+            found = (await node.get_map(0, 1, timeout)).cluster
+        # Nodes of version 0.2 give no name, and ignore the one in a call.
+        if cluster and found != cluster:
+            raise ConnectionError("it belongs to another cluster")
+        return found
+
+    async def _fetch(self, address: str, cluster: str) -> Map:
+        async with aclosing(Node(address, self._credentials, cluster)) as node:
+            pages = [await node.get_map(0, PAGE_SPANS, self._timeout)]
+            while (start := pages[-1].spans[-1].end) < pages[0].groups:
+                pages.append(await node.get_map(start, PAGE_SPANS, self._timeout))
+        return Map(pages)
+
+
+def _explain(error: BaseException) -> object:
+    return error.details() if isinstance(error, grpc.aio.AioRpcError) else error

@@ -1,0 +1,54 @@
+//! How a call names the cluster that it is meant for.
+
+use crate::Refusal;
+use tonic::{
+    Request, Status,
+    metadata::AsciiMetadataValue,
+    service::{Interceptor, interceptor::InterceptedService},
+    transport::Channel,
+};
+
+/// The header in which a call names its cluster, and the trailer in which another names itself.
+pub const CLUSTER_HEADER: &str = "quillmark-cluster";
+
+/// A channel whose calls all name one cluster, or all name none.
+pub type NamedChannel = InterceptedService<Channel, ClusterName>;
+
+/// A [`ClusterMap::cluster`](crate::ClusterMap::cluster). The default names no cluster.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ClusterName(Option<AsciiMetadataValue>);
+
+impl ClusterName {
+    /// An empty name is none.
+    pub fn new(name: &str) -> ClusterName {
+        ClusterName(name.parse().ok().filter(|_| !name.is_empty()))
+    }
+
+    /// Has every call on `channel` name this cluster.
+    pub fn on(&self, channel: Channel) -> NamedChannel {
+        InterceptedService::new(channel, self.clone())
+    }
+
+    /// How a node of this cluster refuses a call that is meant for another.
+    pub fn refusal(&self) -> Status {
+        let message = match self.0 {
+            Some(_) => "this address belongs to a node of another cluster",
+            None => "this node belongs to no cluster yet",
+        };
+        let mut status =
+            Status::from(Refusal { message: message.into(), ..Refusal::not_leader(0) });
+        if let Some(name) = &self.0 {
+            status.metadata_mut().insert(CLUSTER_HEADER, name.clone());
+        }
+        status
+    }
+}
+
+impl Interceptor for ClusterName {
+    fn call(&mut self, mut call: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(name) = &self.0 {
+            call.metadata_mut().insert(CLUSTER_HEADER, name.clone());
+        }
+        Ok(call)
+    }
+}

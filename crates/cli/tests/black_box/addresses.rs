@@ -1,0 +1,132 @@
+//! Clients that stay connected while addresses pass to other nodes, or to another cluster.
+
+use crate::{
+    harness::{Cluster, QUILLMARK, TIMEOUT, quillmark, run, scratch, until},
+    python_client::{PythonClient, accounts},
+};
+use futures::future::join_all;
+use quillmark_client::{Client, Options};
+use quillmark_config::ClusterFile;
+use std::{fs, path::Path, process::Stdio, time::Duration};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+enum AnyClient {
+    Rust(Client),
+    Python(Box<PythonClient>),
+}
+
+impl AnyClient {
+    /// Each has been served by every group.
+    async fn both(seeds: Vec<String>) -> [AnyClient; 2] {
+        let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
+        let python = AnyClient::Python(PythonClient::start(&seeds, 5).into());
+        let mut both = [AnyClient::Rust(Client::connect(seeds, options).await.unwrap()), python];
+        for client in &mut both {
+            client.await_outcome("before", "done").await;
+        }
+        both
+    }
+
+    /// Puts `key` in one account of each group, until that has this outcome for all.
+    async fn await_outcome(&mut self, key: &str, outcome: &str) {
+        let what = format!("every write ends as {outcome}");
+        until(&what, async || self.put_all(key).await.iter().all(|it| it == outcome)).await;
+    }
+
+    async fn put_all(&mut self, key: &str) -> Vec<String> {
+        match self {
+            AnyClient::Python(client) => client.put(&accounts(), key).await,
+            AnyClient::Rust(client) => {
+                let puts = accounts().into_iter().map(|it| client.put(it, key.to_owned(), "x"));
+                let name =
+                    |put: Result<_, _>| put.map_or_else(|it| format!("{it:?}"), |_| "done".into());
+                join_all(puts).await.into_iter().map(name).collect()
+            }
+        }
+    }
+}
+
+fn start(file: &ClusterFile, id: u32, directory: &Path) -> Child {
+    let path = directory.join(format!("edited-{id}.toml"));
+    fs::write(&path, file.to_toml()).unwrap();
+    let mut command = Command::new(QUILLMARK);
+    command.args(["node", "--id", &id.to_string(), "--cluster"]).arg(path);
+    command.arg("--data").arg(directory.join(format!("node-{id}")));
+    command.args(["--workers=2", "--memory=1GiB"]);
+    command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+/// Founds a cluster like this one, which has the client addresses of the nodes `taken`.
+async fn found_another(cluster: &Cluster, taken: &[u32]) -> (Vec<Child>, TempDir) {
+    let (directory, mut file) = (scratch(), cluster.nodes.file().clone());
+    for node in &mut file.nodes {
+        node.peer = node.peer.replace("127.0.0.1", "127.0.0.2");
+        if !taken.contains(&node.id) {
+            node.client = node.client.replace("127.0.0.1", "127.0.0.2");
+        }
+    }
+    let nodes = file.nodes.iter().map(|node| start(&file, node.id, directory.path())).collect();
+    let path = directory.path().join("edited-1.toml");
+    for line in ["init", "cluster wait --timeout 30s"] {
+        run(quillmark(line).arg("--cluster").arg(&path)).await.succeeds();
+    }
+    (nodes, directory)
+}
+
+#[tokio::test]
+async fn no_write_is_acknowledged_by_another_cluster_at_a_dead_nodes_address() {
+    let mut ledger = Cluster::start(4).await;
+    let clients = AnyClient::both(vec![ledger.address(1)]).await;
+    ledger.kill(4).await;
+    let _other = found_another(&ledger, &[4]).await;
+
+    for (mut client, key) in clients.into_iter().zip(["rust", "python"]) {
+        // A client goes back to a node only when it has heard from it again.
+        for round in 0..3 {
+            let key = format!("{key}-{round}");
+            client.await_outcome(&key, "done").await;
+            let line = format!("export --timeout 30s --address {}", ledger.address(1));
+            let saved = run(&mut quillmark(&line)).await.succeeds().matches(&key).count();
+            assert_eq!(saved, accounts().len(), "{key}");
+        }
+    }
+    let both = [ledger.address(1), ledger.address(4)];
+    let is_refused = async || {
+        let error = Client::connect(&both, Options::default()).await.err();
+        error.is_some_and(|error| error.reason.contains("different clusters"))
+    };
+    until("seeds that disagree are refused", is_refused).await;
+}
+
+#[tokio::test]
+async fn calls_say_so_when_only_another_cluster_answers() {
+    let mut lost = Cluster::start(3).await;
+    let clients = AnyClient::both(lost.nodes.client_addresses()).await;
+    lost.nodes.kill_all().await.unwrap();
+    let _other = found_another(&lost, &[1, 2, 3]).await;
+
+    for mut client in clients {
+        client.await_outcome("after", "OtherCluster").await;
+    }
+    assert_eq!(lost.shell("export").await.succeeds(), "");
+}
+
+#[tokio::test]
+async fn a_client_follows_a_node_whose_old_address_another_has_taken() {
+    let mut cluster = Cluster::start(4).await;
+    let clients = AnyClient::both(cluster.nodes.client_addresses()).await;
+
+    let old_address = cluster.address(3);
+    cluster.nodes.relocate(3).await.unwrap();
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.nodes.terminate(4, TIMEOUT).await.unwrap();
+    let mut file = cluster.nodes.file().clone();
+    file.nodes[3].client = old_address;
+    let _moved = start(&file, 4, &cluster.path(""));
+    cluster.shell("cluster wait").await.succeeds();
+
+    for mut client in clients {
+        client.await_outcome("after", "done").await;
+    }
+}

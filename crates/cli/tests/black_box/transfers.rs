@@ -1,0 +1,88 @@
+//! The convention for transfers: the example that makes them, and the script that mends them.
+
+use crate::{
+    harness::{Cluster, Output, QUILLMARK, run},
+    python::python,
+};
+use quillmark_client::Op;
+use std::fs;
+use tokio::process::Command;
+
+async fn transfer(cluster: &Cluster, words: &[&str]) -> Output {
+    run(python("clients/python/examples/transfer.py").arg(cluster.address(1)).args(words)).await
+}
+
+async fn balance(cluster: &Cluster, account: &str) -> i64 {
+    cluster.client.add(account.to_owned(), "balance", 0, None).await.unwrap()
+}
+
+async fn set_balance(cluster: &Cluster, account: &str, value: &'static str) {
+    cluster.client.put(account.to_owned(), "balance", value).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_names_make_two_transfers_one_or_strand_any() {
+    let cluster = Cluster::start(3).await;
+    let (long_id, long_name) = ("t".repeat(245), "p".repeat(256));
+    let sound = [["eu/17", "acme"], ["17", "acme/eu"], [&long_id, "dave"], ["17", &long_name]];
+    for [id, payer] in sound {
+        set_balance(&cluster, payer, "100").await;
+        transfer(&cluster, &["send", id, payer, "bob", "30"]).await.succeeds();
+        assert_eq!(balance(&cluster, payer).await, 70);
+    }
+    assert_eq!(balance(&cluster, "bob").await, 120);
+
+    set_balance(&cluster, "erin", "much").await;
+    for (payee, why) in [("", "account name"), ("erin", "NOT_A_NUMBER"), ("bob", "two accounts")] {
+        transfer(&cluster, &["send", "1", "bob", payee, "10"]).await.fails_with(why);
+    }
+    assert_eq!(balance(&cluster, "bob").await, 120);
+
+    // A credit that becomes impossible after its debit stays owed, and holds up no other.
+    assert!(!transfer(&cluster, &["send", "1", "bob", "fay", "10", "--crash"]).await.is_success());
+    set_balance(&cluster, "fay", "much").await;
+    transfer(&cluster, &["send", "2", "bob", "gus", "20"]).await.succeeds();
+    transfer(&cluster, &["resume", "bob"]).await.fails_with("bob/1 is still owed");
+    set_balance(&cluster, "fay", "0").await;
+    transfer(&cluster, &["resume", "bob"]).await.succeeds();
+    for (account, expected) in [("bob", 90), ("fay", 10), ("gus", 20)] {
+        assert_eq!(balance(&cluster, account).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_lost() {
+    let cluster = Cluster::start(3).await;
+    let transfers = [["lost-credit", "-h"], ["--it's\né", "bob"], ["whole", "carol"]];
+    for [payer, payee] in transfers {
+        set_balance(&cluster, payer, "100").await;
+        transfer(&cluster, &["send", "1", payer, payee, "30"]).await.succeeds();
+    }
+    // As if their groups had been cut before the transfers.
+    for (account, opening) in [("-h", "0"), ("--it's\né", "100")] {
+        let keys = cluster.client.scan(account, "", "", 100).await.unwrap().entries;
+        cluster
+            .client
+            .execute(account, keys.into_iter().map(|it| Op::delete(it.key)))
+            .await
+            .unwrap();
+        set_balance(&cluster, account, opening).await;
+    }
+
+    let mend = async || {
+        fs::write(cluster.path("export"), cluster.shell("export").await.succeeds()).unwrap();
+        let export = fs::File::open(cluster.path("export")).unwrap();
+        run(python("examples/finish_transfers.py").stdin(export)).await
+    };
+    let script = format!("quillmark() {{ {QUILLMARK} \"$@\" ; }}\n{}", mend().await.succeeds());
+    let mut shell = Command::new("sh");
+    run(shell.args(["-ec", &script]).env("QUILLMARK_ADDRESS", cluster.address(1))).await.succeeds();
+    for [payer, payee] in transfers {
+        transfer(&cluster, &["send", "1", payer, payee, "30"]).await.succeeds();
+        assert_eq!((balance(&cluster, payer).await, balance(&cluster, payee).await), (70, 30));
+    }
+    assert_eq!(mend().await.succeeds(), "");
+
+    cluster.client.put("whole", "sent/9", r#"{"to": "bob", "amount": 1}"#).await.unwrap();
+    mend().await.fails_with("lone leg");
+}

@@ -1,0 +1,212 @@
+//! Learns whether a caller still waits, and how long its bytes lay unread.
+//!
+//! A gRPC timeout is relative, so a call that was held up looks like a fresh one. But a client
+//! cancels a call whose time has run out, and it answers a PING only behind all that it has sent
+//! before. So once a PING that left after the call came has been answered, any such cancellation
+//! has been read. The HTTP/2 server has no way to ask for a PING, so they are put in beneath it.
+
+use crate::connection::{
+    frames::{Frames, PING_BYTES, PREFACE},
+    round_trip::since_last_data,
+};
+use futures::task::AtomicWaker;
+use std::{
+    io::{self, IoSlice},
+    os::fd::RawFd,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    task::{Context, Poll, ready},
+    time::{Duration, Instant},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::watch,
+};
+
+const PING: &[u8; PING_BYTES] = b"\0\0\x08\x06\0\0\0\0\0rollcall";
+const ANSWER: &[u8; PING_BYTES] = b"\0\0\x08\x06\x01\0\0\0\0rollcall";
+/// Where a frame has its type, and a type that means nothing, so that its frame is ignored.
+const KIND: usize = 3;
+const UNKNOWN_KIND: u8 = 0xff;
+/// Bytes that are read this soon after others cannot have waited long.
+const BRIEF: Duration = Duration::from_millis(10);
+
+/// One connection's roll calls. Only one is under way at a time, and calls share it.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct RollCall(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    is_http2: AtomicBool,
+    /// The PINGs are numbered from 1.
+    wanted: AtomicU64,
+    sent: AtomicU64,
+    answered: watch::Sender<u64>,
+    connection: AtomicWaker,
+    lag_micros: AtomicU64,
+}
+
+impl RollCall {
+    /// Waits until all that the client had sent by now has been acted on.
+    pub(crate) async fn take(&self) {
+        if self.0.is_http2.load(SeqCst) {
+            let next = self.0.sent.load(SeqCst) + 1;
+            self.0.wanted.fetch_max(next, SeqCst);
+            self.0.connection.wake();
+            _ = self.0.answered.subscribe().wait_for(|&answered| answered >= next).await;
+        }
+    }
+
+    /// All that has been read had lain in the socket for at least so long.
+    pub(crate) fn lag_micros(&self) -> u64 {
+        self.0.lag_micros.load(SeqCst)
+    }
+
+    /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns.
+    pub(crate) fn attend<S>(&self, stream: S, socket: RawFd) -> Attended<S> {
+        Attended {
+            stream,
+            socket,
+            shared: self.0.clone(),
+            preface: Some(PREFACE),
+            incoming: Frames::default(),
+            outgoing: Frames::default(),
+            unsent: &[],
+            heard: 0,
+            last_fresh: None,
+        }
+    }
+}
+
+pub(crate) struct Attended<S> {
+    stream: S,
+    socket: RawFd,
+    shared: Arc<Shared>,
+    /// What is still to come of it, or `None` if the client speaks something else.
+    preface: Option<&'static [u8]>,
+    incoming: Frames,
+    outgoing: Frames,
+    /// The rest of a PING.
+    unsent: &'static [u8],
+    /// How many answers have been read.
+    heard: u64,
+    /// When bytes were last read that had only just come.
+    last_fresh: Option<Instant>,
+}
+
+impl<S> Attended<S> {
+    fn note_lag(&mut self) {
+        let now = Instant::now();
+        let is_brief = self.last_fresh.is_some_and(|last| now - last < BRIEF);
+        let lag = if is_brief { Duration::ZERO } else { since_last_data(self.socket) };
+        self.last_fresh = lag.is_zero().then_some(now);
+        self.shared.lag_micros.store(lag.as_micros() as u64, SeqCst);
+    }
+
+    fn look_for_answer(&mut self, bytes: &mut [u8]) {
+        let Some(preface) = self.preface else { return };
+        let (start, bytes) = bytes.split_at_mut(preface.len().min(bytes.len()));
+        self.preface = preface.strip_prefix(&*start);
+        if self.preface != Some(&[]) {
+            return;
+        }
+        self.shared.is_http2.store(true, SeqCst);
+        let mut answer_end = None;
+        self.incoming.pass(bytes, |frame, end| {
+            answer_end = if frame == ANSWER { Some(end) } else { answer_end };
+        });
+        if let Some(end) = answer_end {
+            self.heard = self.shared.sent.load(SeqCst);
+            // The server would only log a warning about an answer that it had not asked for.
+            if let Some(start) = end.checked_sub(PING_BYTES) {
+                bytes[start + KIND] = UNKNOWN_KIND;
+            }
+        }
+    }
+}
+
+impl<S: AsyncWrite + Unpin> Attended<S> {
+    fn poll_unsent(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, self.unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => self.unsent = &self.unsent[written..],
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Begins a PING, if one is wanted and may go now.
+    fn ping(&mut self) {
+        let sent = self.shared.sent.load(SeqCst);
+        let is_wanted = self.shared.wanted.load(SeqCst) > sent && self.heard == sent;
+        if is_wanted && self.unsent.is_empty() && self.outgoing.is_at_gap() {
+            self.shared.sent.store(sent + 1, SeqCst);
+            self.unsent = PING;
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        // The server comes back for more only when it has acted on what came before the answer.
+        if *self.shared.answered.borrow() != self.heard {
+            self.shared.answered.send_replace(self.heard);
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.note_lag();
+        self.look_for_answer(&mut buffer.filled_mut()[before..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Attended<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.ping();
+        ready!(self.poll_unsent(context))?;
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        let mut left = written;
+        for slice in slices {
+            let part = &slice[..left.min(slice.len())];
+            self.outgoing.pass(part, |_, _| {});
+            left -= part.len();
+        }
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    /// The server flushes each time that it is woken.
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.shared.connection.register(context.waker());
+        self.ping();
+        ready!(self.poll_unsent(context))?;
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,23 @@
+# 32. Forwarding made valid requests `INVALID`
+
+**Status:** fixed.
+
+## How it showed
+
+With a timeout of 120 s and the leader's clock 20 ms behind, 20 of 20 writes were refused by way of another node. So was a request of exactly 256 KiB.
+
+## Cause
+
+The first node wrote the deadline that it had derived into the request, and the leader checked it, and the larger size, as the caller's own.
+
+## Fix
+
+The request is forwarded as it came. The derived deadline goes in the header `quillmark-deadline`, which the leader caps at 60 s by its own clock. It applies only to a request that names no deadline, and so has no id. A client gains nothing by sending it.
+
+## Test
+
+`forwarding_keeps_a_request_valid_and_its_deadline_the_same`, `a_forwarded_deadline_that_lies_too_far_ahead_is_brought_forward`.
+
+## Cost
+
+A new header between nodes, as part of protocol 5.

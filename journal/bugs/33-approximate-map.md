@@ -1,0 +1,23 @@
+# 33. A plain `GetMap` showed groups on nodes that never had them
+
+**Status:** fixed.
+
+## How it showed
+
+On a map of 319,995 spans, 109,186 of 640,000 groups were shown so, and a `Move` from such a node was refused.
+
+## Cause
+
+To fit in 4 MiB, spans were joined to their neighbours. The only callers who got that map knew nothing of the flag that said so.
+
+## Fix
+
+A request without pages gets the exact map. Beyond 64 MiB it gets `RESOURCE_EXHAUSTED`, with a message that names the pages.
+
+## Test
+
+`a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them`, which [replaces](../checks/changed-tests.md#the-map-without-pages) the test of the old behaviour.
+
+## Cost
+
+From about 250,000 spans on, a caller with gRPC's default limit gets that library's own `RESOURCE_EXHAUSTED`, since a node cannot know the limit. It must raise it, ask for pages, or use `Execute`.

@@ -1,0 +1,23 @@
+# 55. The Python client stopped serving healthy groups while a node was paused
+
+**Status:** fixed.
+
+## How it showed
+
+After a burst of 20,000 calls, every call for that node's groups was `Busy`, for as long as it was paused. With a timeout of 1 s, 25 of 25 calls never reached the new leader.
+
+## Cause
+
+Only an attempt that timed out could close a silent link, and a full link made none. No node was ever marked as silent, and each refresh of the map forgot where leaders had been found.
+
+## Fix
+
+Each link watches itself, as the Rust client's do. After 250 ms with requests waiting and no reply it gets no more, and probes its node. If that fails for a second it is closed, and what it had sent stays in doubt. Hints outlive a refresh.
+
+## Test
+
+`a_burst_of_calls_to_a_paused_node_does_not_jam_it`, `with_a_short_timeout_it_goes_round_a_paused_node`.
+
+## Cost
+
+None. Calls that were sent before the silence was noticed still wait up to a second.

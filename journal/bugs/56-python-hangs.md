@@ -1,0 +1,23 @@
+# 56. The blocking Python client hung after `close` or a fork
+
+**Status:** fixed.
+
+## How it showed
+
+A write in flight at `close`, any later call, a second `close` and any call in a forked child never returned. `Aborted` could not be unpickled.
+
+## Cause
+
+They waited without limit on an event loop that had stopped, or whose thread the child did not have.
+
+## Fix
+
+`close` ends the open calls and waits for them. A write that was sent raises `OutcomeUnknown`, and any other call the new `Closed`, as do calls in a forked child. `AsyncClient` opens no link after its `close`. `Aborted` can be pickled.
+
+## Test
+
+`no_call_hangs_after_it_is_closed_or_forked`.
+
+## Cost
+
+None.

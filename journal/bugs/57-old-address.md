@@ -1,0 +1,23 @@
+# 57. Both clients kept a node's old address if another node had taken it
+
+**Status:** fixed.
+
+## How it showed
+
+Node 3 moved, and node 4 took its address. A quarter of the groups never served the running clients again.
+
+## Cause
+
+A link was kept by its node's id for as long as it stayed open, and node 4 kept it open.
+
+## Fix
+
+A link is closed when the map gives its node another address, and what it had sent stays in doubt. The Rust client opens the next only when the old one has reported its end, so that the two cannot be confused.
+
+## Test
+
+`a_client_follows_a_node_whose_old_address_another_has_taken`, with both clients.
+
+## Cost
+
+None.
