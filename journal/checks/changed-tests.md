@@ -415,3 +415,9 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_have_moved` became `a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them`. | Yes. It demanded [bug 33](../bugs/33-approximate-map.md): a map that shows groups on nodes which never had them. | Yes. On the same 524,288 spans it demands the exact map with and without pages, and beyond 64 MiB an error that names them. |
+
+## Backups
+
+| Test | Why it changed | Why it is as strict |
+|---|---|---|
+| `nodes_back_up_straight_to_s3_and_log_no_secret` | It demanded that two backups leave exactly two lines with their location in the audit log. Since bug 74 the order to write there is audited too. | It demands exactly the same two lines, and exactly two more. Its check for secrets is unchanged, and now covers those. |

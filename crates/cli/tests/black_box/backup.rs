@@ -307,8 +307,11 @@ async fn nodes_back_up_straight_to_s3_and_log_no_secret() {
     output.succeeds();
     assert!(shell(&cluster, "backup").await.succeeds().contains("60 groups were unchanged"));
     let audit = || fs::read_to_string(cluster.nodes.data_directory(1).join("audit.jsonl")).unwrap();
-    until("the backup is audited", async || audit().matches("s3://ledger/nightly").count() == 2)
-        .await;
+    let lines = |command: &str| {
+        let is_it = |line: &&str| line.contains(command) && line.contains("s3://ledger/nightly");
+        audit().lines().filter(is_it).count()
+    };
+    until("the backup is audited", async || lines("BeginBackup") == 2 && lines("") == 4).await;
     let log = fs::read_to_string(cluster.path("node-1.log")).unwrap();
     assert!(!(log + &audit()).contains("hush-hush"));
     let expected = export(&cluster).await;

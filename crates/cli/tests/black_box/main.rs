@@ -5,6 +5,7 @@ mod absence;
 mod addresses;
 mod backup;
 mod backup_faults;
+mod backup_security;
 mod changes;
 mod commands;
 mod custody;

@@ -15,6 +15,7 @@
 
 mod block;
 mod bookmark;
+mod bucket;
 mod claim;
 mod contents;
 mod copies;

@@ -1,41 +1,30 @@
 //! The directory or bucket that holds a series of backups, and the files in it.
 
-use crate::{FORMAT, local};
+use crate::{
+    FORMAT,
+    bucket::{self, Intake, SHARED_SETTINGS, Settings},
+    local,
+};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path,
 };
 use prost::Message;
 use quillmark_proto::{BackupDestination, Extent};
-use std::{collections::BTreeMap, env, fs, sync::Arc, time::Duration};
+use std::{env, fs, sync::Arc};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8] = b"QMBK";
-/// What the caller's environment lends to the nodes. None may make a node read a file of its own.
-const SHARED_SETTINGS: [&str; 11] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_SECRET_ACCESS_KEY",
-    "AWS_SESSION_TOKEN",
-    "AWS_REGION",
-    "AWS_DEFAULT_REGION",
-    "AWS_ENDPOINT",
-    "AWS_ENDPOINT_URL",
-    "AWS_ENDPOINT_URL_S3",
-    "AWS_VIRTUAL_HOSTED_STYLE_REQUEST",
-    "AWS_SERVER_SIDE_ENCRYPTION",
-    "AWS_SSE_KMS_KEY_ID",
-];
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A directory, or a prefix in an S3 bucket. Clones share connections.
 #[derive(Clone)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
     location: String,
-    settings: BTreeMap<String, String>,
+    settings: Settings,
+    intake: Intake,
 }
 
 impl Repository {
@@ -59,20 +48,23 @@ impl Repository {
         };
         let names = SHARED_SETTINGS.into_iter().filter(|_| directory(&location).is_none());
         let settings = names.filter_map(|name| Some((name.into(), env::var(name).ok()?))).collect();
-        Repository::at(&BackupDestination { location, settings, backup: String::new() })
+        Repository::at(
+            &BackupDestination { location, settings, backup: String::new() },
+            Intake::COMMAND,
+        )
     }
 
-    pub(crate) fn at(destination: &BackupDestination) -> Result<Repository> {
+    pub(crate) fn at(destination: &BackupDestination, intake: Intake) -> Result<Repository> {
         let BackupDestination { location, settings, .. } = destination.clone();
         let store: Arc<dyn ObjectStore> =
             match (directory(&location), location.strip_prefix("s3://")) {
                 (Some(path), _) => {
                     Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
                 }
-                (_, Some(address)) => Arc::new(bucket(address, &settings)?),
+                (_, Some(address)) => Arc::new(bucket::open(address, &settings, intake)?),
                 _ => bail!("{location} is neither a directory nor s3://BUCKET/PREFIX"),
             };
-        Ok(Repository { store, location, settings })
+        Ok(Repository { store, location, settings, intake })
     }
 
     pub(crate) fn destination(&self, backup: &str) -> BackupDestination {
@@ -151,10 +143,16 @@ impl Repository {
 
     /// Reads a message and its checksum, or `None` if there is no such file.
     pub(crate) async fn read<M: Message + Default>(&self, name: &str) -> Result<Option<(M, u64)>> {
-        let bytes = match async { self.store.get(&name.into()).await?.bytes().await }.await {
+        let unreadable = || format!("cannot read {}", self.path_of(name));
+        let file = match self.store.get(&name.into()).await {
             Err(Error::NotFound { .. }) => return Ok(None),
-            read => read.with_context(|| format!("cannot read {}", self.path_of(name)))?,
+            found => found.with_context(unreadable)?,
         };
+        ensure!(
+            file.meta.size <= self.intake.max_bytes as u64,
+            self.damage(name, "it is too large")
+        );
+        let bytes = file.bytes().await.with_context(unreadable)?;
         let sealed = bytes.split_last_chunk().map(|(body, sum)| (body, u64::from_le_bytes(*sum)));
         let intact = sealed.filter(|&(body, checksum)| xxh3_64(body) == checksum);
         let (body, checksum) =
@@ -206,20 +204,6 @@ impl Repository {
 
 fn directory(location: &str) -> Option<&str> {
     location.strip_prefix("file://").or((!location.contains("://")).then_some(location))
-}
-
-fn bucket(address: &str, settings: &BTreeMap<String, String>) -> Result<impl ObjectStore + use<>> {
-    // It fails only if it has been done already.
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
-    let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-    // Plain HTTP is used only if the endpoint says so.
-    let mut builder = AmazonS3Builder::from_env().with_allow_http(true).with_retry(retry);
-    for (name, value) in settings.iter().filter(|(name, _)| SHARED_SETTINGS.contains(&&name[..])) {
-        builder = builder.with_config(name.to_ascii_lowercase().parse()?, value);
-    }
-    Ok(PrefixStore::new(builder.with_bucket_name(name).build()?, prefix))
 }
 
 /// An id counts up. Its random half keeps two backups that begin together apart.

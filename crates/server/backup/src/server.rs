@@ -2,6 +2,7 @@
 
 use crate::{
     Pieces, Reader, Repository,
+    bucket::Intake,
     copies::{Call, send_group},
     list_accounts,
     pack::pack,
@@ -17,7 +18,7 @@ use quillmark_proto::{
 use std::{io, sync::Arc, time::Duration};
 use tokio::{
     runtime::Handle,
-    sync::{OnceCell, Semaphore, mpsc},
+    sync::{Mutex, Semaphore, mpsc},
     task::{block_in_place, spawn_blocking},
     time::timeout,
 };
@@ -67,6 +68,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// The node's client address, and its credentials.
     fn own_port(&self) -> (Option<String>, Option<ClientTlsConfig>);
+
+    /// How often those credentials have been reloaded.
+    fn reloads(&self) -> u64 {
+        0
+    }
 }
 
 /// Answers the calls, on a runtime whose threads may block.
@@ -78,8 +84,22 @@ pub struct Server {
     reads: Arc<Semaphore>,
     packers: Arc<Semaphore>,
     listings: Arc<Semaphore>,
-    /// The node as a client of its own cluster, made at the first listing.
-    reader: Arc<OnceCell<Reader>>,
+    reader: Arc<OwnReader>,
+}
+
+/// The node as a client of its own cluster, and the count of reloads at which that was made.
+#[derive(Default)]
+struct OwnReader(Mutex<Option<(u64, Arc<Reader>)>>);
+
+impl OwnReader {
+    /// Connects at the first listing, and again whenever the credentials may have changed.
+    async fn get(&self, source: &impl Source) -> anyhow::Result<Arc<Reader>> {
+        let (mut latest, reloads) = (self.0.lock().await, source.reloads());
+        if let Some((_, reader)) = latest.as_ref().filter(|it| it.0 == reloads) {
+            return Ok(reader.clone());
+        }
+        Ok(latest.insert((reloads, Arc::new(connect(source).await?))).1.clone())
+    }
 }
 
 impl Server {
@@ -138,8 +158,8 @@ impl Server {
         let reader = self.reader.clone();
         let listed = self.runtime.spawn(async move {
             let _held_even_if_the_caller_leaves = room;
-            let reader = reader.get_or_try_init(|| connect(&*source)).await?;
-            list_accounts(reader, first_hash, limit as usize).await
+            let reader = reader.get(&*source).await?;
+            list_accounts(&reader, first_hash, limit as usize).await
         });
         let listed = listed.await.map_err(|_| Status::unavailable("the node is stopping"))?;
         let (accounts, next) = listed.map_err(|error| Status::unavailable(format!("{error:#}")))?;
@@ -168,7 +188,7 @@ async fn store_at(
 ) -> Result<Pieces, Status> {
     let (room, backup) = (packers.acquire_owned().await, destination.backup.clone());
     let open = async move {
-        let repository = block_in_place(|| Repository::at(&destination))?;
+        let repository = block_in_place(|| Repository::at(&destination, Intake::NODE))?;
         let plan = repository.read::<BackupPlan>(&plan_name(&destination.backup)).await?;
         plan.map(|_| repository).context("it does not see the same directory")
     };

@@ -1,8 +1,9 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Removals, connection::caller::Caller, monitoring::latency_history::LatencyHistory,
-    monitoring::process, monitoring::surveyor::Surveyor, shared::Shared,
+    Backend, Removals, archive::Destinations, connection::caller::Caller,
+    monitoring::latency_history::LatencyHistory, monitoring::process,
+    monitoring::surveyor::Surveyor, shared::Shared,
 };
 use futures::StreamExt;
 use prost::Message;
@@ -39,6 +40,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) history: LatencyHistory,
+    pub(crate) destinations: Destinations,
     started: Instant,
     describers: Arc<Semaphore>,
     open_commands: Arc<Semaphore>,
@@ -57,6 +59,7 @@ impl<B: Backend> AdminService<B> {
             shared,
             surveyor,
             history: LatencyHistory::default(),
+            destinations: Destinations::default(),
             started: Instant::now(),
             describers,
             open_commands,

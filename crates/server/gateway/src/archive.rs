@@ -1,11 +1,53 @@
 //! The `Accounts` and `Archive` services. Any caller may read, as any may read an account.
 
 use crate::{Backend, Pieces, admin::AdminService, connection::caller::Caller};
+use parking_lot::Mutex;
 use quillmark_proto::{
-    BeginBackupReply, BeginBackupRequest, InitRequest, ListAccountsReply, ListAccountsRequest,
-    ReadGroupsRequest, accounts_server::Accounts, archive_server::Archive,
+    BackupDestination, BeginBackupReply, BeginBackupRequest, InitRequest, ListAccountsReply,
+    ListAccountsRequest, ReadGroupsRequest, accounts_server::Accounts, archive_server::Archive,
 };
+use std::{collections::HashSet, hash::BuildHasher};
 use tonic::{Request, Response, Status};
+
+const MAX_DESTINATIONS: usize = 1024;
+
+/// The destinations that the audit log has, by a hash of each with its caller. A backup names its
+/// own in hundreds of calls.
+#[derive(Default)]
+pub(crate) struct Destinations(Mutex<HashSet<u64>>);
+
+impl Destinations {
+    /// Whether `caller` may have the node write there. The audit log never sees the keys.
+    fn allow(&self, caller: &Caller, destination: &BackupDestination) -> bool {
+        let BackupDestination { location, settings, backup } = destination;
+        let names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+        let endpoint = names.iter().find_map(|name| settings.get(*name)).map(|it| without_user(it));
+        let holder = caller.holder.as_ref().map(ToString::to_string);
+        let mut known = self.0.lock();
+        let hash =
+            known.hasher().hash_one((holder, caller.address.ip(), location, &endpoint, backup));
+        if caller.is_admin() {
+            if known.len() >= MAX_DESTINATIONS {
+                known.clear();
+            }
+            if !known.insert(hash) {
+                return true;
+            }
+        }
+        drop(known);
+        let endpoint = endpoint.unwrap_or_default();
+        caller.may_give(format_args!(
+            "ReadGroups {{ location: {location:?}, endpoint: {endpoint:?}, backup: {backup:?} }}"
+        ))
+    }
+}
+
+/// A URL may have a password before its host.
+fn without_user(url: &str) -> String {
+    let start = url.find("://").map_or(0, |scheme| scheme + 3);
+    let authority = url[start..].split(['/', '\\', '?', '#']).next().unwrap_or_default();
+    [&url[..start], &url[start + authority.rfind('@').map_or(0, |at| at + 1)..]].concat()
+}
 
 #[tonic::async_trait]
 impl<B: Backend> Accounts for AdminService<B> {
@@ -36,8 +78,9 @@ impl<B: Backend> Archive for AdminService<B> {
         &self,
         call: Request<ReadGroupsRequest>,
     ) -> Result<Response<Pieces>, Status> {
-        // The audit log has the backup's beginning. It must never see the secrets in this request.
-        if call.get_ref().destination.is_some() && !Caller::of(&call).is_admin() {
+        if let Some(destination) = &call.get_ref().destination
+            && !self.destinations.allow(Caller::of(&call), destination)
+        {
             return Err(Status::permission_denied("this needs the admin role"));
         }
         self.backend.read_groups(call.into_inner()).map(Response::new)

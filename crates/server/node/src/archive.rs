@@ -43,4 +43,8 @@ impl Source for Node {
         let tls = self.identity.as_ref().map(Identity::tonic_client_config);
         (self.client_address(self.settings.id), tls)
     }
+
+    fn reloads(&self) -> u64 {
+        self.identity.as_ref().map_or(0, Identity::generation)
+    }
 }

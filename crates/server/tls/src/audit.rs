@@ -12,8 +12,9 @@ use std::{
 /// Tells audit events from all others.
 pub const TARGET: &str = "audit";
 
-/// A command may name 100,000 groups.
-const MAX_COMMAND_CHARS: usize = 400;
+/// For each list or string in a command, which may name 100,000 groups.
+const MAX_FIELD_CHARS: usize = 200;
+const MAX_COMMAND_BYTES: usize = 1_000;
 /// Anyone who can reach a port can be refused, and must not be able to fill the disk that way.
 const MAX_REFUSALS: u64 = 100;
 const PERIOD_FOR_CERTIFICATES: Duration = Duration::from_secs(60);
@@ -32,9 +33,9 @@ pub fn command(who: impl Display, from: SocketAddr, command: impl fmt::Debug, al
         let Some(left_out) = quota.take(PERIOD_FOR_COMMANDS) else { return };
         unrecorded = Some(left_out);
     }
-    let mut text = Excerpt(String::new());
+    let mut text = Excerpt::default();
     let rest = if write!(text, "{command:?}").is_err() { "..." } else { "" };
-    let command = format_args!("{}{rest}", text.0);
+    let command = format_args!("{}{rest}", text.kept);
     tracing::info!(target: TARGET, %who, %from, %command, allowed, unrecorded, "command");
 }
 
@@ -78,12 +79,50 @@ impl Quota {
     }
 }
 
-/// Stops the formatting once it has enough.
-struct Excerpt(String);
+/// Shortens lists and strings, so that the fields after them are kept too.
+#[derive(Default)]
+struct Excerpt {
+    kept: String,
+    open_lists: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+    /// In the outermost list or string that is open.
+    field_chars: usize,
+}
 
 impl Write for Excerpt {
     fn write_str(&mut self, text: &str) -> fmt::Result {
-        self.0.push_str(&text[..text.floor_char_boundary(MAX_COMMAND_CHARS - self.0.len())]);
-        if self.0.len() + 4 > MAX_COMMAND_CHARS { Err(fmt::Error) } else { Ok(()) }
+        text.chars().try_for_each(|next| self.write_char(next))
+    }
+
+    fn write_char(&mut self, next: char) -> fmt::Result {
+        match next {
+            _ if self.is_escaped => self.is_escaped = false,
+            '\\' => self.is_escaped = true,
+            '"' => self.is_in_string = !self.is_in_string,
+            '[' if !self.is_in_string => self.open_lists += 1,
+            ']' if !self.is_in_string => self.open_lists = self.open_lists.saturating_sub(1),
+            _ => {}
+        }
+        let is_in_field = self.is_in_string || self.open_lists > 0;
+        self.field_chars = if is_in_field { self.field_chars + 1 } else { 0 };
+        match self.field_chars.checked_sub(MAX_FIELD_CHARS) {
+            None => self.kept.push(next),
+            Some(0) => self.kept.push_str("..."),
+            Some(_) => {}
+        }
+        if self.kept.len() < MAX_COMMAND_BYTES { Ok(()) } else { Err(fmt::Error) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fields_after_a_long_list_or_string_are_kept() {
+        let mut text = Excerpt::default();
+        write!(text, "{:?}", (vec![7; 100_000], "\"[".repeat(500), 3)).unwrap();
+        assert!(text.kept.len() < 500 && text.kept.ends_with("...\", 3)"), "{}", text.kept);
     }
 }

@@ -1,0 +1,23 @@
+# 58. `Accounts.List` failed after certificates were renewed
+
+**Status:** fixed.
+
+## How it showed
+
+The nodes' certificates were renewed and reloaded, and the old ones revoked. In a healthy cluster, every listing then failed.
+
+## Cause
+
+A node lists as a client of its own cluster. It kept the client of its first listing for ever, with that certificate.
+
+## Fix
+
+The first listing after each reload makes the client anew.
+
+## Test
+
+`accounts_are_listed_after_the_certificate_of_the_first_listing_has_ended`, which fails at 7c70588.
+
+## Cost
+
+That listing waits for a new connection.
