@@ -22,27 +22,25 @@ Only the last was built.
 
 ## How it works
 
-`coordinator/src/joining/boots.rs` and `coordinator/heartbeats.rs` are the whole of it.
+`coordinator/src/joining/boots.rs`, `coordinator/heartbeats.rs` and `liveness/src/gate.rs` are the whole of it.
 
 1. A boot is later than the wall clock, and than any boot of this node that its disk knows of.
 2. A node stores a neighbour's boot before it admits or answers it. That adds one sync to the handshake.
 3. A restarted replica is silent until every other member has answered. By then each has shut out every earlier boot, across its own restarts too.
    To the group, the original has crashed and its disk has gone back in time, which the recovery rule already covers.
-4. Heartbeats name the boots that their sender sees. So a member that was fenced, or that joins the group later, learns of the clone from its other neighbours.
+4. Every note brings its sender's *roll* of boots, and every frame names that roll by a *stamp*. Neither a map nor a frame takes effect until the roll is stored.
+   So a member that was fenced, or is made a voter later, learns of the clone from whatever lets it count. At first only heartbeats told of boots, which [lost writes](bugs/03-clone-forms-a-majority.md).
 5. A process that hears of a later boot of its own node stores that, and exits with code 1. Its next start then comes later than both.
 
 The clock decides which process stays, and never whether both do. If a supervisor restarts the loser, the two oust each other in turn. Each turn is a rollback of the same disk.
 
-## What is not closed by construction
+## What is left
 
-- Point 4 takes a heartbeat. A member that never answered the clone, and that hears of it from nobody, could still deal with the original.
-- A frame names its sender's boot and not its receiver's. If the clone's traffic reaches the original, the heartbeats among it stop that process, within 100 ms.
-  To do harm first, it would have to campaign in the same term as the clone, and be sent the clone's vote and acknowledgements.
-- Each process enforces removals for itself. The one may still send as a replica whose removal the other has confirmed, though no member listens.
+Each process enforces removals for itself. The one may still send as a replica whose removal the other has confirmed, though no member listens, and so it can serve no request.
 
 ## Evidence
 
 The simulator's fault `Clone` starts a second process on the disk as it is, or on a backup. The two take turns at one address for a millisecond to seconds, so each
 gets traffic that was meant for the other, and the loser is restarted. [The release's checks](checks/release-checks.md) have the runs. The planted bug `forget-boots`
 leaves out the storing, and a staged test catches it. `a_clone_of_a_running_node_takes_its_place_and_the_original_exits` uses real processes.
-The exhaustive model has one process for each disk, and says nothing of this.
+[The exhaustive model](checks/recovery-model.md#two-processes-for-one-disk) has a second process too.

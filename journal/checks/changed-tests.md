@@ -421,3 +421,10 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Test | Why it changed | Why it is as strict |
 |---|---|---|
 | `nodes_back_up_straight_to_s3_and_log_no_secret` | It demanded that two backups leave exactly two lines with their location in the audit log. Since bug 74 the order to write there is audited too. | It demands exactly the same two lines, and exactly two more. Its check for secrets is unchanged, and now covers those. |
+
+## Clones
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The samples of protocol 5 end each frame with a stamp, and each note with a roll. The tests' stand-ins for a node send and decode those. | No longer true, since [bug 3](../bugs/03-clone-forms-a-majority.md). | Yes. No assertion changed. |
+| The simulator judges health while a superseded twin runs, leaving out only that twin's own report. No twin may serve a request that came after its replica's removal. Each process must itself have synced what it acknowledges. | They had been excused. | Stricter. |

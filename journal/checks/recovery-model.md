@@ -78,6 +78,19 @@ Three clauses proved needless for safety: that a leaver hands over before its re
 *writes* a mark, and that a leader forgets acknowledgements when it answers. The first two stay for other reasons. The third is replaced by
 a check in each heartbeat (`BlindHeartbeat`).
 
+## Two processes for one disk
+
+`checks/twins.rs` adds these searches to those above. A second process starts on any earlier state of a disk, and the first runs on. Either may restart, and is then the latest.
+A boot becomes known only through an answer, a Raft message, the map, or a heartbeat that a mark waits for. Each control cuts one of those ways.
+
+| Control | The sequence |
+|---|---|
+| `MapsTellNoBoots` | C is fenced. A's clone uses its mark, and commits with B. The fence is lifted, and C elects the original. That is [bug 3](../bugs/03-clone-forms-a-majority.md). |
+| `MessagesTellNoBoots` | The clone needs no answer from a newcomer. The group makes that a voter, and it forms a majority with the original. The same happens if the newcomer is the one that is cloned, and lacks one answer. |
+| `HeartbeatsTellNoBoots` | The clone deals with C, which is then fenced. The original marks that fence, restarts as the latest, and does without C's answer. |
+
+It leaves out frames that reach the one process and were meant for the other, which the simulator has. The searches with a move have one term and one more election. Two terms were too many to search.
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search

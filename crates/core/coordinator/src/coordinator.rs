@@ -83,8 +83,8 @@ impl Coordinator {
         let mut outbox = Actions::new(node);
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
-        let mut boots = Boots::recover(&recovered)?;
-        boots.learn(node, boot);
+        let boots = Boots::recover(&recovered, (node, boot))?;
+        outbox.roll = boots.first_roll(boot);
         identity::store(disk, &boots, &mut outbox);
         let unbootstrapped = || Unbootstrapped::new(&settings, location.clone(), disk.id);
         Ok(Coordinator {
@@ -144,8 +144,9 @@ impl Coordinator {
             return self.now + HEARTBEAT_INTERVAL;
         }
         let metadata_client = self.map_store.durable().and(self.metadata_client.next_wake());
-        let wakes =
-            [self.publisher.next_wake(), metadata_client, self.placement_driver.next_wake()];
+        let placement_driver =
+            self.placement_driver.next_wake().filter(|_| !self.boots.is_storing());
+        let wakes = [self.publisher.next_wake(), metadata_client, placement_driver];
         wakes.into_iter().flatten().fold(self.monitor.next_wake(), Moment::min)
     }
 
@@ -242,9 +243,7 @@ impl Coordinator {
                 self.phase = Phase::Running;
                 self.follow_map();
             }
-            Some(Storing::Boots) => {
-                self.boots.finish_store().into_iter().for_each(|(from, it)| self.hear(from, it));
-            }
+            Some(Storing::Boots) => self.boots_stored(),
             Some(Storing::Map) => {
                 let is_newer = self.map_store.finish_store();
                 is_newer.then(|| self.follow_map());

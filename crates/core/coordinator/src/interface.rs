@@ -5,7 +5,7 @@ use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
 use quillmark_model::{
-    BootId, ClusterId, DiskId, GroupId, LogSummary, MapVersion, NodeId, Urgency,
+    BootId, ClusterId, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId, Stamp, Urgency,
 };
 use quillmark_placement::{Command, Location};
 use quillmark_proto::{Reply, Request};
@@ -81,9 +81,12 @@ pub enum Action {
     Addresses(BTreeMap<NodeId, String>),
     /// Set or delete these values atomically, and sync even if there is nothing to write. Unless it
     /// is quiet, the write must not become durable before any that the log has already been given.
+    /// Stores keep their order among themselves.
     Store { token: u64, values: Vec<(String, Option<Bytes>)>, urgency: Urgency },
     /// From now on replicas see this.
     Publish(Arc<View>),
+    /// The gate had held these messages. Receive them again.
+    Receive { from: NodeId, stamp: Stamp, messages: Vec<Envelope> },
     /// These groups should look at the view again.
     Review(Vec<GroupId>),
     /// `version` has removed the local replicas of these groups. Each must answer.

@@ -2,13 +2,14 @@
 
 use crate::{
     Action, Counts, codec,
+    joining::boots::Roll,
     message::{Body, Header},
 };
 use bytes::Bytes;
 use quillmark_model::{NodeId, Urgency};
 use std::collections::{BTreeMap, VecDeque};
 
-/// What a store is for. At most one of each kind is in flight.
+/// What a store is for. At most one of each kind is in flight, but for `Boots`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum Storing {
     Identity,
@@ -26,6 +27,7 @@ pub(crate) enum Storing {
 pub(crate) struct Actions {
     node: NodeId,
     pub(crate) header: Header,
+    pub(crate) roll: Roll,
     pub(crate) counts: Counts,
     pub(crate) actions: VecDeque<Action>,
     /// Notes from this node to itself.
@@ -49,7 +51,7 @@ impl Actions {
             self.loopback.push_back(body);
             return 0;
         }
-        let bytes = codec::encode(&(&self.header, body));
+        let bytes = codec::encode(&(&self.header, body, &self.roll));
         let length = bytes.len();
         self.counts.notes_sent += 1;
         self.push(Action::Send { to, bytes });

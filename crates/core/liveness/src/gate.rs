@@ -1,27 +1,117 @@
 //! The check that every frame from a peer must pass.
 
-use parking_lot::RwLock;
-use quillmark_model::{BootId, NodeId};
-use std::collections::BTreeMap;
+use parking_lot::{Mutex, RwLock};
+use quillmark_model::{BootId, Envelope, NodeId, Stamp};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+/// How much of one peer's messages may wait for a sync. Any more are lost.
+const HELD_BYTES: usize = 1 << 20;
 
 /// Admits frames only from each neighbour's latest boot. What an earlier one still has in flight
 /// may rest on syncs that its disk has since forgotten.
+///
+/// Nor does it admit a frame before this node has stored every boot that the sender knew of.
 #[derive(Debug, Default)]
 pub struct Gate {
-    admitted: RwLock<BTreeMap<NodeId, BootId>>,
+    entries: RwLock<BTreeMap<NodeId, Entry>>,
+    edition: AtomicU64,
+}
+
+#[derive(Debug, Default)]
+struct Entry {
+    admitted: Option<BootId>,
+    /// This node has stored all that the peer knew at this stamp.
+    level: Option<Stamp>,
+    held: Mutex<Held>,
+}
+
+#[derive(Debug, Default)]
+struct Held {
+    frames: Vec<(Stamp, Vec<Envelope>)>,
+    bytes: usize,
+}
+
+impl Entry {
+    fn admits(&self, stamp: Stamp) -> bool {
+        self.admitted == Some(stamp.boot)
+            && self.level.is_some_and(|it| it.boot == stamp.boot && it.edition >= stamp.edition)
+    }
 }
 
 impl Gate {
-    /// Whether a frame or snapshot from this boot of `node` may be acted on.
+    /// Whether this is the boot of `node` that may be heard.
     pub fn admits(&self, node: NodeId, boot: BootId) -> bool {
-        self.admitted.read().get(&node) == Some(&boot)
+        self.entries.read().get(&node).is_some_and(|entry| entry.admitted == Some(boot))
+    }
+
+    /// Whether a frame or snapshot of `node` with this stamp may be acted on.
+    pub fn admits_stamp(&self, node: NodeId, stamp: Stamp) -> bool {
+        self.entries.read().get(&node).is_some_and(|entry| entry.admits(stamp))
+    }
+
+    /// Gives back `messages` if they may be acted on. If they are only early, they come back from
+    /// [`level`](Self::level).
+    pub fn screen(
+        &self,
+        node: NodeId,
+        stamp: Stamp,
+        messages: Vec<Envelope>,
+    ) -> Option<Vec<Envelope>> {
+        let entries = self.entries.read();
+        let entry = entries.get(&node).filter(|entry| entry.admitted == Some(stamp.boot))?;
+        if entry.admits(stamp) {
+            return Some(messages);
+        }
+        let mut held = entry.held.lock();
+        if held.bytes < HELD_BYTES {
+            held.bytes += cost(&messages);
+            held.frames.push((stamp, messages));
+        }
+        None
+    }
+
+    /// Takes note that this node has stored all that `node` knew at `stamp`. Returns the frames that
+    /// were waiting for that.
+    pub fn level(&self, node: NodeId, stamp: Stamp) -> Vec<(Stamp, Vec<Envelope>)> {
+        if self.entries.read().get(&node).is_some_and(|entry| entry.level >= Some(stamp)) {
+            return Vec::new();
+        }
+        let mut entries = self.entries.write();
+        let entry = entries.entry(node).or_default();
+        entry.level = entry.level.max(Some(stamp));
+        let held = entry.held.get_mut();
+        let ripe: Vec<_> = held.frames.extract_if(.., |(it, _)| *it <= stamp).collect();
+        held.bytes -= ripe.iter().map(|(_, messages)| cost(messages)).sum::<usize>();
+        ripe
+    }
+
+    /// The edition for this node's own stamps.
+    pub fn edition(&self) -> u64 {
+        self.edition.load(SeqCst)
+    }
+
+    /// Sets that edition, which must be done before anything acts on what is new in it.
+    pub fn set_edition(&self, edition: u64) {
+        self.edition.store(edition, SeqCst);
     }
 
     pub(crate) fn open(&self, node: NodeId, boot: BootId) {
-        self.admitted.write().insert(node, boot);
+        self.entries.write().entry(node).or_default().admitted = Some(boot);
     }
 
     pub(crate) fn close(&self, node: NodeId) {
-        self.admitted.write().remove(&node);
+        let close = |entry: &mut Entry| {
+            entry.admitted = None;
+            std::mem::take(entry.held.get_mut())
+        };
+        // They are freed outside the lock.
+        let _held = self.entries.write().get_mut(&node).map(close);
     }
+}
+
+fn cost(messages: &[Envelope]) -> usize {
+    messages.iter().map(Envelope::cost).sum()
 }

@@ -24,11 +24,6 @@ impl Heartbeat {
     pub fn boot(&self) -> BootId {
         self.boot
     }
-
-    /// The boots that the sender deals with, of the `receiver` and of other nodes.
-    pub fn boots_seen(&self, receiver: NodeId) -> impl Iterator<Item = (NodeId, BootId)> {
-        self.report.sees.iter().copied().chain(self.echo.map(|echo| (receiver, echo.boot)))
-    }
 }
 
 /// What a node tells all its neighbours alike. A change is sent at once.

@@ -165,6 +165,11 @@ impl Monitor {
         }
     }
 
+    /// Has the next heartbeats go to every neighbour, though they are not due.
+    pub fn beat_now(&mut self) {
+        self.reported = None;
+    }
+
     /// Suspects `node` at once, because its connection closed or was refused.
     pub fn link_reset(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {

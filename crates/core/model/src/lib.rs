@@ -11,6 +11,7 @@ mod membership;
 mod message;
 mod position;
 mod protocol;
+mod stamp;
 mod time;
 mod world;
 
@@ -26,5 +27,6 @@ pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, Envelope, Urgency};
 pub use position::Position;
 pub use protocol::{MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion};
+pub use stamp::Stamp;
 pub use time::Moment;
 pub use world::{Bootstrap, Presence, Willingness, World};

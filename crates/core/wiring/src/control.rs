@@ -1,6 +1,6 @@
 //! Carries out what the coordinator decides.
 
-use crate::{AfterSync, Io, Job, Mail, Waiter, Write, submit};
+use crate::{AfterSync, Io, Job, Mail, Waiter, Write, receive, submit};
 use bytes::Bytes;
 use quillmark_coordinator::{Action, CommandError, Committed, StopReason, View, Word};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
@@ -45,6 +45,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
             io.write([Job { write, urgency, then }]);
         }
         Action::Publish(view) => control.publish(view),
+        Action::Receive { from, stamp, messages } => _ = receive(io, from, stamp, messages),
         Action::Review(groups) => {
             io.post(groups.into_iter().map(|group| Mail::signal(group, Input::Review)));
         }

@@ -1,8 +1,8 @@
 //! What the wiring needs from the process that runs it.
 
 use crate::{Job, Waiter};
-use quillmark_coordinator::{Event, View};
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
+use quillmark_coordinator::{Event, Gate, View};
+use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Stamp, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use std::ops::Deref;
@@ -62,8 +62,13 @@ pub trait Io {
     /// This boot.
     fn boot(&self) -> BootId;
 
-    /// Whether the coordinator's gate lets in what a peer sent in this boot.
-    fn admit(&self, from: NodeId, boot: BootId) -> bool;
+    /// The coordinator's gate.
+    fn gate(&self) -> &Gate;
+
+    /// What must go with any message or copy that has been handed over for sending by now.
+    fn stamp(&self) -> Stamp {
+        Stamp { boot: self.boot(), edition: self.gate().edition() }
+    }
 
     /// Starts a transfer, by the steps in [`snapshots`](crate::snapshots).
     fn send_snapshot(&self, group: GroupId, order: SnapshotOrder);

@@ -1,7 +1,7 @@
 //! What goes to and arrives from the replicas of other nodes.
 
 use crate::{Handling, Io, Mail};
-use quillmark_model::{Body, BootId, Envelope, NodeId, Urgency, World};
+use quillmark_model::{Body, Envelope, NodeId, Stamp, Urgency, World};
 use quillmark_replica::Input;
 
 /// Sends messages, except to disks that are fenced. The log must already have been given whatever
@@ -13,16 +13,9 @@ pub(crate) fn send(io: &impl Io, messages: impl IntoIterator<Item = (Envelope, U
 }
 
 /// Delivers a peer's messages, if it may be heard. Returns how many were shed at a full queue.
-pub fn receive(
-    io: &impl Io,
-    from: NodeId,
-    boot: BootId,
-    messages: impl IntoIterator<Item = Envelope>,
-) -> u64 {
+pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>) -> u64 {
     let Some(view) = io.view() else { return 0 };
-    if !io.admit(from, boot) {
-        return 0;
-    }
+    let Some(messages) = io.gate().screen(from, stamp, messages) else { return 0 };
     let (is_log_full, mut shed_for_log) = (io.is_log_full(), 0);
     // A mailbox is never freed, so none is made for a group that does not exist.
     let known = messages.into_iter().filter(|envelope| view.assignment(envelope.group).is_some());

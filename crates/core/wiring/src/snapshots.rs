@@ -7,7 +7,7 @@ use crate::{
     Io, Mail,
     custody::{self, Recipient, Withheld},
 };
-use quillmark_model::{Applied, BootId, CopyId, Data, GroupId, NodeId, ReplicaId, World};
+use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId, Stamp, World};
 use quillmark_replica::{Input, Snapshot, SnapshotOrder};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -19,7 +19,7 @@ pub const INSTALL_ALLOWANCE: Duration = Duration::from_secs(5);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Header {
-    pub boot: BootId,
+    pub stamp: Stamp,
     pub group: GroupId,
     pub to: ReplicaId,
     pub term: u64,
@@ -65,14 +65,14 @@ impl Header {
     /// The header of the copy that `applied` describes.
     pub fn new(io: &impl Io, group: GroupId, order: SnapshotOrder, applied: Applied) -> Header {
         let SnapshotOrder { to, term, is_urgent, .. } = order;
-        Header { boot: io.boot(), group, to, term, is_urgent, applied }
+        Header { stamp: io.stamp(), group, to, term, is_urgent, applied }
     }
 
     /// Whether to take this snapshot from `peer`.
     pub fn is_expected(&self, io: &impl Io, peer: NodeId) -> bool {
         io.view().is_some_and(|view| view.own_replica(self.group) == Some(self.to))
             && self.applied.replica.node() == peer
-            && io.admit(peer, self.boot)
+            && io.gate().admits_stamp(peer, self.stamp)
     }
 
     /// Hands the snapshot to its replica. The contents must be whole and durable as `copy`.

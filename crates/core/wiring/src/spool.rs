@@ -4,7 +4,7 @@
 //! passes each to [`deliver`], as fast as it has room. The follower answers as it does any append.
 
 use crate::{Handling, Io, Mail};
-use quillmark_model::{Body, BootId, Envelope, Excerpt, GroupId, NodeId, ReplicaId, World};
+use quillmark_model::{Body, Envelope, Excerpt, GroupId, NodeId, ReplicaId, Stamp, World};
 use quillmark_replica::{Delivery, EntriesOrder, Input, memory_of};
 use std::iter;
 
@@ -53,11 +53,11 @@ pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId, delivery: Delivery) {
 }
 
 /// Hands one of [`appends`] to its replica, unless `peer` may not be heard.
-pub fn deliver(io: &impl Io, peer: NodeId, boot: BootId, append: Envelope) -> bool {
+pub fn deliver(io: &impl Io, peer: NodeId, stamp: Stamp, append: Envelope) -> bool {
     let (group, cost) = (append.group, append.cost() as u32);
     let is_expected = io.view().is_some_and(|view| view.own_replica(group) == Some(append.to))
         && append.from.node() == peer
-        && io.admit(peer, boot);
+        && io.gate().admits_stamp(peer, stamp);
     if is_expected {
         let weight = match &append.body {
             Body::Append { entries, .. } => entries.iter().map(memory_of).sum::<usize>() as u32,

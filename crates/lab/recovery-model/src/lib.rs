@@ -8,6 +8,9 @@
 //! answer is dispensed with only if the map has dropped that member, or an operator has declared its
 //! disk destroyed, or it is behind a *fence* that the restarted member had *marked*.
 //!
+//! A disk may also have two processes. Each node stores the latest boot that it knows of, and deals
+//! with no earlier one. Whatever it sends, the map included, brings that knowledge along.
+//!
 //! The real rule is in `coordinator/src/recovery/`. This crate shares no code with it, so a change
 //! to either must be made in both.
 //!

@@ -20,6 +20,8 @@ pub(crate) struct Map {
     pub(crate) moving: bool,
     /// The disks that everyone is to shut out.
     pub(crate) fenced: Set,
+    /// What the metadata group knew when it made this version. Whoever passes it on tells that too.
+    pub(crate) latest_boot: u8,
 }
 
 impl Map {
@@ -32,6 +34,8 @@ impl Map {
 #[repr(C)]
 pub(crate) struct Metadata {
     pub(crate) version: u8,
+    /// The latest boot that a reader has told it, of the disk that has two processes.
+    pub(crate) latest_boot: u8,
     maps: [Map; MAX_VERSIONS],
 }
 
@@ -52,7 +56,7 @@ impl Metadata {
 
     pub(crate) fn edit(&mut self, map: Map) {
         self.version += 1;
-        self.maps[self.version as usize] = map;
+        self.maps[self.version as usize] = Map { latest_boot: self.latest_boot, ..map };
     }
 
     /// The version that first listed `disk`, which is the version of its replica.

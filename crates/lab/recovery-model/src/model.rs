@@ -5,6 +5,7 @@ use crate::{
     membership::Membership,
     metadata::Map,
     state::{Member, State},
+    steps::Twins,
 };
 
 /// No bound.
@@ -25,6 +26,8 @@ pub(crate) struct Model {
     pub(crate) restartable: Set,
     /// For each rollback in turn, the disks that it may strike.
     pub(crate) rollbacks: &'static [Set],
+    /// Whether the first rollback starts a second process, and leaves the earlier one running.
+    pub(crate) twins: bool,
     /// The disks that may be destroyed.
     pub(crate) destructible: Set,
     /// The disks that may be fenced, at most two.
@@ -104,6 +107,12 @@ pub(crate) enum Variant {
     AnyFence,
     /// A fenced disk is let back in by contact, without an edit of the metadata group.
     LiftByContact,
+    /// A map does not bring the boots that the metadata group knew of.
+    MapsTellNoBoots,
+    /// The heartbeats that a mark waits for do not bring the boots that their senders knew of.
+    HeartbeatsTellNoBoots,
+    /// Raft's messages and snapshots do not bring the boots that their sender knew of.
+    MessagesTellNoBoots,
     /// A member without a vote reports its whole log, and not only what it knows to be committed.
     WholeLogFromAll,
     /// A member without a vote reports no floor.
@@ -138,11 +147,14 @@ impl Model {
         self.moves.iter().fold(INITIAL, |disks, wanted| disks | wanted)
     }
 
-    /// Whether neither ignores the other, as fenced or as dropped.
+    /// Whether neither ignores the other, as fenced, as dropped or as an earlier boot.
     pub(crate) fn can_talk(&self, s: &State, one: usize, other: usize) -> bool {
         let ignored =
             |map: &Map| map.dropped | if self.is(Variant::LiftByContact) { 0 } else { map.fenced };
-        !has(ignored(s.map(one)), other) && !has(ignored(s.map(other)), one)
+        !has(ignored(s.map(one)), other)
+            && !has(ignored(s.map(other)), one)
+            && !Twins::shuts_out(s, one, other)
+            && !Twins::shuts_out(s, other, one)
     }
 
     /// Where on a disk the mark for the fence of `disk` is kept.

@@ -4,6 +4,7 @@ use crate::{
     disks::{DISKS, INITIAL, Set, each, has},
     log::{Log, Position},
     metadata::{Map, Metadata},
+    steps::Twins,
 };
 use zerocopy::{Immutable, IntoBytes};
 
@@ -42,6 +43,10 @@ pub(crate) struct Mark {
 pub(crate) struct Disk {
     /// The version of the map that is stored here.
     pub(crate) map: u8,
+    /// The latest boot that it knows of the disk that has two processes.
+    pub(crate) latest_boot: u8,
+    /// What that was when it stored each fence. No heartbeat that shows the fence knows less.
+    pub(crate) boots_at_fences: [u8; 2],
     /// False for a newcomer until its snapshot, and again once the stored map has dropped it.
     pub(crate) has_replica: bool,
     pub(crate) term: u8,
@@ -135,6 +140,7 @@ pub(crate) struct State {
     pub(crate) members: [Member; DISKS],
     pub(crate) metadata: Metadata,
     pub(crate) in_flight: InFlight,
+    pub(crate) twins: Twins,
     // The rest is known only to the checker.
     /// One for each rollback to come.
     pub(crate) backups: [Backup; 2],

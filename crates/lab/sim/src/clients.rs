@@ -60,6 +60,9 @@ impl Simulation {
         }
         let (attempt, request) = self.oracle.history.attempt(operation);
         trace!(self, "node {node} gets attempt {attempt} of {operation} for group {group}");
+        if self.oracle.maps.are_all_removed(group, node) {
+            self.clients.to_removed.insert(attempt);
+        }
         self.submit(node, group, request, attempt);
     }
 
@@ -78,6 +81,12 @@ impl Simulation {
             Some(other) => panic!("a valid request was refused as {other:?}"),
         });
         let Some(Outcome::Refusal(refusal)) = reply.outcome else {
+            // Not even by a twin that has yet to hear of the removal.
+            assert!(
+                !(self.clients.to_removed.contains(&attempt)
+                    && self.oracle.maps.are_all_removed(group, node)),
+                "node {node} served a request that came after its removal from group {group}"
+            );
             self.clients.leaders.insert(group, node);
             return;
         };

@@ -19,12 +19,19 @@ impl Simulation {
         let census_of = |node| {
             let process =
                 self.running(node).filter(|it| it.paused_until <= self.event_queue.now())?;
+            // Until a twin learns that it is superseded, it reports on a copy that no longer counts.
+            let process = Some(process).filter(|_| !self.is_superseded_twin(node))?;
             let view = process.view.as_deref().filter(|_| !self.is_frozen(node))?;
             let condition_of = |group| Some(self.replica(node, group)?.condition(group, view));
             Some(quillmark_wiring::census(view, condition_of))
         };
         let censuses: Vec<_> = self.nodes().map(census_of).collect();
         Survey::new(self.scenario.groups, self.nodes().zip(censuses.iter().map(Option::as_ref)))
+    }
+
+    fn is_superseded_twin(&self, node: NodeId) -> bool {
+        self.twin.as_ref().is_some_and(|twin| twin.identity.node == node)
+            && self.is_superseded(node)
     }
 
     pub(crate) fn is_survey_due(&self) -> bool {
@@ -40,14 +47,21 @@ impl Simulation {
         else {
             return;
         };
-        // Until a twin learns that it is superseded, it reports on a copy that no longer counts.
-        if self.twin.as_ref().is_some_and(|twin| self.is_superseded(twin.identity.node)) {
-            return;
-        }
+        // The others may still count on its paused successor.
+        let paused = self.nodes().find(|&node| self.is_superseded_twin(node));
         let survey = self.survey();
         for (group, index) in committed {
             let floors = || {
-                self.nodes().filter_map(|node| Some(self.replica(node, group)?.summary()?.floor))
+                self.nodes().filter_map(|node| {
+                    let replica = match self.twin.as_ref().filter(|_| paused == Some(node)) {
+                        Some(twin) => {
+                            let seat = twin.process.as_ref()?.replicas.get(&group)?;
+                            seat.has_had_turn.then_some(&seat.replica)?
+                        }
+                        None => self.replica(node, group)?,
+                    };
+                    Some(replica.summary()?.floor)
+                })
             };
             let (copies, holders) =
                 (floors().count(), floors().filter(|floor| floor.last.index >= index).count());

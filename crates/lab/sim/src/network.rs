@@ -88,9 +88,9 @@ impl Simulation {
             self.tempt_fate(node);
         }
         let wait = if urgency == Urgency::Lazy { self.rng.within(0..5 * MILLISECOND) } else { 0 };
-        let (to, boot) = (envelope.to.node(), self.process(node).boot);
+        let (to, stamp) = (envelope.to.node(), self.process(node).stamp());
         trace!(self, "node {node} sends {}", describe(&envelope));
-        if !self.transmit(node, to, Packet::Message(boot, envelope), wait) {
+        if !self.transmit(node, to, Packet::Message(stamp, envelope), wait) {
             trace!(self, "  which is lost");
         }
     }
@@ -103,14 +103,17 @@ impl Simulation {
                 self.coordinate(to, Control::ControlMessage { from, bytes })
             }
             Packet::Reset => self.coordinate(to, Control::LinkReset(from)),
-            Packet::Spooled(boot, append) => {
+            Packet::Spooled(stamp, append) => {
                 let has_entries =
                     matches!(&append.body, Body::Append { entries, .. } if !entries.is_empty());
                 self.process(to).is_catching_up |= has_entries;
-                self.wire(to, |io| wiring::spool::deliver(io, from, boot, append));
+                self.wire(to, |io| wiring::spool::deliver(io, from, stamp, append));
             }
-            Packet::Message(boot, envelope) => {
-                self.wire(to, |io| wiring::receive(io, from, boot, [envelope]));
+            Packet::Message(stamp, envelope) => {
+                if !self.process(to).gate.admits_stamp(from, stamp) {
+                    trace!(self, "node {to} shuts out or holds {}", describe(&envelope));
+                }
+                self.wire(to, |io| wiring::receive(io, from, stamp, vec![envelope]));
             }
         }
     }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::{
-    Body, BootId, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId, Urgency,
+    Body, BootId, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId, Stamp, Urgency,
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
@@ -43,11 +43,11 @@ struct Case {
 struct Delays(Mutex<Vec<u64>>);
 
 impl Inbound for Delays {
-    fn boot(&self) -> BootId {
-        BootId(1)
+    fn stamp(&self) -> Stamp {
+        Stamp { boot: BootId(1), edition: 0 }
     }
 
-    fn messages(&self, _: NodeId, _: BootId, messages: Vec<Envelope>) {
+    fn messages(&self, _: NodeId, _: Stamp, messages: Vec<Envelope>) {
         let now = micros();
         let quiet = messages.iter().filter(|message| message.term > 0);
         self.0.lock().extend(quiet.map(|message| now - message.term));

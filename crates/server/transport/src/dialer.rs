@@ -124,7 +124,7 @@ async fn write_frames<R>(
         }
         let mut this_turn = 0;
         while link.fill(writer) {
-            let frame = writer.write(shared.inbound().boot(), &shared.metrics);
+            let frame = writer.write(shared.inbound().stamp(), &shared.metrics);
             this_turn += timeout(shared.options.stall_timeout, frame).await??;
             if this_turn >= TURN_BYTES {
                 this_turn = 0;

@@ -2,15 +2,15 @@
 
 use crate::Bulk;
 use bytes::Bytes;
-use quillmark_model::{BootId, Envelope, NodeId};
+use quillmark_model::{Envelope, NodeId, Stamp};
 
 /// The node, as its links see it. No method may block.
 pub trait Inbound: Send + Sync + 'static {
-    /// This process's boot, which every frame names.
-    fn boot(&self) -> BootId;
+    /// This process's stamp. Each frame takes it once its messages have been chosen.
+    fn stamp(&self) -> Stamp;
 
     /// The messages that one frame completed. All are from a replica on `from` to one on this node.
-    fn messages(&self, from: NodeId, boot: BootId, messages: Vec<Envelope>);
+    fn messages(&self, from: NodeId, stamp: Stamp, messages: Vec<Envelope>);
 
     /// What `from` passed to [`Transport::note`](crate::Transport::note).
     fn note(&self, from: NodeId, note: Bytes);

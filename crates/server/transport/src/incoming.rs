@@ -93,7 +93,7 @@ impl Acceptor {
         let (incoming, outgoing) = tokio::io::split(stream);
         let mut writer = Writer::new(outgoing);
         if from > shared.node {
-            let greeting = writer.greet(shared.inbound().boot(), &shared.metrics);
+            let greeting = writer.greet(shared.inbound().stamp(), &shared.metrics);
             timeout(shared.options.handshake_timeout, greeting).await??;
             return read_frames(incoming, from, silence, shared, |_| ()).await;
         }

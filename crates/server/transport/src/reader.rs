@@ -32,7 +32,7 @@ pub(crate) async fn read_frames(
         shared.metrics.bytes_received.add(count as u64);
         while let Some(payload) = deframer.pop()? {
             let delivery = reassembly.accept(&payload)?;
-            heard(delivery.boot);
+            heard(delivery.stamp.boot);
             deliver(from, delivery, shared);
         }
         this_turn += count;
@@ -43,7 +43,7 @@ pub(crate) async fn read_frames(
     }
 }
 
-fn deliver(from: NodeId, Delivery { boot, notes, mut messages }: Delivery, shared: &Shared) {
+fn deliver(from: NodeId, Delivery { stamp, notes, mut messages }: Delivery, shared: &Shared) {
     let Shared { node, metrics, .. } = shared;
     metrics.frames_received.add(1);
     for note in notes {
@@ -56,6 +56,6 @@ fn deliver(from: NodeId, Delivery { boot, notes, mut messages }: Delivery, share
     }
     if !messages.is_empty() {
         metrics.messages_received.add(messages.len() as u64);
-        shared.inbound().messages(from, boot, messages);
+        shared.inbound().messages(from, stamp, messages);
     }
 }

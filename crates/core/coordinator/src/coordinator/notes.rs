@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::{
     Action, StopReason, codec,
-    joining::identity,
+    joining::{boots::Roll, identity},
     message::{Body, Header},
 };
 use quillmark_model::{ClusterId, MapVersion, NodeId};
@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 impl Coordinator {
     pub(super) fn read_note(&mut self, from: NodeId, bytes: &[u8]) {
-        let note = codec::decode::<(Header, Body)>(bytes).filter(|_| from != self.disk.node);
-        let Some((header, body)) = note else {
+        let note = codec::decode::<(Header, Body, Roll)>(bytes).filter(|_| from != self.disk.node);
+        let Some((header, body, roll)) = note else {
             self.outbox.counts.notes_ignored += 1;
             return;
         };
@@ -33,7 +33,15 @@ impl Coordinator {
         if header.version > self.map_store.version() && self.addresses.knows(from) {
             self.gossip.hear_of(from, header.version);
         }
+        // A node without a map cannot tell whose boots these are until it has taken one.
+        let (is_member, had_map) = (header.cluster.is_some(), own_cluster.is_some());
+        if is_member && had_map && !self.read_roll(from, &roll) {
+            return;
+        }
         self.act_on(from, header.version, body);
+        if is_member && !had_map && self.map_store.latest().is_some() {
+            self.read_roll(from, &roll);
+        }
     }
 
     /// Acts on a note from a node of no other cluster, whose map is at `version`.

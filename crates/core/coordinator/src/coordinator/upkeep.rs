@@ -18,7 +18,6 @@ impl Coordinator {
             return;
         }
         self.addresses.review(self.now, &mut self.outbox);
-        self.boots.begin_store(&mut self.outbox);
         self.map_store.begin_store(&mut self.outbox);
         self.recovery.destroyed.begin_store(&mut self.outbox);
         let map = self.map_store.durable();
@@ -46,11 +45,13 @@ impl Coordinator {
         } else if let Some(map) = self.map_store.durable() {
             self.metadata_client.pursue(map, &self.monitor, destroyed, self.now, &mut self.outbox);
         }
-        if self.keeps_metadata() {
+        if !self.keeps_metadata() {
+            self.placement_driver.step_down(0, &mut self.outbox);
+        } else if !self.boots.is_storing() {
+            // A round then leaves the boot of whoever it answers stored on a majority of the metadata
+            // group, so whichever member later lifts a fence knows of it.
             let (placement_driver, desk) = self.placement_driver_at_desk();
             placement_driver.pursue(desk);
-        } else {
-            self.placement_driver.step_down(0, &mut self.outbox);
         }
     }
 

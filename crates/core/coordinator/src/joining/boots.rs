@@ -2,7 +2,12 @@
 //!
 //! Two processes may run on copies of one disk, as when a machine is cloned. Boots are ordered, and a
 //! node stores a neighbour's boot before it deals with it. So by the time the later process has its
-//! floors, every other member has shut the earlier one out for good.
+//! floors, every member that answered has shut the earlier one out for good.
+//!
+//! A member that did not answer can count beside the earlier process only once it has had a map that
+//! lifts its fence, or a message that changes the voters. Both come, however indirectly, from nodes
+//! that know of the later one. So every note brings its sender's [`Roll`], every frame names that
+//! roll by a [`Stamp`], and neither a map nor a frame takes effect until the roll is stored.
 
 use crate::{
     StartError,
@@ -11,8 +16,12 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
-use quillmark_model::{BootId, NodeId};
-use std::{collections::BTreeMap, mem};
+use quillmark_model::{BootId, NodeId, Stamp};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 const KEY: &str = "boots";
 /// A boot counts nanoseconds. Up to this many are added at random, to tell apart copies of one disk.
@@ -30,28 +39,95 @@ pub fn next_boot(node: NodeId, recovered: &Recovered, unix_micros: u64, random: 
     BootId(last.max(unix_micros.saturating_mul(1_000)).saturating_add(1 + random % MAX_STEP))
 }
 
-#[derive(Debug)]
+/// The latest boot that a node knows of each node, itself included. It goes with every note.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    pub(crate) stamp: Stamp,
+    /// Encoded, since it is seldom news.
+    latest: Bytes,
+}
+
+impl Default for Roll {
+    fn default() -> Roll {
+        let stamp = Stamp { boot: BootId(0), edition: 0 };
+        Roll { stamp, latest: codec::encode(&Latest::new()) }
+    }
+}
+
+#[derive(Debug, Default)]
 pub(crate) struct Boots {
     /// Of this node too.
     latest: Latest,
+    /// Whether that is ahead of this node's roll.
+    has_news: bool,
+    /// The stamp of the roll that was last read from each node.
+    read: BTreeMap<NodeId, Stamp>,
     stored: Latest,
-    /// What `stored` will be once the write in flight is durable.
-    storing: Option<Latest>,
+    /// The writes in flight, oldest first. Each boot that is learnt adds at most one.
+    storing: VecDeque<Store>,
+    /// The stamps whose rolls add nothing to `latest`, and that no write has taken on yet.
+    stamps: BTreeMap<NodeId, Stamp>,
+    /// Those whose rolls add nothing to `stored`.
+    stored_stamps: BTreeMap<NodeId, Stamp>,
     /// The last heartbeat of each boot that has yet to be stored.
     held: BTreeMap<NodeId, Heartbeat>,
 }
 
+#[derive(Debug)]
+struct Store {
+    latest: Latest,
+    stamps: BTreeMap<NodeId, Stamp>,
+}
+
 impl Boots {
-    pub(crate) fn recover(recovered: &Recovered) -> Result<Boots, StartError> {
-        let stored: Latest = codec::recover(recovered, KEY)?.unwrap_or_default();
-        Ok(Boots { latest: stored.clone(), stored, storing: None, held: BTreeMap::new() })
+    /// What earlier boots stored, and this one, which must be stored before any note is read.
+    pub(crate) fn recover(
+        recovered: &Recovered,
+        (node, boot): (NodeId, BootId),
+    ) -> Result<Boots, StartError> {
+        let mut stored: Latest = codec::recover(recovered, KEY)?.unwrap_or_default();
+        stored.insert(node, boot);
+        Ok(Boots { latest: stored.clone(), stored, ..Boots::default() })
+    }
+
+    /// The roll with which this `boot` begins.
+    pub(crate) fn first_roll(&self, boot: BootId) -> Roll {
+        Roll { stamp: Stamp { boot, edition: 0 }, latest: codec::encode(&self.latest) }
+    }
+
+    /// The boots in a roll of `node` that are later than those known here. `None` if it is malformed.
+    pub(crate) fn news_in(&self, node: NodeId, roll: &Roll) -> Option<Vec<(NodeId, BootId)>> {
+        if self.read.get(&node) == Some(&roll.stamp) {
+            return Some(Vec::new());
+        }
+        let mut boots: Vec<(NodeId, BootId)> = codec::decode(&roll.latest)?;
+        boots.retain(|(node, boot)| self.latest.get(node) < Some(boot));
+        Some(boots)
     }
 
     /// Takes note that `node` has had this `boot`, and returns the latest that it is known to have had.
     pub(crate) fn learn(&mut self, node: NodeId, boot: BootId) -> BootId {
-        let latest = self.latest.entry(node).or_insert(boot);
-        *latest = boot.max(*latest);
-        *latest
+        if self.latest.get(&node) < Some(&boot) {
+            self.latest.insert(node, boot);
+            self.has_news = true;
+        }
+        self.latest[&node]
+    }
+
+    /// Takes note that the whole roll of this `stamp` has been learnt.
+    pub(crate) fn await_store(&mut self, node: NodeId, stamp: Stamp) {
+        if self.read.insert(node, stamp) != Some(stamp) {
+            raise(&mut self.stamps, [(node, stamp)]);
+        }
+    }
+
+    /// Those of the stamps whose rolls are stored by now.
+    pub(crate) fn take_stored_stamps(&mut self) -> BTreeMap<NodeId, Stamp> {
+        mem::take(&mut self.stored_stamps)
+    }
+
+    pub(crate) fn is_storing(&self) -> bool {
+        !self.storing.is_empty()
     }
 
     /// Gives back a `heartbeat` of the latest boot of `node`, now if that is stored, and otherwise from
@@ -69,16 +145,33 @@ impl Boots {
         (KEY.into(), Some(codec::encode(&self.latest)))
     }
 
-    pub(crate) fn begin_store(&mut self, outbox: &mut Actions) {
-        if self.storing.is_none() && !self.held.is_empty() {
-            self.storing = Some(self.latest.clone());
-            outbox.store(Storing::Boots, vec![self.value()]);
+    /// If anything was learnt, puts it in the roll, begins to store it, and returns true. That waits
+    /// for no earlier write, so that it is on the disk no later than any map that came with it.
+    pub(crate) fn begin_store(&mut self, outbox: &mut Actions) -> bool {
+        let is_news = mem::take(&mut self.has_news);
+        if is_news {
+            outbox.roll.stamp.edition += 1;
+            outbox.roll.latest = codec::encode(&self.latest);
+            self.storing.push_back(Store { latest: self.latest.clone(), stamps: BTreeMap::new() });
+            outbox.store(Storing::Boots, vec![(KEY.into(), Some(outbox.roll.latest.clone()))]);
         }
+        let awaited = self.storing.back_mut().map(|store| &mut store.stamps);
+        raise(awaited.unwrap_or(&mut self.stored_stamps), mem::take(&mut self.stamps));
+        is_news
     }
 
     /// Returns the heartbeats that were held.
     pub(crate) fn finish_store(&mut self) -> BTreeMap<NodeId, Heartbeat> {
-        self.stored = self.storing.take().expect("a store of boots was begun");
+        let Store { latest, stamps } =
+            self.storing.pop_front().expect("a store of boots was begun");
+        self.stored = latest;
+        raise(&mut self.stored_stamps, stamps);
         mem::take(&mut self.held)
+    }
+}
+
+fn raise(known: &mut BTreeMap<NodeId, Stamp>, stamps: impl IntoIterator<Item = (NodeId, Stamp)>) {
+    for (node, stamp) in stamps {
+        known.entry(node).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
     }
 }

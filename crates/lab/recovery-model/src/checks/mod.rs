@@ -5,6 +5,7 @@
 
 mod large;
 mod small;
+mod twins;
 
 pub use large::large_checks;
 pub use small::small_checks;
@@ -38,6 +39,7 @@ const LEAST: Model = Model {
     restarts: 0,
     restartable: ALL,
     rollbacks: &[],
+    twins: false,
     destructible: 0,
     fenceable: 0,
     fence_edits: 0,

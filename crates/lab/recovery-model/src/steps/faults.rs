@@ -6,7 +6,7 @@
 //! disk is at fault until, besides, the map has dropped it and the others have stored the change
 //! that removed it. One disk is at fault at a time.
 
-use super::raft;
+use super::{Twins, raft};
 use crate::{
     disks::{Set, bit, each, has, name, those},
     membership::Membership,
@@ -31,7 +31,7 @@ pub(crate) enum Fault {
 
 impl Fault {
     pub(super) fn all(model: &Model) -> Vec<Fault> {
-        let mut all = vec![Fault::RollBack];
+        let mut all = Vec::from_iter((!model.twins).then_some(Fault::RollBack));
         all.extend(each(model.restartable & model.disks()).map(Fault::Restart));
         all.extend(each(model.destructible).map(Fault::Destroy));
         for (nth, disks) in model.rollbacks.iter().enumerate() {
@@ -103,6 +103,7 @@ pub(super) fn boot(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
     let applied = found.known_change();
     s.members[disk] = Member { disk: found, term: found.term, applied, heard, ..Member::default() };
     s.members[disk].silent = !s.is_tombstone(disk);
+    Twins::note_boot(s, disk);
 }
 
 /// Ends the faults that are over.

@@ -4,7 +4,7 @@
 //! everything queued for its log. In a later boot the mark stands for the absent disk's answer,
 //! once the metadata group has confirmed that the same fence still stands.
 
-use super::{moves, recovery, verdict};
+use super::{Twins, moves, recovery, twins, verdict};
 use crate::{
     disks::{ALL, Set, bit, each, has, name, names, pairs},
     metadata::Map,
@@ -84,6 +84,10 @@ impl Fence {
                 let others = s.map(disk).listed() & !bit(absent) & !exceptions & !s.destroyed;
                 for other in each(others).filter(|_| !model.is(MarkAlone)) {
                     moves::adopt_map(model, s, other, fence);
+                    twins::hear_of_fence(model, s, (disk, other), (absent, fence));
+                }
+                if has(Twins::exited(s), disk) {
+                    return;
                 }
                 // Any old copy needs the three oldest members, though a newcomer may lack one of them.
                 let oldest: Set = each(s.map(disk).listed()).take(3).map(bit).sum();

@@ -7,6 +7,7 @@ mod fence;
 mod moves;
 mod raft;
 mod recovery;
+mod twins;
 mod verdict;
 
 pub(crate) use elections::Election;
@@ -15,6 +16,7 @@ pub(crate) use fence::{Fence, valid_mark};
 pub(crate) use moves::Move;
 pub(crate) use raft::Raft;
 pub(crate) use recovery::Recovery;
+pub(crate) use twins::{Twin, Twins};
 
 use crate::{
     Failure,
@@ -29,6 +31,7 @@ pub(crate) enum Step {
     Raft(Raft),
     Move(Move),
     Recovery(Recovery),
+    Twin(Twin),
     Fence(Fence),
     Fault(Fault),
 }
@@ -38,6 +41,7 @@ impl Step {
         let mut all: Vec<_> = Raft::all(model).into_iter().map(Step::Raft).collect();
         all.extend(Election::all(model).into_iter().map(Step::Election));
         all.extend(Fence::all(model).into_iter().map(Step::Fence));
+        all.extend(Twin::all(model).into_iter().map(Step::Twin));
         all.extend(Move::all(model).into_iter().map(Step::Move));
         all.extend(Recovery::all(model).into_iter().map(Step::Recovery));
         all.extend(Fault::all(model).into_iter().map(Step::Fault));
@@ -49,6 +53,7 @@ impl Step {
         match self {
             Step::Election(step) => step.is_enabled(model, state, up),
             Step::Raft(step) => step.is_enabled(model, state, up),
+            Step::Twin(step) => step.is_enabled(model, state),
             Step::Move(step) => step.is_enabled(model, state, up),
             Step::Recovery(step) => step.is_enabled(model, state, up),
             Step::Fence(step) => step.is_enabled(model, state, up),
@@ -58,7 +63,8 @@ impl Step {
 
     /// Whether a search takes it. The check of progress goes beyond the bounds.
     pub(crate) fn is_explored(self, model: &Model, state: &State) -> bool {
-        self.is_enabled(model, state, !state.destroyed) && self.is_in_bounds(model, state)
+        let up = !state.destroyed & !Twins::exited(state);
+        self.is_enabled(model, state, up) && self.is_in_bounds(model, state)
     }
 
     fn is_in_bounds(self, model: &Model, state: &State) -> bool {
@@ -66,6 +72,7 @@ impl Step {
             Step::Election(step) => step.is_in_bounds(model, state),
             Step::Fence(step) => step.is_in_bounds(model, state),
             Step::Raft(step) => step.is_in_bounds(model, state),
+            Step::Twin(_) => true,
             Step::Move(step) => step.is_in_bounds(state),
             Step::Recovery(_) | Step::Fault(_) => true,
         }
@@ -73,7 +80,9 @@ impl Step {
 
     /// Takes the step, and then does whatever needs no further message.
     pub(crate) fn take(self, model: &Model, state: &mut State) -> Result<(), Failure> {
+        twins::spread(model, state, self);
         match self {
+            Step::Twin(step) => step.take(model, state),
             Step::Election(step) => step.take(model, state)?,
             Step::Raft(step) => step.take(model, state)?,
             Step::Move(step) => step.take(model, state),
@@ -104,6 +113,7 @@ impl Step {
         match self {
             Step::Election(step) => step.describe(state),
             Step::Raft(step) => step.describe(),
+            Step::Twin(step) => step.describe(state),
             Step::Move(step) => step.describe(model, state),
             Step::Recovery(step) => step.describe(),
             Step::Fence(step) => step.describe(state),

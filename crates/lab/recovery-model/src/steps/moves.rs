@@ -3,7 +3,7 @@
 //! A change of membership takes effect on each member when that member applies it, which is some
 //! time after it has been committed. That is how raft-rs works, and not how the Raft paper does.
 
-use super::raft;
+use super::{raft, twins};
 use crate::{
     disks::{INITIAL, Set, bit, each, has, name, names, pairs},
     log::Kind,
@@ -186,6 +186,7 @@ pub(super) fn adopt_map(model: &Model, s: &mut State, disk: usize, version: u8) 
     if version <= s.members[disk].disk.map {
         return;
     }
+    let latest_boot = twins::read_map(model, s, disk, version);
     s.members[disk].disk.map = version;
     let dropped = s.metadata.at(version).dropped;
     for gone in each(dropped) {
@@ -195,7 +196,7 @@ pub(super) fn adopt_map(model: &Model, s: &mut State, disk: usize, version: u8) 
     }
     if dropped & bit(disk) != 0 {
         raft::follow(model, s, disk, 0);
-        let tombstone = Disk { map: version, ..Disk::default() };
+        let tombstone = Disk { map: version, latest_boot, ..Disk::default() };
         s.members[disk] = Member { disk: tombstone, ..Member::default() };
         s.removed |= bit(disk);
     }

@@ -52,7 +52,7 @@ impl Simulation {
 
     pub(crate) fn receive_snapshot(&mut self, from: NodeId, to: NodeId, transfer: Box<Transfer>) {
         let header = &transfer.header;
-        let end = Event::Step(from, header.boot, Step::EndSnapshot(header.group, header.to));
+        let end = Event::Step(from, header.stamp.boot, Step::EndSnapshot(header.group, header.to));
         let accepted =
             self.running(to).is_some() && self.wire(to, |io| header.is_expected(io, from));
         if accepted {

@@ -38,13 +38,13 @@ impl Simulation {
         let (mut delivery, mut duration) = (Delivery::Failed, 0);
         if self.wire(node, |io| may_send(io, group, order)) {
             let excerpts = self.process(node).spool.read(group, order.after).into_iter();
-            let (boot, bytes) = (self.process(node).boot, self.rng.pick(&[1, 500, 64 << 10]));
+            let (stamp, bytes) = (self.process(node).stamp(), self.rng.pick(&[1, 500, 64 << 10]));
             delivery = Delivery::Missing;
             for (last, append) in appends(group, order, excerpts, bytes) {
                 self.oracle.sent(&append);
                 trace!(self, "node {node} sends from its spool, through {last}: {order:?}");
                 duration += MILLISECOND;
-                if !self.transmit(node, order.to.node(), Packet::Spooled(boot, append), duration) {
+                if !self.transmit(node, order.to.node(), Packet::Spooled(stamp, append), duration) {
                     delivery = Delivery::Failed;
                     break;
                 }

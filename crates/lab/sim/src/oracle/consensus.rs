@@ -163,6 +163,17 @@ impl Group {
                 from
             }
             Body::Vote { pre_vote: false, granted: true, .. } => to,
+            // By this very process, whatever a twin has synced. A later leader may have cut it since.
+            // What is committed already may be in the state store, ahead of the log.
+            Body::AppendAccepted { index } => {
+                let stored = self.stored(from);
+                assert!(
+                    stored.last.index.max(self.last_committed()) >= *index || stored.term > term,
+                    "{from:?} acknowledged entry {index} of group {} before that was durable",
+                    self.id
+                );
+                return false;
+            }
             _ => return false,
         };
         let is_new = !self.votes.contains_key(&(from, term));

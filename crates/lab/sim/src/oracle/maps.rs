@@ -104,6 +104,12 @@ impl Maps {
         );
     }
 
+    /// Whether every replica of `group` that `node` has had was removed, on the word of any process.
+    pub(crate) fn are_all_removed(&self, group: GroupId, node: NodeId) -> bool {
+        let mut listed = self.listed.range((group, ReplicaId(0))..=(group, ReplicaId(u64::MAX)));
+        listed.all(|it| it.1.node() != node || self.removed.contains(it))
+    }
+
     pub(crate) fn check_may_serve(&self, group: GroupId, node: NodeId) {
         let mut listed = self.listed.range((group, ReplicaId(0))..=(group, ReplicaId(u64::MAX)));
         assert!(

@@ -1,16 +1,21 @@
 //! What clients and the operator remember.
 
-use crate::{event_queue::Micros, oracle::OperationId};
+use crate::{
+    event_queue::Micros,
+    oracle::{AttemptId, OperationId},
+};
 use quillmark_coordinator::RemovalWatch;
 use quillmark_model::{BootId, GroupId, NodeId};
 use quillmark_placement::Command;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct Clients {
     /// The node that last answered for each group.
     pub(crate) leaders: BTreeMap<GroupId, NodeId>,
     pub(crate) attempts: BTreeMap<OperationId, u8>,
+    /// The attempts that went to a node whose every replica of the group had been removed.
+    pub(crate) to_removed: BTreeSet<AttemptId>,
     pub(crate) clock_error: i64,
 }
 

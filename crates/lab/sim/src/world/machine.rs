@@ -8,7 +8,7 @@ use crate::{
 use quillmark_config::ClusterFile;
 use quillmark_coordinator::{Coordinator, Gate, View, Word};
 use quillmark_ledger::MemoryData;
-use quillmark_model::{self as model, BootId, GroupId, NodeId, Stored};
+use quillmark_model::{self as model, BootId, GroupId, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
@@ -71,6 +71,12 @@ pub(crate) struct Twin {
     pub(crate) process: Option<Process>,
     /// What its threads would have done meanwhile.
     pub(crate) held: Vec<Event>,
+}
+
+impl Process {
+    pub(crate) fn stamp(&self) -> Stamp {
+        Stamp { boot: self.boot, edition: self.gate.edition() }
+    }
 }
 
 impl Twin {

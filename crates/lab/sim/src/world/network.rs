@@ -6,7 +6,7 @@ use crate::{
     scenario::MAX_NODES,
 };
 use bytes::Bytes;
-use quillmark_model::{Body, BootId, Envelope, NodeId};
+use quillmark_model::{Body, Envelope, NodeId, Stamp};
 use quillmark_wiring::snapshots::Header;
 use std::collections::BTreeMap;
 
@@ -15,8 +15,8 @@ const NODES: usize = MAX_NODES as usize + 1;
 #[derive(Clone)]
 pub(crate) enum Packet {
     ControlMessage(Bytes),
-    Message(BootId, Envelope),
-    Spooled(BootId, Envelope),
+    Message(Stamp, Envelope),
+    Spooled(Stamp, Envelope),
     Snapshot(Box<Transfer>),
     /// The connection has closed.
     Reset,

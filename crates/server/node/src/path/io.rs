@@ -6,9 +6,9 @@ use crate::{
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
-use quillmark_coordinator::{Event, View};
+use quillmark_coordinator::{Event, Gate, View};
 use quillmark_gateway::Ticket;
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
+use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_scheduler::{Haste, Router};
@@ -107,8 +107,8 @@ impl Io for Node {
         self.boot
     }
 
-    fn admit(&self, from: NodeId, boot: BootId) -> bool {
-        self.gate.admits(from, boot)
+    fn gate(&self) -> &Gate {
+        &self.gate
     }
 
     fn send_snapshot(&self, group: GroupId, order: SnapshotOrder) {

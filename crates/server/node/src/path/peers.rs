@@ -3,7 +3,7 @@
 use crate::{Node, snapshots};
 use bytes::Bytes;
 use quillmark_coordinator::Event;
-use quillmark_model::{BootId, Envelope, NodeId};
+use quillmark_model::{Envelope, NodeId, Stamp};
 use quillmark_transport::{Bulk, Inbound};
 use quillmark_wiring::{self as wiring, Io};
 use std::sync::Arc;
@@ -11,12 +11,12 @@ use std::sync::Arc;
 pub(crate) struct Peers(pub(crate) Arc<Node>);
 
 impl Inbound for Peers {
-    fn boot(&self) -> BootId {
-        self.0.boot()
+    fn stamp(&self) -> Stamp {
+        self.0.stamp()
     }
 
-    fn messages(&self, from: NodeId, boot: BootId, messages: Vec<Envelope>) {
-        let shed = wiring::receive(&*self.0, from, boot, messages);
+    fn messages(&self, from: NodeId, stamp: Stamp, messages: Vec<Envelope>) {
+        let shed = wiring::receive(&*self.0, from, stamp, messages);
         if shed > 0 {
             self.0.metrics.messages_shed.add(shed);
         }

@@ -5,7 +5,7 @@ use super::{
     lanes::Lane,
 };
 use crate::Node;
-use quillmark_model::{Body, BootId, Envelope, GroupId, NodeId};
+use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
 use quillmark_replica::{Delivery, EntriesOrder};
 use quillmark_transport::Bulk;
 use quillmark_wiring::{Io, spool};
@@ -36,8 +36,8 @@ pub(super) async fn send(
         return Ok(Delivery::Missing);
     }
     let mut stream = lane.take_stream(node).await?;
-    let (boot, is_urgent, mut through) = (node.boot, order.is_urgent, order.after);
-    stream.send(frame::encode(&Opening::Entries { boot, is_urgent })).await?;
+    let (stamp, is_urgent, mut through) = (node.stamp(), order.is_urgent, order.after);
+    stream.send(frame::encode(&Opening::Entries { stamp, is_urgent })).await?;
     while let Some((last, append)) = next {
         node.snapshots.sending.of(is_urgent).spend(append.cost()).await;
         check()?;
@@ -53,7 +53,7 @@ pub(super) async fn send(
 /// The receiver sets the pace, since any number of leaders may be sending to it.
 pub(super) async fn receive(
     node: &Node,
-    (peer, boot): (NodeId, BootId),
+    (peer, stamp): (NodeId, Stamp),
     is_urgent: bool,
     stream: &mut Bulk,
 ) -> io::Result<()> {
@@ -71,7 +71,7 @@ pub(super) async fn receive(
             }
             node.snapshots.has_taken_entries.store(true, Relaxed);
         }
-        if !spool::deliver(node, peer, boot, append) {
+        if !spool::deliver(node, peer, stamp, append) {
             return Err(io::Error::other("they were not expected"));
         }
     }

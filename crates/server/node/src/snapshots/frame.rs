@@ -2,7 +2,7 @@
 //! with one frame, and the stream is then free for the next.
 
 use bytes::Bytes;
-use quillmark_model::BootId;
+use quillmark_model::Stamp;
 use quillmark_wiring::snapshots::Header;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
@@ -16,7 +16,7 @@ pub(super) enum Opening {
     /// The store's chunks follow. If it is resuming, the receiver first answers with a [`LastKey`].
     Snapshot { header: Header, is_resuming: bool },
     /// Appends follow.
-    Entries { boot: BootId, is_urgent: bool },
+    Entries { stamp: Stamp, is_urgent: bool },
 }
 
 /// How far the receiver has got with this very snapshot, if it has any of it.

@@ -32,9 +32,9 @@ pub(crate) fn await_resumption(node: &Arc<Node>) {
 impl Claim {
     /// Takes over from any earlier stream, which may not yet know that it has broken. May block.
     pub(super) fn new(node: &Arc<Node>, header: &Header, is_resuming: bool) -> io::Result<Claim> {
-        let Header { group, term, to, boot, ref applied, .. } = *header;
+        let Header { group, term, to, stamp, ref applied, .. } = *header;
         // A repair leaves the sender with another copy at the same position, in the same boot.
-        let boot = BootId(boot.0 ^ applied.copy.0.wrapping_mul(SCATTER));
+        let boot = BootId(stamp.boot.0 ^ applied.copy.0.wrapping_mul(SCATTER));
         let origin = Origin { to, boot, position: applied.position };
         let staging = Arc::new(Mutex::new(None));
         let mut own = staging.lock();

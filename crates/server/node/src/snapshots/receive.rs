@@ -32,8 +32,8 @@ async fn receive_one(node: &Arc<Node>, peer: NodeId, stream: &mut Bulk) -> io::R
         Opening::Snapshot { header, is_resuming } => {
             receive_snapshot(node, header, is_resuming, stream).await?;
         }
-        Opening::Entries { boot, is_urgent } => {
-            entries::receive(node, (peer, boot), is_urgent, stream).await?;
+        Opening::Entries { stamp, is_urgent } => {
+            entries::receive(node, (peer, stamp), is_urgent, stream).await?;
         }
     }
     stream.send(frame::RECEIVED).await

@@ -9,7 +9,7 @@ use crate::{
         outbox::{Outbox, Receipt},
     },
 };
-use quillmark_model::BootId;
+use quillmark_model::Stamp;
 use quillmark_telemetry::Stage;
 use std::{io, time::Instant};
 use tokio::io::{AsyncWriteExt, WriteHalf};
@@ -27,10 +27,10 @@ impl Writer {
         Writer { stream, framer: Framer::default(), frame: Vec::new(), receipts: Vec::new() }
     }
 
-    /// Writes a frame that holds nothing but the name of this boot.
-    pub(crate) async fn greet(&mut self, boot: BootId, metrics: &Metrics) -> io::Result<()> {
+    /// Writes a frame that holds nothing but the stamp.
+    pub(crate) async fn greet(&mut self, stamp: Stamp, metrics: &Metrics) -> io::Result<()> {
         self.fill(&mut Outbox::default());
-        self.write(boot, metrics).await.map(drop)
+        self.write(stamp, metrics).await.map(drop)
     }
 
     /// Starts a frame. This is the only step that needs the link's lock.
@@ -40,9 +40,9 @@ impl Writer {
         outbox.cut(&mut self.frame, &mut self.receipts);
     }
 
-    /// Completes the frame with the name of this boot, writes it, and returns its size.
-    pub(crate) async fn write(&mut self, boot: BootId, metrics: &Metrics) -> io::Result<usize> {
-        postcard::to_io(&boot, &mut self.frame).expect("a vector takes any boot");
+    /// Completes the frame with the stamp, writes it, and returns its size.
+    pub(crate) async fn write(&mut self, stamp: Stamp, metrics: &Metrics) -> io::Result<usize> {
+        postcard::to_io(&stamp, &mut self.frame).expect("a vector takes any stamp");
         let (header, payload) = self.frame.split_at_mut(HEADER);
         header.copy_from_slice(&self.framer.header(payload));
         self.stream.write_all(&self.frame).await?;

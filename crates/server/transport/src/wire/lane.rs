@@ -21,7 +21,7 @@ impl Lane {
     pub(crate) const ALL: [Lane; 5] =
         [Lane::SmallNotes, Lane::Quiet, Lane::Lazy, Lane::Hot, Lane::LargeNotes];
 
-    /// The largest payload on a link: every lane's share and its length, and a boot.
+    /// The largest payload on a link: every lane's share and its length, and a stamp.
     pub(crate) fn payload_limit() -> usize {
         Lane::ALL.iter().map(|lane| 2 + lane.share()).sum::<usize>() + 64
     }

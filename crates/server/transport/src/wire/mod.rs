@@ -4,7 +4,7 @@
 //! connection = hello frame*                   the acceptor answers the hello with its own
 //! hello      = "QMRK" oldest_version:u16 newest_version:u16 purpose:u8 from:u32 to:u32
 //! frame      = length:u32 crc:u32 payload
-//! payload    = (length:u16 piece){5} boot    on a link; on a bulk stream it is opaque
+//! payload    = (length:u16 piece){5} stamp    on a link; on a bulk stream it is opaque
 //! lane       = (length:u32 item)*             one lane's pieces, joined
 //! ```
 //!

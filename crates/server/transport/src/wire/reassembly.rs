@@ -5,14 +5,14 @@ use super::{
     lane::{Lane, PREFIX},
 };
 use bytes::Bytes;
-use quillmark_model::{BootId, Envelope};
+use quillmark_model::{Envelope, Stamp};
 use std::{borrow::Cow, mem, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The items that one frame completed. None of them shares memory with the frame.
 #[derive(Debug)]
 pub(crate) struct Delivery {
-    pub(crate) boot: BootId,
+    pub(crate) stamp: Stamp,
     pub(crate) notes: Vec<Bytes>,
     pub(crate) messages: Vec<Envelope>,
 }
@@ -33,8 +33,8 @@ impl Reassembly {
 
     /// Takes in the next frame. After an error the link is of no further use.
     pub(crate) fn accept(&mut self, payload: &[u8]) -> Result<Delivery, Violation> {
-        let (pieces, boot) = split(payload)?;
-        let mut delivery = Delivery { boot, notes: Vec::new(), messages: Vec::new() };
+        let (pieces, stamp) = split(payload)?;
+        let mut delivery = Delivery { stamp, notes: Vec::new(), messages: Vec::new() };
         for (lane, mut piece) in Lane::ALL.into_iter().zip(pieces) {
             while let Some(item) = next_item(&mut self.unfinished[lane as usize], &mut piece)? {
                 if lane.carries_notes() {
@@ -61,7 +61,7 @@ impl Reassembly {
     }
 }
 
-fn split(mut payload: &[u8]) -> Result<([&[u8]; Lane::ALL.len()], BootId), Violation> {
+fn split(mut payload: &[u8]) -> Result<([&[u8]; Lane::ALL.len()], Stamp), Violation> {
     let mut pieces = [&[][..]; _];
     for piece in &mut pieces {
         let (length, rest) = payload.split_first_chunk().ok_or(Violation::Malformed)?;

@@ -10,11 +10,11 @@ use super::{
 };
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::Index};
-use quillmark_model::{Body, BootId, Entry, EntryKind, Envelope, Position, ReplicaId};
+use quillmark_model::{Body, BootId, Entry, EntryKind, Envelope, Position, ReplicaId, Stamp};
 use std::{sync::Arc, time::Instant};
 use tokio::sync::Semaphore;
 
-const BOOT: BootId = BootId(u64::MAX);
+const STAMP: Stamp = Stamp { boot: BootId(u64::MAX), edition: u64::MAX };
 const BUDGET: usize = 64 << 20;
 
 /// Its group is its lane, so that the lane can be told on arrival.
@@ -41,7 +41,7 @@ fn queue_note(outbox: &mut Outbox, size: usize) {
 fn next_payload(outbox: &mut Outbox) -> Vec<u8> {
     let mut payload = Vec::new();
     outbox.cut(&mut payload, &mut Vec::new());
-    postcard::to_extend(&BOOT, payload).unwrap()
+    postcard::to_extend(&STAMP, payload).unwrap()
 }
 
 fn drain(outbox: &mut Outbox) -> Vec<Vec<u8>> {
@@ -79,7 +79,7 @@ fn payload_with(lane: Lane, piece: &[u8]) -> Vec<u8> {
         payload.extend((piece.len() as u16).to_le_bytes());
         payload.extend(piece);
     }
-    postcard::to_extend(&BOOT, payload).unwrap()
+    postcard::to_extend(&STAMP, payload).unwrap()
 }
 
 fn any_messages() -> impl Strategy<Value = Vec<Envelope>> {

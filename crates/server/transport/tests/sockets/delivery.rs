@@ -28,10 +28,10 @@ fn assert_complete_and_ordered(sender: &Node, receiver: &Node) {
         }
     });
     let mut last = [0; 6];
-    for (boot, got) in receiver.await_messages(6 * EACH) {
+    for (stamp, got) in receiver.await_messages(6 * EACH) {
         assert!(got == message(got.group, got.term, size(got.term)));
         assert!(got.term > std::mem::replace(&mut last[got.group as usize], got.term));
-        assert_eq!(boot, sender.record.boot());
+        assert_eq!(stamp, sender.record.stamp());
     }
     assert_eq!((sender.count("dropped"), sender.count("dials")), (0, 1));
     eventually(|| sender.count("messages_sent") == 6 * EACH as u64);

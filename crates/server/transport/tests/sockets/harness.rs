@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Body, BootId, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId};
+use quillmark_model::{
+    Body, BootId, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId, Stamp,
+};
 use quillmark_telemetry::Telemetry;
 use quillmark_transport::{Bulk, Inbound, Options, Transport};
 use socket2::{Domain, Socket, Type};
@@ -23,7 +25,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Record {
-    pub(crate) messages: Mutex<Vec<(BootId, Envelope)>>,
+    pub(crate) messages: Mutex<Vec<(Stamp, Envelope)>>,
     pub(crate) notes: Mutex<Vec<(NodeId, Bytes)>>,
     pub(crate) resets: Mutex<Vec<NodeId>>,
     pub(crate) bulks: Mutex<Vec<(NodeId, Bulk)>>,
@@ -32,14 +34,14 @@ pub(crate) struct Record {
 }
 
 impl Inbound for Record {
-    fn boot(&self) -> BootId {
+    fn stamp(&self) -> Stamp {
         // Each record has an address of its own.
-        BootId(std::ptr::from_ref(self).addr() as u64)
+        Stamp { boot: BootId(std::ptr::from_ref(self).addr() as u64), edition: 7 }
     }
 
-    fn messages(&self, _: NodeId, boot: BootId, messages: Vec<Envelope>) {
+    fn messages(&self, _: NodeId, stamp: Stamp, messages: Vec<Envelope>) {
         drop(self.gate.lock());
-        self.messages.lock().extend(messages.into_iter().map(|message| (boot, message)));
+        self.messages.lock().extend(messages.into_iter().map(|message| (stamp, message)));
     }
 
     fn note(&self, from: NodeId, note: Bytes) {
@@ -88,7 +90,7 @@ impl Node {
     }
 
     /// The messages so far, once there are at least `count`.
-    pub(crate) fn await_messages(&self, count: usize) -> Vec<(BootId, Envelope)> {
+    pub(crate) fn await_messages(&self, count: usize) -> Vec<(Stamp, Envelope)> {
         eventually(|| self.record.messages.lock().len() >= count);
         self.record.messages.lock().clone()
     }

@@ -7,6 +7,7 @@
 use crate::{
     Action, Coordinator, Event, Settings,
     codec::{self, Recovered},
+    joining::boots::Roll,
     map::gossip::Gossip,
     map::store::MapStore,
     message::{Body, Header},
@@ -171,11 +172,13 @@ impl Pair {
     fn carry_out(&mut self, action: Action) -> Option<Event> {
         let (map_store, outbox) = (&self.map_store, &mut self.outbox);
         match action {
-            Action::Send { to: SOURCE, bytes } => match codec::decode(&bytes).unwrap() {
-                (Header { version, .. }, Body::Fetch(pending_id)) => {
+            Action::Send { to: SOURCE, bytes } => match codec::decode::<(_, _, Roll)>(&bytes)
+                .unwrap()
+            {
+                (Header { version, .. }, Body::Fetch(pending_id), _) => {
                     self.gossip.serve((FETCHER, version, pending_id), map_store, self.now, outbox);
                 }
-                (_, Body::FetchPages { version, first }) => {
+                (_, Body::FetchPages { version, first }, _) => {
                     self.gossip.serve_pages((FETCHER, version, first), map_store, self.now, outbox);
                 }
                 _ => {}
