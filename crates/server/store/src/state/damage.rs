@@ -4,7 +4,7 @@
 //! RocksDB can neither skip a block nor rewrite a file without reading all of it, so compaction and
 //! cleanup leave such a file where it is. None of this is stored: a restart finds it out again.
 
-use super::State;
+use super::{State, compaction::File};
 use crate::OpenError;
 use parking_lot::Mutex;
 use quillmark_model::GroupId;
@@ -20,8 +20,10 @@ pub(super) struct Damage {
     /// How many reads have failed. While there are none, the lock below is spared.
     pub(super) read_errors: AtomicU64,
     unreadable: Mutex<BTreeSet<GroupId>>,
-    /// The names of those that a compaction could not read.
+    /// The names of those that a compaction or an ingestion could not read.
     files: Mutex<BTreeSet<String>>,
+    /// Held while an ingestion works around one.
+    pub(super) propping: Mutex<()>,
 }
 
 impl Damage {
@@ -60,17 +62,30 @@ impl State {
         self.0.damage.files.lock().len()
     }
 
-    /// Notes the file that a compaction's `error` blames. Returns false if that is not one of the
-    /// store's present files, since it was then a write that failed.
-    pub(super) fn blame_file(&self, error: &str) -> bool {
+    /// Notes the file that `error` blames, and returns its level. `None` if that is not one of the
+    /// store's present files, since it may then have been a write that failed.
+    pub(super) fn blame_file(&self, error: &str) -> Option<i32> {
         let files = self.0.database.live_files().unwrap_or_default();
-        let Some(file) = files.into_iter().find(|file| error.contains(&file.name)) else {
-            return false;
-        };
-        if self.0.damage.files.lock().insert(file.name) {
+        let file = files.into_iter().find(|file| error.contains(&file.name))?;
+        self.note_damaged(file.name, error);
+        Some(file.level)
+    }
+
+    /// Notes what is to blame for a compaction's `error`, and returns whether that is among the
+    /// store's files. Some damage is reported without a name, and then all its `inputs` are suspect.
+    pub(super) fn blame_inputs(&self, error: &str, inputs: &[&File]) -> bool {
+        let is_named = self.blame_file(error).is_some();
+        let is_unnamed = error.starts_with("Corruption") && !error.contains(".sst");
+        if is_unnamed {
+            inputs.iter().for_each(|file| self.note_damaged(file.name.clone(), error));
+        }
+        is_named || is_unnamed
+    }
+
+    fn note_damaged(&self, name: String, error: &str) {
+        if self.0.damage.files.lock().insert(name) {
             tracing::error!(error, "a file cannot be read, and is left as it is: replace the disk");
         }
-        true
     }
 
     /// RocksDB would check this itself, but only in the mode in which a bad block stops it for good.

@@ -2,7 +2,7 @@
 
 use super::{State, table_writer::TableWriter};
 use crate::{error::OrFatal, files::names, ownership::INCOMING};
-use rocksdb::{IngestExternalFileOptions, Options};
+use rocksdb::{Error, IngestExternalFileOptions, Options};
 use std::{
     fs, io,
     path::{Path, PathBuf},
@@ -49,13 +49,17 @@ impl<'a> Ingestion<'a> {
     }
 
     /// Makes all of it durable and visible, in one step.
-    pub(super) fn commit(mut self) {
+    pub(super) fn commit(self) {
+        let (state, action, files) = (self.state, self.action, self.into_files());
+        if let Err(error) = ingest(state, &files) {
+            state.ingest_above_damage(&files, error, action);
+        }
+        state.list_files();
+    }
+
+    pub(super) fn into_files(mut self) -> Vec<PathBuf> {
         self.cut();
-        let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
-        let ingest = || self.state.0.database.ingest_external_file_opts(&options, self.files);
-        self.state.add_to_history(ingest).or_fatal(self.action);
-        self.state.list_files();
+        self.files
     }
 
     fn create(&mut self) -> TableWriter {
@@ -65,6 +69,16 @@ impl<'a> Ingestion<'a> {
         self.files.push(path);
         writer.or_fatal(self.action)
     }
+}
+
+/// If it fails, the files are still there.
+pub(super) fn ingest<'a>(
+    state: &State,
+    files: impl IntoIterator<Item = &'a PathBuf>,
+) -> Result<(), Error> {
+    let (mut options, files) = (IngestExternalFileOptions::default(), files.into_iter().collect());
+    options.set_move_files(true);
+    state.add_to_history(|| state.0.database.ingest_external_file_opts(&options, files))
 }
 
 /// Removes the files that a crash left on their way in.

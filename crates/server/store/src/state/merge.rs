@@ -1,10 +1,13 @@
 //! Merges the buffer's changes with what RocksDB holds, in either direction.
 
 use super::buffer::{SortKey, Value};
-use rocksdb::{DBRawIterator, Error};
+use rocksdb::DBRawIterator;
 
 /// Sees one key and value, and says whether to go on.
 pub(super) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+/// A key and its value.
+pub(super) type Pair<'a> = (&'a [u8], &'a [u8]);
 
 #[derive(Clone, Copy)]
 pub(super) enum Direction {
@@ -12,20 +15,47 @@ pub(super) enum Direction {
     Descending,
 }
 
-/// Shows `visit` the keys from `cursor` on, as amended by `changes`, which must come in the same
-/// direction. Returns whether it saw them all.
-pub(super) fn merge<'a>(
-    direction: Direction,
-    changes: impl Iterator<Item = (&'a SortKey, &'a Value)>,
-    mut cursor: DBRawIterator<'_>,
-    visit: Visit,
-) -> Result<bool, Error> {
-    let mut changes = changes.peekable();
-    loop {
-        let stored = cursor.item();
-        if stored.is_none() {
-            cursor.status()?;
+/// A place among RocksDB's keys.
+pub(super) trait Cursor {
+    type Error;
+
+    /// `None` at the end.
+    fn item(&self) -> Result<Option<Pair<'_>>, Self::Error>;
+
+    /// It must be at an item.
+    fn advance(&mut self, direction: Direction);
+}
+
+impl Cursor for DBRawIterator<'_> {
+    type Error = rocksdb::Error;
+
+    fn item(&self) -> Result<Option<Pair<'_>>, Self::Error> {
+        DBRawIterator::item(self).map_or_else(|| self.status().map(|()| None), |it| Ok(Some(it)))
+    }
+
+    fn advance(&mut self, direction: Direction) {
+        match direction {
+            Direction::Ascending => self.next(),
+            Direction::Descending => self.prev(),
         }
+    }
+}
+
+/// Shows `visit` the keys from `cursor` on, as amended by `changes`, which are in ascending order.
+/// Returns whether it saw them all.
+pub(super) fn merge<'a, C: Cursor>(
+    direction: Direction,
+    mut changes: impl DoubleEndedIterator<Item = (&'a SortKey, &'a Value)>,
+    mut cursor: C,
+    visit: Visit,
+) -> Result<bool, C::Error> {
+    let mut changes = std::iter::from_fn(|| match direction {
+        Direction::Ascending => changes.next(),
+        Direction::Descending => changes.next_back(),
+    })
+    .peekable();
+    loop {
+        let stored = cursor.item()?;
         let is_next = |key: &SortKey| {
             stored.is_none_or(|(stored, _)| match direction {
                 Direction::Ascending => *key.bytes <= *stored,
@@ -41,10 +71,7 @@ pub(super) fn merge<'a>(
             return Ok(false);
         }
         if stored.is_some_and(|(stored, _)| stored == key) {
-            match direction {
-                Direction::Ascending => cursor.next(),
-                Direction::Descending => cursor.prev(),
-            }
+            cursor.advance(direction);
         }
     }
 }

@@ -7,6 +7,7 @@ use super::{
     buffer::{Changes, SortKey},
     caching::uncached,
     decode,
+    detour::{Detour, Moment},
     keys::{Table, is_number},
     merge::{Direction, Visit, merge},
 };
@@ -31,8 +32,9 @@ impl State {
     ) -> Result<(), OpenError> {
         let (start, mut outcome) = (records.prefix(), Ok(()));
         self.walk(
-            uncached(),
+            (uncached(), None),
             start..&[start[0], start[1] + 1],
+            Direction::Ascending,
             &Changes::new(),
             &mut |key, value| {
                 outcome = decode(value).map(|value| visit(key, value));
@@ -59,17 +61,37 @@ impl State {
     }
 
     /// Shows `visit` the keys in `range`, as amended by `changes`. Returns whether it saw them all.
+    /// If `options` name a snapshot, `moment` must show the same.
     pub(super) fn walk(
         &self,
-        mut options: ReadOptions,
+        (mut options, moment): (ReadOptions, Option<&Moment>),
         range: Range<&[u8]>,
+        direction: Direction,
         changes: &Changes,
         visit: Visit,
     ) -> Result<bool, Error> {
         let [start, end] = [range.start, range.end].map(|key| SortKey::from(key.to_vec()));
-        options.set_iterate_upper_bound(range.end);
+        let changes = changes.range(start..end);
+        options.set_iterate_range(range.clone());
         let mut cursor = self.0.database.raw_iterator_opt(options);
-        cursor.seek(range.start);
-        merge(Direction::Ascending, changes.range(start..end), cursor, visit)
+        match direction {
+            Direction::Ascending => cursor.seek(range.start),
+            Direction::Descending => cursor.seek_to_last(),
+        }
+        let mut shown = 0_usize;
+        let outcome = merge(direction, changes.clone(), cursor, &mut |key, value| {
+            shown += 1;
+            visit(key, value)
+        });
+        // The bad block may lie outside the range. What is within it has not changed meanwhile.
+        outcome.or_else(|error| {
+            let Some(detour) = Detour::open(self, moment, range, direction) else {
+                return Err(error);
+            };
+            let rest = &mut |key: &[u8], value: &[u8]| {
+                shown.checked_sub(1).map(|left| shown = left).is_some() || visit(key, value)
+            };
+            merge(direction, changes, detour, rest).map_err(|_| error)
+        })
     }
 }

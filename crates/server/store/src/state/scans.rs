@@ -4,10 +4,10 @@ use super::{
     State,
     buffer::SortKey,
     keys::{COPY_PREFIX_BYTES, Table, number_of},
-    merge::{Direction, Visit, merge},
+    merge::{Direction, Visit},
 };
 use quillmark_model::{CopyId, GroupId};
-use rocksdb::{Error, ReadOptions};
+use rocksdb::Error;
 use std::ops::Range;
 
 /// How many buffered changes a scan copies at a time. It may want only the first few.
@@ -53,7 +53,7 @@ impl State {
     ) -> Result<bool, Error> {
         let (changes, next) = self.0.buffer.stripe(group).copy(&rest.start..&rest.end, SCAN_PAGE);
         let page = &rest.start.bytes[..]..&next.bytes[..];
-        let walked = self.walk(ReadOptions::default(), page, &changes, visit);
+        let walked = self.walk(Default::default(), page, Direction::Ascending, &changes, visit);
         rest.start = next;
         walked
     }
@@ -67,11 +67,9 @@ impl State {
     ) -> Result<bool, Error> {
         let (changes, first) =
             self.0.buffer.stripe(group).copy_last(&rest.start..&rest.end, SCAN_PAGE);
-        let mut options = ReadOptions::default();
-        options.set_iterate_range(&first.bytes[..]..&rest.end.bytes[..]);
-        let mut cursor = self.0.database.raw_iterator_opt(options);
-        cursor.seek_to_last();
+        let page = &first.bytes[..]..&rest.end.bytes[..];
+        let walked = self.walk(Default::default(), page, Direction::Descending, &changes, visit);
         rest.end = first;
-        merge(Direction::Descending, changes.iter().rev(), cursor, visit)
+        walked
     }
 }

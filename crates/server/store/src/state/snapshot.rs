@@ -7,8 +7,9 @@ use super::{
     chunk::ChunkBuilder,
     cleanup::Pin,
     decode,
+    detour::Moment,
     keys::{COPY_PREFIX_BYTES, TABLES, Table, number_of},
-    merge::Visit,
+    merge::{Direction, Visit},
     window::Window,
 };
 use crate::{
@@ -47,6 +48,8 @@ self_cell::self_cell! {
 /// keeps the values that have since been overwritten, and cleanup waits.
 pub struct SnapshotReader {
     frozen: Frozen,
+    /// The same, for a read that has to go round a bad block.
+    moment: Moment,
     /// What the buffer held of the copy.
     changes: Changes,
     pin: Pin,
@@ -97,6 +100,7 @@ impl State {
         let newer = copy_of(ranges.iter().flat_map(|it| stripe.active.ascending(borrowed(it))));
         drop(stripe);
         let frozen = Frozen::new(self.clone(), |state| state.0.database.snapshot());
+        let moment = Moment::now(self);
         if self.0.buffer.stripe(group).freezes != freezes {
             return None;
         }
@@ -109,6 +113,7 @@ impl State {
         let (next, (windows, permit)) = (Some(Vec::new()), Default::default());
         (applied.copy == copy).then_some(SnapshotReader {
             frozen,
+            moment,
             changes,
             pin,
             applied,
@@ -226,7 +231,9 @@ impl SnapshotReader {
             options.set_readahead_size(REQUEST_BYTES);
         }
         let bytes = if is_ahead { wanted } else { wanted.min(REQUEST_BYTES) };
-        let walk = |visit: Visit| state.walk(options, start..end, &self.changes, visit);
+        let (source, changes) = ((options, Some(&self.moment)), &self.changes);
+        let walk =
+            |visit: Visit| state.walk(source, start..end, Direction::Ascending, changes, visit);
         Window::read(start.to_vec()..end.to_vec(), bytes, walk)
     }
 

@@ -5,6 +5,7 @@ mod cleanup;
 mod damage;
 mod directory;
 mod fixture;
+mod full_disk;
 mod lanes;
 mod log;
 mod manifest;

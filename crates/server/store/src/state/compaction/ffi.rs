@@ -1,9 +1,13 @@
-//! Compaction of chosen files, which RocksDB's Rust crate does not wrap.
+//! What compaction needs of RocksDB, and its Rust crate does not wrap.
 
 use crate::state::table_writer::checked;
 use librocksdb_sys as sys;
 use rocksdb::{AsRawPtr, DB};
-use std::{ffi::CString, ptr::null_mut};
+use std::{
+    collections::BTreeMap,
+    ffi::{CStr, CString},
+    ptr::null_mut,
+};
 
 /// Merges the named files, and any that lie beneath them down to `level`, into files of
 /// `file_bytes` at that level. It runs on the calling thread.
@@ -35,4 +39,22 @@ pub(super) fn compact_files<'a>(
         );
         sys::rocksdb_compaction_options_destroy(options);
     })
+}
+
+/// The lowest and highest sequence number in each file, by name.
+#[expect(unsafe_code, reason = "the Rust crate leaves them out of its list of files")]
+pub(super) fn sequence_numbers(database: &DB) -> BTreeMap<String, (u64, u64)> {
+    // SAFETY: the list is read within its length, and freed after its last use.
+    unsafe {
+        let files = sys::rocksdb_livefiles(database.as_raw_ptr());
+        let describe = |index| {
+            let name = CStr::from_ptr(sys::rocksdb_livefiles_name(files, index));
+            let lowest = sys::rocksdb_livefiles_smallest_seqno(files, index);
+            let highest = sys::rocksdb_livefiles_largest_seqno(files, index);
+            (name.to_string_lossy().into_owned(), (lowest, highest))
+        };
+        let numbers = (0..sys::rocksdb_livefiles_count(files)).map(describe).collect();
+        sys::rocksdb_livefiles_destroy(files);
+        numbers
+    }
 }

@@ -7,6 +7,7 @@ mod ffi;
 mod filter;
 mod pace;
 mod plan;
+mod settle;
 mod step;
 
 pub(super) use filter::Filters;
@@ -15,6 +16,7 @@ pub(super) use plan::{BOTTOM, File, LEVELS};
 
 use super::{
     READ, State,
+    ceiling::is_prop,
     keys::{TABLES, Table},
 };
 use crate::{
@@ -181,7 +183,8 @@ impl State {
         let compaction = &self.0.compaction;
         let _listing = compaction.listing.lock();
         let mut tables = <[Vec<File>; TABLES]>::default();
-        for file in self.0.database.live_files().or_fatal(READ).into_iter().map(File::from) {
+        let files = self.0.database.live_files().or_fatal(READ).into_iter().map(File::from);
+        for file in files.filter(|file| !is_prop(file)) {
             let table = file.first.first().and_then(|&table| tables.get_mut(usize::from(table)));
             table.unwrap_or_else(|| fatal(READ, "a file is of no known table")).push(file);
         }
@@ -203,7 +206,9 @@ impl State {
 
     /// Does the merge that is due in one of `tables`, or else waits for a change. `None` once closed.
     fn compact_next(&self, tables: &[Table]) -> Option<()> {
-        let (compaction, spare_bytes) = (&self.0.compaction, self.room().spare_bytes());
+        let (compaction, room) = (&self.0.compaction, self.room());
+        // A disk stays full for a while after it has something to spare.
+        let spare_bytes = if room.is_full { 0 } else { room.spare_bytes() };
         let mut shared = compaction.shared.lock();
         let due = tables.iter().find_map(|&table| {
             let files = &shared.files[table as usize];
@@ -215,6 +220,9 @@ impl State {
         let Some((table, levels)) = due else {
             let seen = shared.version;
             drop(shared);
+            if room.is_full && tables.contains(&Table::Garbage) && self.settle_next()? {
+                return Some(());
+            }
             return compaction.shared.wait_for(RECHECK_INTERVAL, |it| it.version != seen).map(drop);
         };
         shared.claimed[table as usize].push(levels.clone());
@@ -308,7 +316,7 @@ impl State {
             Err(error)
                 if error.starts_with("Operation aborted")
                     || error.contains("does not exist in")
-                    || self.blame_file(&error) =>
+                    || self.blame_inputs(&error, files) =>
             {
                 compaction.shared.pause(RETRY_INTERVAL).map(|()| false)
             }

@@ -46,8 +46,8 @@ pub(in crate::state) struct File {
     pub(in crate::state) first: Vec<u8>,
     pub(in crate::state) last: Vec<u8>,
     pub(in crate::state) bytes: u64,
-    pub(super) entries: u64,
-    pub(super) deletions: u64,
+    pub(in crate::state) entries: u64,
+    pub(in crate::state) deletions: u64,
 }
 
 /// A merge takes all that is in these levels to the last of them.
@@ -100,11 +100,17 @@ impl Stack {
             // The small runs come too only if what they hide cannot wait.
             let choices = [(without_small(runs), growth), (runs, 2 * growth)];
             let all = choices.into_iter().find(|it| hides_too_much(it.0, it.1, spare_bytes));
-            if let Some((all, _)) = all.filter(|_| !is_parted(oldest.level, BOTTOM)) {
+            // A damaged level is as good as the bottom for the runs above it.
+            let is_damaged = |level| claimed.contains(&(level..=level));
+            let base = match is_parted(oldest.level, BOTTOM) {
+                false => Some(BOTTOM),
+                true => is_damaged(floor(&oldest)).then(|| floor(&oldest) - 1),
+            };
+            if let Some(((all, _), base)) = all.zip(base) {
                 // Each small run would have to be cut into very many pieces, so they first become one.
                 return Some(match &all[..all.len() - without_small(all).len()] {
                     small @ [_, .., last] => top_level(small)..=floor(last) - 1,
-                    _ => top_level(all)..=BOTTOM,
+                    _ => top_level(all)..=base,
                 });
             }
             let upper = &runs[..runs.len() - usize::from(oldest.level == BOTTOM)];
@@ -164,7 +170,9 @@ fn hides_too_much(runs: &[Run], growth: u64, spare_bytes: u64) -> bool {
     let deleted: u64 = newer.iter().map(|run| run.deletions * entry_bytes).sum();
     let tolerated = (spare_bytes / 2).clamp(oldest.bytes / MIN_GAIN, oldest.bytes * growth);
     let hidden = bytes(newer) + deleted;
-    !newer.is_empty() && (hidden >= tolerated || 2 * deleted >= oldest.bytes)
+    // A deletion may hide far more than the average entry, and a full disk has nothing else to hope for.
+    let is_last_hope = spare_bytes == 0 && newer.iter().any(|run| run.deletions > 0);
+    !newer.is_empty() && (hidden >= tolerated || 2 * deleted >= oldest.bytes || is_last_hope)
 }
 
 /// The newest `width` or more neighbours of which none has more than `share` of their bytes.

@@ -32,6 +32,13 @@ fn a_merge_stops_above_levels_that_another_is_emptying() {
     assert_eq!(stack.pick(&[125..=127], Policy { width: 3, ..FIVE }, AMPLE), Some(121..=124));
 }
 
+#[test]
+fn runs_above_a_damaged_level_are_still_merged_for_room() {
+    let stack = stack(&[100, 100, 999, 999]);
+    assert_eq!(stack.pick(&[126..=126], FIVE, 50), Some(124..=125));
+    assert_eq!(stack.pick(&[126..=127], FIVE, 50), None, "another merge will soon end");
+}
+
 /// Flushes one unit at a time, while each merge does `gear` units. Returns the least headroom, the
 /// mean number of runs, and how often a unit was rewritten.
 fn flood(flushes: u64, gear: f64, policy: Policy) -> (i32, f64, f64) {

@@ -1,0 +1,169 @@
+//! Scans that keep out of files which cannot hold their range.
+//!
+//! RocksDB's iterator reads a block of every run, even one that lies far outside its bounds. So a
+//! bad block at either end of a file would fail the scans of any number of copies that have no key in
+//! that file. A scan that fails is therefore taken up again by a [`Detour`], which skips such files.
+
+#![expect(unsafe_code, reason = "the Rust crate's iterator cannot be given a filter of tables")]
+
+use super::{
+    State,
+    compaction::File,
+    merge::{Cursor, Direction, Pair},
+    table_writer::checked,
+};
+use librocksdb_sys as sys;
+use rocksdb::{AsRawPtr, DBAccess};
+use rustc_hash::FxHashSet;
+use std::{ffi::c_void, ops::Range, ptr::null, slice};
+
+/// How often the files may change while a detour is being opened.
+const ATTEMPTS: usize = 20;
+
+/// A filter is not told a table's name, so tables are known by their counts of entries and deletions.
+type Counts = FxHashSet<(u64, u64)>;
+
+/// A snapshot of RocksDB that a detour can read.
+pub(super) struct Moment(State, *const sys::rocksdb_snapshot_t);
+
+// SAFETY: a snapshot never changes, and any thread may read or release it.
+unsafe impl Send for Moment {}
+unsafe impl Sync for Moment {}
+
+impl Moment {
+    pub(super) fn now(state: &State) -> Moment {
+        // SAFETY: the database is kept open for as long as the snapshot.
+        Moment(state.clone(), unsafe { state.0.database.create_snapshot() })
+    }
+}
+
+impl Drop for Moment {
+    fn drop(&mut self) {
+        // SAFETY: nothing else releases it.
+        unsafe { self.0.0.database.release_snapshot(self.1) }
+    }
+}
+
+pub(super) struct Detour<'a> {
+    iterator: *mut sys::rocksdb_iterator_t,
+    options: *mut sys::rocksdb_readoptions_t,
+    /// The options point to all of these.
+    _borrowed: (&'a State, Range<&'a [u8]>, Option<&'a Moment>, Box<Counts>),
+}
+
+impl<'a> Detour<'a> {
+    /// Starts at the end of `range` that `direction` leads away from.
+    pub(super) fn open(
+        state: &'a State,
+        moment: Option<&'a Moment>,
+        range: Range<&'a [u8]>,
+        direction: Direction,
+    ) -> Option<Detour<'a>> {
+        let list = || {
+            let files = state.0.database.live_files().ok()?.into_iter().map(File::from);
+            let is_needed = |file: &File| *file.first < *range.end && *file.last >= *range.start;
+            Some(files.partition::<Vec<_>, _>(is_needed))
+        };
+        for _ in 0..ATTEMPTS {
+            let (needed, others) = list()?;
+            let detour = Detour::new(state, moment, range.clone(), skippable(&needed, &others));
+            // An iterator keeps the files that it began with, and one that has gone never returns.
+            if list()?.0 == needed {
+                // SAFETY: the iterator is alive, and has its bounds.
+                match direction {
+                    Direction::Ascending => unsafe {
+                        let (key, bytes) = (range.start.as_ptr().cast(), range.start.len());
+                        sys::rocksdb_iter_seek(detour.iterator, key, bytes)
+                    },
+                    Direction::Descending => unsafe {
+                        sys::rocksdb_iter_seek_to_last(detour.iterator)
+                    },
+                }
+                return Some(detour);
+            }
+        }
+        None
+    }
+
+    fn new(
+        state: &'a State,
+        moment: Option<&'a Moment>,
+        range: Range<&'a [u8]>,
+        skipped: Counts,
+    ) -> Detour<'a> {
+        let (Range { start, end }, skipped) = (range, Box::new(skipped));
+        // SAFETY: the detour keeps all that the options point to, and frees the iterator first.
+        unsafe {
+            let options = sys::rocksdb_readoptions_create();
+            let counts = (&raw const *skipped).cast_mut().cast();
+            sys::rocksdb_readoptions_set_table_filter(options, counts, None, Some(is_wanted));
+            let (lower, upper) = (start.as_ptr().cast(), end.as_ptr().cast());
+            sys::rocksdb_readoptions_set_iterate_lower_bound(options, lower, start.len());
+            sys::rocksdb_readoptions_set_iterate_upper_bound(options, upper, end.len());
+            sys::rocksdb_readoptions_set_snapshot(options, moment.map_or(null(), |it| it.1));
+            let iterator = sys::rocksdb_create_iterator(state.0.database.as_raw_ptr(), options);
+            Detour { iterator, options, _borrowed: (state, start..end, moment, skipped) }
+        }
+    }
+}
+
+/// The counts that `others` have, and that no file which is `needed` can have.
+fn skippable(needed: &[File], others: &[File]) -> Counts {
+    let counts = |files: &[File]| files.iter().map(|it| (it.entries, it.deletions)).collect();
+    // RocksDB lists no entries for a table whose counts it could not read.
+    if needed.iter().any(|file| file.entries == 0) {
+        return Counts::default();
+    }
+    let (others, needed): (Counts, Counts) = (counts(others), counts(needed));
+    &others - &needed
+}
+
+unsafe extern "C" fn is_wanted(
+    skipped: *mut c_void,
+    table: *const sys::rocksdb_table_properties_t,
+) -> u8 {
+    // SAFETY: the set outlives the iterator, and the properties outlive this call.
+    unsafe {
+        let entries = sys::rocksdb_table_properties_num_entries(table);
+        let deletions = sys::rocksdb_table_properties_num_deletions(table);
+        u8::from(!(*skipped.cast::<Counts>()).contains(&(entries, deletions)))
+    }
+}
+
+impl Cursor for Detour<'_> {
+    type Error = String;
+
+    fn item(&self) -> Result<Option<Pair<'_>>, String> {
+        // SAFETY: the iterator is alive, and its key and value stay until it is moved.
+        unsafe {
+            if sys::rocksdb_iter_valid(self.iterator) == 0 {
+                checked(|error| sys::rocksdb_iter_get_error(self.iterator, error))?;
+                return Ok(None);
+            }
+            let [key, value] = [sys::rocksdb_iter_key, sys::rocksdb_iter_value].map(|part| {
+                let mut bytes = 0;
+                let start = part(self.iterator, &raw mut bytes);
+                if bytes == 0 { &[][..] } else { slice::from_raw_parts(start.cast(), bytes) }
+            });
+            Ok(Some((key, value)))
+        }
+    }
+
+    fn advance(&mut self, direction: Direction) {
+        // SAFETY: the iterator is alive, and at an item.
+        match direction {
+            Direction::Ascending => unsafe { sys::rocksdb_iter_next(self.iterator) },
+            Direction::Descending => unsafe { sys::rocksdb_iter_prev(self.iterator) },
+        }
+    }
+}
+
+impl Drop for Detour<'_> {
+    fn drop(&mut self) {
+        // SAFETY: nothing else frees them.
+        unsafe {
+            sys::rocksdb_iter_destroy(self.iterator);
+            sys::rocksdb_readoptions_destroy(self.options);
+        }
+    }
+}
