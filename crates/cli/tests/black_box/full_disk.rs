@@ -130,6 +130,30 @@ async fn small_writes_with_large_replies_stop_no_node() {
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
 }
 
+#[tokio::test]
+async fn data_that_was_set_aside_makes_way_for_the_rebuild() {
+    let Some(mut cluster) = start(320).await else { return };
+    let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
+    // Over half of what the disk holds.
+    for round in 0..(128 << 20) / (GROUPS as usize * VALUE_BYTES) {
+        let write = async |account: &String| {
+            until("there is room", async || put(&cluster, account, round).await).await;
+        };
+        join_all(accounts.iter().map(write)).await;
+    }
+    cluster.kill(3).await;
+    fs::write(cluster.path("node-3/state/CURRENT"), "damaged").unwrap();
+    cluster.restart(3).await;
+    assert!(fs::read_to_string(cluster.nodes.log_path(3)).unwrap().contains("setting it aside"));
+
+    until("it is deleted", async || !cluster.path("node-3/set-aside-1").exists()).await;
+    cluster.await_votes(3, GROUPS).await;
+    for account in &accounts {
+        until("writes go on", async || put(&cluster, account, 0).await).await;
+    }
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
 /// Whether there was room.
 async fn put(cluster: &Cluster, account: &str, round: usize) -> bool {
     let mut value = vec![0; VALUE_BYTES];

@@ -10,6 +10,7 @@ mod changes;
 mod commands;
 mod custody;
 mod degraded;
+mod descriptors;
 mod disputes;
 mod examples;
 mod exit_codes;

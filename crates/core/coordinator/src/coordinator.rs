@@ -4,6 +4,7 @@ mod departure;
 mod heartbeats;
 mod leaving;
 mod notes;
+mod old_disks;
 mod upkeep;
 
 use crate::{

@@ -15,6 +15,8 @@ pub enum Error {
     #[error("{}: {cause}", path.display())]
     Store { path: PathBuf, cause: OpenError },
     #[error(transparent)]
+    Limit(OpenError),
+    #[error(transparent)]
     Tls(#[from] quillmark_tls::Error),
     #[error(transparent)]
     Start(#[from] StartError),

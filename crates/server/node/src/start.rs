@@ -17,7 +17,7 @@ use quillmark_model::DiskId;
 use quillmark_priority::Priority;
 use quillmark_replica::{Budget, Limits};
 use quillmark_scheduler::{Config, Pool};
-use quillmark_store::{OpenError, Recovered, Store};
+use quillmark_store::{Descriptors, OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Transport;
@@ -52,6 +52,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     {
         return Err(Error::Insecure(exposed.clone()));
     }
+    let descriptors = Descriptors::claim();
+    descriptors.check_cluster(settings.cluster.nodes.len()).map_err(Error::Limit)?;
     let telemetry = Arc::new(Telemetry::new());
     let (store, recovered) = open_store(&settings, &telemetry)?;
     let (client_port, peer_port) = (listen(&entry.client)?, listen(&entry.peer)?);
@@ -86,12 +88,14 @@ pub fn run(settings: Settings) -> Result<(), Error> {
 
     let runtimes = (0..threads(3)).map(|_| start_alone("gateway")).collect::<Result<_, _>>()?;
     single_threaded("admin")?.block_on(async {
+        let usual = quillmark_gateway::Options::default();
         let options = quillmark_gateway::Options {
+            connections: usual.connections.min(descriptors.clients()),
             tls: node.identity.clone(),
             credits: node.settings.shares().requests(),
             runtimes,
             poller: Some(poller),
-            ..Default::default()
+            ..usual
         };
         let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
         let (close, closed) = oneshot::channel::<()>();
@@ -127,8 +131,10 @@ fn assemble(
     let coordinator = Coordinator::start(coordinator_settings, values, clock.now())?;
     let gate = coordinator.gate();
 
+    let usual = quillmark_transport::Options::default();
+    let connection_limit = usual.connection_limit.min(Descriptors::now().peers());
     let transport_options =
-        quillmark_transport::Options { tls: identity.clone(), ..Default::default() };
+        quillmark_transport::Options { tls: identity.clone(), connection_limit, ..usual };
     let transport = Transport::new(settings.id, transport_options, telemetry.clone(), links);
     let (control, mailbox) = Control::new(Report::of(&coordinator));
     let bulk_runtime = start_runtime("snapshot", threads(2))?;

@@ -3,7 +3,8 @@
 use crate::{
     OpenError,
     files::{names, remove_slowly, sync_directory},
-    ownership::{CONTENTS, IDENTITY, find_foreign, lock, read_identity},
+    ownership::{CONTENTS, IDENTITY, STATE, find_foreign, lock, read_identity},
+    room::size_of_tree,
 };
 use std::{fs, io, path::Path};
 
@@ -52,8 +53,20 @@ pub(crate) fn finish(path: &Path) -> io::Result<()> {
     sync_directory(path)
 }
 
-/// Slowly deletes what was set aside in `directory`, except where anything else has been added.
-pub(crate) fn delete(directory: &Path, give_up: &dyn Fn() -> bool) -> io::Result<()> {
+/// About what the store in `directory` has yet to grow by, if it replaces one that was set aside.
+pub(crate) fn rebuild_bytes(directory: &Path) -> io::Result<Option<u64>> {
+    let state_bytes = |store: &Path| size_of_tree(&store.join(STATE));
+    let last = names(directory)?.into_iter().filter_map(|name| Some((number(&name)?, name))).max();
+    Ok(last
+        .map(|(_, name)| state_bytes(&directory.join(name)).saturating_sub(state_bytes(directory))))
+}
+
+/// Deletes what was set aside in `directory`, except where anything else has been added.
+pub(crate) fn delete(
+    directory: &Path,
+    is_urgent: bool,
+    give_up: &dyn Fn() -> bool,
+) -> io::Result<()> {
     for name in names(directory)?.iter().filter(|name| number(name).is_some()) {
         let path = directory.join(name);
         if !holds_only_a_store(&path)? {
@@ -63,7 +76,10 @@ pub(crate) fn delete(directory: &Path, give_up: &dyn Fn() -> bool) -> io::Result
         // The identity goes last, so that a deletion that is cut short can be taken up again.
         for part in CONTENTS.map(|name| path.join(name)).iter().chain([&path]) {
             if part.try_exists()? && !give_up() {
-                remove_slowly(part, give_up)?;
+                match is_urgent && part.is_dir() {
+                    true => fs::remove_dir_all(part)?,
+                    false => remove_slowly(part, give_up)?,
+                }
             }
         }
     }

@@ -42,6 +42,11 @@ pub enum OpenError {
          away, or start the node on an empty directory", found.display()
     )]
     Entangled { found: PathBuf },
+    #[error(
+        "the limit on open files is {limit}, and this node needs {needed} at the least: raise it, \
+         with `ulimit -n` or LimitNOFILE"
+    )]
+    FewDescriptors { limit: usize, needed: usize },
     /// Damaged or inconsistent. After [`set_aside`](crate::set_aside) the directory opens as empty.
     #[error(
         "the data directory is damaged ({0}): check the disk, move the directory's contents away \

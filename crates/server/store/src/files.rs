@@ -1,10 +1,6 @@
 //! File operations that go easy on a disk which logs are syncing to.
 
-use rustix::{
-    fs::{Mode, OFlags, open},
-    io::fcntl_dupfd_cloexec,
-    process::{Resource, Rlimit, getrlimit, setrlimit},
-};
+use rustix::fs::{Mode, OFlags, open};
 use std::{
     fs::{self, File},
     io::{self, Read},
@@ -18,20 +14,6 @@ use std::{
 /// has been given before it, so the size of those requests matters far more than their rate.
 pub(crate) const REQUEST_BYTES: usize = 128 << 10;
 const SHRINK_PAUSE: Duration = Duration::from_millis(1);
-/// Twice the tables of a full node, which are each open twice. It takes 1 MiB in the kernel.
-const DESCRIPTORS: u64 = 1 << 17;
-
-/// Every table stays open, and the customary 1,024 files would hold only about 10 GB.
-///
-/// Linux doubles a process's table of descriptors as it fills, and whoever opens anything meanwhile
-/// waits for tens of milliseconds. That may be the log, so the table is grown here, once.
-pub(crate) fn make_room_for_open_files() -> io::Result<()> {
-    let most = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-    let highest = most.unwrap_or(u64::MAX).min(DESCRIPTORS) - 1;
-    fcntl_dupfd_cloexec(File::open("/")?, highest as i32)?;
-    Ok(())
-}
 
 /// Makes the names in `directory` durable.
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {

@@ -14,6 +14,7 @@
 
 mod aside;
 mod checkpoint;
+mod descriptors;
 mod directory;
 mod error;
 mod files;
@@ -28,6 +29,7 @@ mod state;
 mod store;
 
 pub use aside::set_aside;
+pub use descriptors::Descriptors;
 pub use directory::AUDIT_LOG;
 pub use error::{BadChunk, FATAL_EXIT_CODE, OpenError, Unreadable, exit_at_once};
 pub use log::{Health, Job, Log, Sink, Write};

@@ -1,6 +1,7 @@
 //! Watches the disk's free space, so that the node can stop adding data before it runs out.
 
 use crate::{
+    Descriptors,
     files::names,
     signal::{self, Signal},
 };
@@ -8,7 +9,10 @@ use parking_lot::Mutex;
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::JoinHandle,
     time::Duration,
 };
@@ -59,19 +63,34 @@ impl Room {
 pub(crate) struct RoomWatch {
     directory: PathBuf,
     room: Mutex<Room>,
+    /// Whether the tables have used up their share of the descriptors.
+    has_many_tables: AtomicBool,
     stop: Signal<()>,
 }
 
 impl RoomWatch {
     pub(crate) fn new(directory: &Path, reserve_bytes: u64) -> io::Result<RoomWatch> {
         let room = Mutex::new(Room { reserve_bytes, ..Room::default() });
-        let watch = RoomWatch { directory: directory.into(), room, stop: Signal::default() };
+        let (has_many_tables, stop) = Default::default();
+        let watch = RoomWatch { directory: directory.into(), room, has_many_tables, stop };
         watch.look()?;
         Ok(watch)
     }
 
     pub(crate) fn room(&self) -> Room {
-        *self.room.lock()
+        let room = *self.room.lock();
+        Room { is_full: room.is_full || self.has_many_tables.load(Relaxed), ..room }
+    }
+
+    pub(crate) fn note_tables(&self, count: usize) {
+        let are_many = count > Descriptors::now().tables();
+        if !self.has_many_tables.swap(are_many, Relaxed) && are_many {
+            tracing::warn!(
+                tables = count,
+                "the limit on open files allows no more tables, so the disk counts as full: raise \
+                 it and restart the node, or delete data"
+            );
+        }
     }
 
     pub(crate) fn start(self: Arc<Self>) -> JoinHandle<()> {
@@ -89,7 +108,7 @@ impl RoomWatch {
     }
 
     fn look(&self) -> io::Result<()> {
-        let (figures, before) = (rustix::fs::statvfs(&self.directory)?, self.room());
+        let (figures, before) = (rustix::fs::statvfs(&self.directory)?, *self.room.lock());
         let room = Room { total_bytes: figures.f_blocks * figures.f_frsize, ..before }
             .with_free(figures.f_bavail * figures.f_frsize);
         *self.room.lock() = room;
@@ -113,7 +132,7 @@ pub(crate) fn capacity(directory: &Path) -> Option<u64> {
     Some(disk.f_bavail * disk.f_frsize + size_of_tree(&directory))
 }
 
-fn size_of_tree(path: &Path) -> u64 {
+pub(crate) fn size_of_tree(path: &Path) -> u64 {
     names(path).into_iter().flatten().map(|name| size_of_entry(&path.join(name))).sum()
 }
 

@@ -14,7 +14,10 @@ use parking_lot::Mutex;
 use quillmark_telemetry::Telemetry;
 use std::{
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, JoinHandle},
 };
 
@@ -30,6 +33,10 @@ pub struct Store {
     writer: Mutex<Option<Writer>>,
     /// Once it is.
     close_log: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+    /// Whether there is something set aside whose deletion has not begun.
+    keeps_set_aside: AtomicBool,
+    /// Whether a rebuild beside it would leave room short.
+    will_be_short: bool,
     /// Closed to stop the deletion of what was set aside.
     deleting: Arc<Signal<()>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -56,6 +63,8 @@ impl Store {
         let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
         let recovered = recover(&state, &stream, &mut checkpointer)?;
 
+        let (rebuild_bytes, room) = (aside::rebuild_bytes(directory.path())?, state.room());
+        let left_bytes = room.spare_bytes().saturating_sub(rebuild_bytes.unwrap_or(0));
         let watched = state.clone();
         let spool = Spool::open(&directory.path().join(SPOOL), &options, move || watched.room())?;
 
@@ -78,6 +87,8 @@ impl Store {
             backlog,
             writer: Mutex::new(Some(writer)),
             close_log: Mutex::default(),
+            keeps_set_aside: rebuild_bytes.is_some().into(),
+            will_be_short: left_bytes < room.reserve_bytes,
             deleting: Arc::default(),
             threads: Mutex::new(threads),
             directory,
@@ -105,8 +116,17 @@ impl Store {
         log
     }
 
-    /// Deletes whatever was [set aside](crate::set_aside), slowly and in the background.
+    /// Whether what was [set aside](crate::set_aside) takes room that is needed, or will be before
+    /// the rebuild ends. It never waits.
+    pub fn is_crowded_by_set_aside(&self) -> bool {
+        self.keeps_set_aside.load(Relaxed) && (self.will_be_short || self.state.room().is_short())
+    }
+
+    /// Deletes whatever was [set aside](crate::set_aside), in the background. That is done slowly
+    /// unless its room is needed.
     pub fn drop_set_aside(&self) {
+        let is_urgent = self.is_crowded_by_set_aside();
+        self.keeps_set_aside.store(false, Relaxed);
         let (path, deleting) = (self.directory.path().to_owned(), Arc::clone(&self.deleting));
         let mut threads = self.threads.lock();
         if threads.iter().any(|thread| is_deleting(thread) && !thread.is_finished()) {
@@ -114,7 +134,7 @@ impl Store {
         }
         threads.retain(|thread| !is_deleting(thread));
         threads.push(signal::spawn(DELETING_THREAD, move || {
-            if let Err(error) = aside::delete(&path, &|| deleting.is_closed()) {
+            if let Err(error) = aside::delete(&path, is_urgent, &|| deleting.is_closed()) {
                 tracing::warn!(%error, "could not delete the data that was set aside");
             }
         }));

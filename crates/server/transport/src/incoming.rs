@@ -30,7 +30,8 @@ struct Acceptor {
 
 pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let slots = Arc::new(Semaphore::new(shared.options.connection_limit));
-    let acceptor = Acceptor { shared, bulk_slots: Arc::new(Semaphore::new(BULK_LIMIT)) };
+    let bulk_slots = Arc::new(Semaphore::new(BULK_LIMIT.min(shared.options.connection_limit)));
+    let acceptor = Acceptor { shared, bulk_slots };
     let lobby = Lobby::default();
     loop {
         let (socket, address) = match listener.accept().await {

@@ -8,7 +8,7 @@ use crate::{
     outbox::Storing,
 };
 use quillmark_liveness::{Duty, LivenessSnapshot};
-use quillmark_placement::{Map, NodeState};
+use quillmark_placement::NodeState;
 use std::sync::Arc;
 
 impl Coordinator {
@@ -74,18 +74,6 @@ impl Coordinator {
             self.rebuilt = true;
             self.outbox.push(Action::Rebuilt);
         }
-    }
-
-    /// Whether this node has had other disks, and no group lists one of them any more.
-    fn has_replaced_other_disks(&self, map: &Map) -> bool {
-        // A span that still waits for its repair lists the old disk without moving. But those that
-        // move are quicker to find, and usually settle the question.
-        let node = self.disk.node;
-        let spans = map.moving_spans().chain(map.spans_of(node)).map(|span| &span.assignment);
-        let mut replicas =
-            [map.metadata()].into_iter().chain(spans).flat_map(|assignment| assignment.replicas());
-        map.node(node).is_some_and(|own| own.disk() == self.disk.id && own.disks().count() > 1)
-            && !replicas.any(|replica| replica.node() == node && !map.is_current(replica))
     }
 
     fn bootstrap(&mut self) {

@@ -2,7 +2,10 @@
 //!
 //! Heartbeats come from here, so nothing on it may wait for the disk or for the workers.
 
-use super::handle::{Answer, Mail, Mailbox, Report};
+use super::{
+    handle::{Answer, Mail, Mailbox, Report},
+    set_aside::SetAside,
+};
 use crate::{Node, governor::Governor, loading};
 use bytes::Bytes;
 use quillmark_coordinator::{
@@ -22,6 +25,7 @@ pub(crate) struct Driver {
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
+    set_aside: SetAside,
     /// Present from the first view on.
     loader: Option<loading::Orders>,
 }
@@ -35,6 +39,7 @@ impl Driver {
             answers: FxHashMap::default(),
             commands: 0,
             governor: Governor::default(),
+            set_aside: SetAside::default(),
             loader: None,
         }
     }
@@ -91,6 +96,7 @@ impl Driver {
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());
+        self.set_aside.make_way(&self.store, &self.coordinator);
         self.governor.govern(&self.node);
         self.node.control.set_report(Report::of(&self.coordinator));
     }

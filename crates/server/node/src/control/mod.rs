@@ -2,6 +2,7 @@
 
 mod driver;
 mod handle;
+mod set_aside;
 
 pub(crate) use driver::Driver;
 pub(crate) use handle::{Control, Mailbox, Report};

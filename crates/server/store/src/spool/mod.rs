@@ -62,8 +62,11 @@ impl Spool {
         room: impl Fn() -> Room + Send + Sync + 'static,
     ) -> io::Result<Spool> {
         let segments = Segments::open(directory)?;
+        let segments_allowed = crate::Descriptors::now().segments() as u64;
         Ok(Spool(Arc::new(Inner {
-            limit_bytes: options.spool_bytes,
+            limit_bytes: options
+                .spool_bytes
+                .min(segments_allowed.saturating_mul(upkeep::MAX_SEGMENT_BYTES)),
             buffer_bytes: options.spool_buffer_bytes.min(options.spool_bytes as usize / 8),
             room: Box::new(room),
             intake: Signal::default(),

@@ -8,7 +8,7 @@ use crate::{
 use std::{fs::File, sync::atomic::Ordering::Relaxed, thread::JoinHandle, time::Duration};
 
 /// Space is freed a segment at a time.
-const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+pub(super) const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 const MIN_SEGMENTS: u64 = 8;
 /// How often changes are taken in, and the disk's room looked at, while there is anything to do.
 const INTERVAL: Duration = Duration::from_millis(50);

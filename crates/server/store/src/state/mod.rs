@@ -47,7 +47,8 @@ pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 
 use crate::{
-    OpenError, Options, Room, directory::Directory, error::OrFatal, files, room::RoomWatch,
+    Descriptors, OpenError, Options, Room, directory::Directory, error::OrFatal, files,
+    room::RoomWatch,
 };
 use appointments::Appointments;
 use balances::Balances;
@@ -124,9 +125,7 @@ pub(crate) struct Current<A = Applied> {
 
 impl State {
     pub(crate) fn open(directory: &Directory, sizes: &Options) -> Result<State, OpenError> {
-        if let Err(error) = files::make_room_for_open_files() {
-            tracing::warn!(%error, "could not make room for many open files");
-        }
+        Descriptors::claim().check_tables(&directory.state())?;
         let filters = Filters::default();
         let is_direct = files::allows_direct_io(directory.path());
         let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 4);

@@ -7,10 +7,10 @@
 
 use super::State;
 use crate::{
+    Descriptors,
     files::shrink_slowly,
     signal::{self, Signal},
 };
-use rustix::process::{Resource, getrlimit};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fs::File,
@@ -55,6 +55,7 @@ impl State {
     /// Holds the tables that are new among `live`, and queues those that have left it.
     pub(super) fn hold_tables<'a>(&self, live: impl Iterator<Item = &'a str>) {
         let mut new = BTreeSet::from_iter(live);
+        let most = Descriptors::now().held_tables(new.len());
         let mut held = self.0.reclaimer.0.lock();
         let Held { live, obsolete } = &mut *held;
         for (_, file) in live.extract_if(.., |name, _| !new.remove(&name[..])) {
@@ -62,7 +63,7 @@ impl State {
             obsolete.push_back((file, bytes));
         }
         // Tables beyond this are freed at once, rather than use up all descriptors.
-        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize / 4;
+        while live.len() + obsolete.len() > most && live.pop_first().is_some() {}
         let mut room = most.saturating_sub(live.len() + obsolete.len());
         if self.room().spare_bytes() < SPARE_BYTES {
             live.clear();

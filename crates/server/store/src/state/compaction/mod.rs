@@ -196,6 +196,7 @@ impl State {
             runs = runs.max(depth);
         }
         compaction.runs.store(runs, Relaxed);
+        self.0.room.note_tables(tables.iter().map(Vec::len).sum());
         compaction.filters.pace.is_short.store(self.room().is_short(), Relaxed);
         self.0
             .caching

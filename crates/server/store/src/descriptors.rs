@@ -1,0 +1,95 @@
+//! How the process's file descriptors are shared out.
+//!
+//! A failure to open a file ends the process, so nothing that holds descriptors may grow without
+//! regard to their limit. What the shares leave, about a sixth, is for the log, for outgoing
+//! connections, and for the tables that flushes and merges add once new data is refused.
+
+use crate::{OpenError, files::names};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
+use std::{fs::File, io, path::Path};
+
+/// With fewer, what the shares leave would not be enough.
+const LEAST: usize = 1024;
+/// Every other node has a link to this one, and at times some bulk streams.
+const LEAST_PER_NODE: usize = 64;
+/// What a node holds open beside its tables, before it has any connection.
+const FIXED: usize = 128;
+/// Twice the tables of a full node, which are each open twice. It takes 1 MiB in the kernel.
+const PREPARED: usize = 1 << 17;
+
+/// The most descriptors that the process may have.
+#[derive(Debug, Clone, Copy)]
+pub struct Descriptors(usize);
+
+impl Descriptors {
+    /// Raises the limit as far as it goes, since the customary 1,024 would hold only about 10 GB.
+    ///
+    /// Linux doubles a process's table of descriptors as it fills, and whoever opens anything meanwhile
+    /// waits for tens of milliseconds. That may be the log, so the table is grown here, once.
+    pub fn claim() -> Descriptors {
+        let raise = || -> io::Result<()> {
+            let most = getrlimit(Resource::Nofile).maximum;
+            setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+            let highest = Descriptors::now().0.min(PREPARED) - 1;
+            fcntl_dupfd_cloexec(File::open("/")?, highest as i32)?;
+            Ok(())
+        };
+        if let Err(error) = raise() {
+            tracing::warn!(%error, "could not make room for many open files");
+        }
+        Descriptors::now()
+    }
+
+    /// The limit as it stands.
+    pub fn now() -> Descriptors {
+        Descriptors(getrlimit(Resource::Nofile).current.map_or(usize::MAX, |most| most as usize))
+    }
+
+    /// Fails unless they are enough for a node in a cluster of so many.
+    pub fn check_cluster(self, nodes: usize) -> Result<(), OpenError> {
+        self.require(LEAST.max(nodes * LEAST_PER_NODE))
+    }
+
+    /// Fails unless all tables in `directory` can be open. RocksDB would start without some, and
+    /// reads of those would then pass for bad blocks.
+    pub(crate) fn check_tables(self, directory: &Path) -> Result<(), OpenError> {
+        self.require(names(directory)?.iter().filter(|it| it.ends_with(".sst")).count() + FIXED)
+    }
+
+    fn require(self, needed: usize) -> Result<(), OpenError> {
+        if self.0 < needed {
+            Err(OpenError::FewDescriptors { limit: self.0, needed })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// For connections to the client port.
+    pub fn clients(self) -> usize {
+        self.0 / 8
+    }
+
+    /// For connections to the peer port, and as many again for the bulk streams that they become.
+    pub fn peers(self) -> usize {
+        self.0 / 16
+    }
+
+    /// Every table stays open. With more than this many, the disk counts as full.
+    pub(crate) fn tables(self) -> usize {
+        self.0 / 2
+    }
+
+    /// For holding tables a second time, so that their space is freed slowly. That has a sixteenth,
+    /// and what the `live` tables leave of their own share.
+    pub(crate) fn held_tables(self, live: usize) -> usize {
+        self.0 / 16 + self.tables().saturating_sub(live)
+    }
+
+    /// For the files of the spool.
+    pub(crate) fn segments(self) -> usize {
+        self.0 / 32
+    }
+}
