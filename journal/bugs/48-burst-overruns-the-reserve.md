@@ -12,7 +12,7 @@ By reading: what was in flight was bounded by memory alone, and room was checked
 
 ## Fix
 
-Ten times a second the node learns its *headroom*: the free space above 3/8 of the reserve. The entries that were unapplied then, and all that it has taken since, count against that.
+Ten times a second the node learns its *headroom*: the free space above 3/8 of the reserve, less the write buffer. The entries that were unapplied then, and all that it has taken since, count against that.
 A leader proposes new data up to an eighth of it, and deletes or a lone small write up to a quarter. A follower takes entries up to half.
 Whether a voter's disk is full is asked again as a write is proposed.
 
@@ -23,4 +23,4 @@ Whether a voter's disk is full is asked again as a write is proposed.
 
 ## Cost
 
-Near the reserve, a burst gets `BUSY` before the disk is full. A disk of 512 MiB then takes about 7 MiB in a tenth of a second.
+Near the reserve, a burst gets `BUSY` before the disk is full. A disk of 512 MiB then takes 4 to 7 MiB in a tenth of a second.

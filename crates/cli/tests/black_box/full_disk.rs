@@ -92,6 +92,45 @@ async fn a_full_disk_refuses_new_data_until_some_is_deleted() {
 }
 
 #[tokio::test]
+async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes() {
+    let Some(mut cluster) = start(192).await else { return };
+    let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
+    let mut rounds = 0;
+    while join_all(accounts.iter().map(|it| put(&cluster, it, rounds))).await.contains(&true) {
+        rounds += 1;
+    }
+    cluster.kill(3).await;
+    // More than its reserve.
+    let missed = rounds..rounds + (80 << 20) / (GROUPS as usize * VALUE_BYTES);
+    for round in missed.clone() {
+        let write = async |account: &String| {
+            let mut value = vec![0; VALUE_BYTES];
+            rand::fill(&mut value[..]);
+            let ops = [Op::put(round.to_string(), value)];
+            let is_written =
+                async || cluster.client.execute(account.clone(), ops.clone()).await.is_ok();
+            until("the others write", is_written).await;
+        };
+        join_all(accounts.iter().map(write)).await;
+    }
+    cluster.nodes.restart(3).await.unwrap();
+    let free_mib = async || {
+        let node = cluster.client.node(3).await.ok()?;
+        let status = node.cluster().get_status(GetStatusRequest::default()).await.ok()?;
+        Some(status.into_inner().disk_free_bytes >> 20)
+    };
+    until("node 3 has used up its reserve", async || matches!(free_mib().await, Some(..40))).await;
+    let empty = async |account: &String| {
+        let deletes = || (0..missed.end).map(|round| Op::delete(round.to_string()));
+        let is_done = async || cluster.client.execute(account.clone(), deletes()).await.is_ok();
+        until("deletes are taken", is_done).await;
+    };
+    join_all(accounts.iter().map(empty)).await;
+    until("node 3 is emptied", async || free_mib().await > Some(96)).await;
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
+#[tokio::test]
 async fn small_writes_with_large_replies_stop_no_node() {
     let Some(cluster) = start(320).await else { return };
     let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "reading")).collect();
@@ -106,7 +145,7 @@ async fn small_writes_with_large_replies_stop_no_node() {
             account: accounts[number % accounts.len()].clone().into(),
             ops: ops.clone(),
             request_id: (number as u128).to_be_bytes().to_vec().into(),
-            deadline_unix_micros: quillmark_proto::unix_micros() + 20_000_000,
+            deadline_unix_micros: quillmark_proto::unix_micros() + 10_000_000,
             ..Request::default()
         };
         node.ledger().execute(request).await.is_ok()

@@ -14,6 +14,7 @@ mod operations;
 mod outcomes;
 mod overlay;
 mod packed;
+mod scanned;
 #[cfg(test)]
 mod tests;
 

@@ -1,5 +1,6 @@
 //! Reading through changes that have not been stored yet.
 
+use crate::scanned::Scanned;
 use bytes::Bytes;
 use quillmark_model::{Change, CopyId, Data, GroupId};
 use std::{cell::RefCell, collections::BTreeMap, iter, ops::Bound};
@@ -34,6 +35,7 @@ pub(crate) struct Overlay<'a> {
     copy: CopyId,
     changes: Changes,
     prefetch: RefCell<Prefetch>,
+    scanned: RefCell<Scanned>,
 }
 
 /// What has been read ahead from the store's memory. It is kept here, since the store may evict it.
@@ -47,7 +49,8 @@ struct Prefetch {
 
 impl<'a> Overlay<'a> {
     pub(crate) fn new(data: &'a dyn Data, group: GroupId, copy: CopyId) -> Overlay<'a> {
-        Overlay { data, group, copy, changes: Changes::new(), prefetch: RefCell::default() }
+        let (changes, prefetch, scanned) = Default::default();
+        Overlay { data, group, copy, changes, prefetch, scanned }
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Bytes> {
@@ -96,10 +99,11 @@ impl<'a> Overlay<'a> {
         if self.prefetch.borrow().is_under_way {
             return self.prefetch.borrow_mut().has_missed = true;
         }
-        let below = |visit: Visit<'_>| match span.reverse {
-            false => self.data.scan(self.group, self.copy, span.start, span.end, visit),
-            true => self.data.scan_reverse(self.group, self.copy, span.start, span.end, visit),
+        let stored = |Span { start, end, reverse }: Span<'_>, visit: Visit<'_>| match reverse {
+            false => self.data.scan(self.group, self.copy, start, end, visit),
+            true => self.data.scan_reverse(self.group, self.copy, start, end, visit),
         };
+        let below = |visit: Visit<'_>| self.scanned.borrow_mut().scan(span, stored, visit);
         scan_through(&self.changes, span, below, visit);
     }
 

@@ -1,4 +1,5 @@
 mod outcomes;
+mod scans;
 
 use crate::{Batch, Cache, Cursor, Ledger, MemoryData, Oversized};
 use bytes::Bytes;

@@ -126,6 +126,9 @@ impl Budget {
     const LARGE_SLOT_BYTES: usize = 8 << 10;
     /// A large write is slowed, and never made to miss an ordinary deadline.
     const MAX_BULK_WAIT: Duration = Duration::from_millis(500);
+    /// A slot is booked after its work, and its group may never come back to wait for it. So nobody
+    /// waits longer than this for the work of others. Hot groups get `BUSY` well before.
+    const MAX_HOT_BACKLOG: Duration = Duration::from_secs(2);
     /// A full node leads 80,000 groups, which it hands over in 4 s at this pace.
     const HURRIED_MICROS: u64 = 50;
 
@@ -229,7 +232,17 @@ impl Budget {
         }
         let micros = bytes as u64 * 1_000_000_000 / (self.limits.hot_bytes_per_second * share);
         let earliest = Moment(now.0.saturating_sub(Self::SLACK_MICROS));
-        self.hot_work.book(micros, earliest, Moment(u64::MAX)) + Duration::from_micros(micros)
+        let latest = now + Self::MAX_HOT_BACKLOG;
+        let end = self.hot_work.book(micros, earliest, latest) + Duration::from_micros(micros);
+        if end > latest {
+            self.hot_work.booked_until.fetch_min(latest.0, Relaxed);
+        }
+        end
+    }
+
+    /// How far ahead hot work is booked.
+    pub(crate) fn hot_backlog(&self, now: Moment) -> Duration {
+        Moment(self.hot_work.booked_until.load(Relaxed)) - now
     }
 
     /// Whether a hot group has had a slot in the last second.

@@ -177,7 +177,7 @@ fn assemble(
         transport,
         control,
     });
-    node.budget.set_disk_headroom(node.state.room().headroom_bytes());
+    node.budget.set_disk_headroom(node.state.headroom_bytes());
     snapshots::await_resumption(&node);
     Ok((node, coordinator, mailbox))
 }

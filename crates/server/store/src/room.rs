@@ -36,10 +36,16 @@ pub struct Room {
 }
 
 impl Room {
-    /// What entries may still take, deletes included. What is left then holds a flush of the whole
-    /// buffer.
-    pub fn headroom_bytes(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3)
+    /// What entries may still take, deletes included, once `buffered_bytes` have been flushed.
+    pub(crate) fn headroom_bytes(&self, buffered_bytes: usize) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3 + buffered_bytes as u64)
+    }
+
+    /// What snapshots may take together on a full disk, if they replace copies. It reaches below
+    /// the headroom, since nothing else can empty a disk that has none. It is only half of what is
+    /// there, so that those which turn out larger than the old copies leave room for smaller ones.
+    pub fn replacement_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 4) / 2
     }
 
     /// Whether space must be given back at once, even at the cost of some slow syncs.

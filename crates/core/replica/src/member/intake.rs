@@ -20,7 +20,11 @@ impl<T> Member<T> {
     ) {
         let waiting = Waiting::new(request, oversized, ticket);
         // The metadata group must go on, since it may take a repair to free the memory.
-        if turn.group != METADATA_GROUP && self.lacks_memory_for(&waiting, turn) {
+        if turn.group != METADATA_GROUP
+            && (self.lacks_memory_for(&waiting, turn)
+                || self.consensus.is_leader()
+                    && self.lasting.pace.is_overbooked(&waiting.request, turn))
+        {
             return turn.refuse(waiting.ticket, Refusal::busy(100_000));
         }
         if waiting.adds_data()

@@ -16,6 +16,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
 /// A follower that needs more retries than this has not answered for a second.
 const MAX_RESPONSIVE_RETRIES: u8 = 2;
+const STALLS_PER_SNAPSHOT: u8 = 3;
 /// Ample time to sync spooled entries that have arrived.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -26,6 +27,8 @@ pub(super) struct Laggard {
     lag: Lag,
     /// Since it last made progress.
     retries: u8,
+    /// How often it has failed to answer while its disk was full.
+    stalls: u8,
     wait: Wait,
     /// From when it has been sent all that the spool held until it has nearly caught up. Later
     /// entries are kept in memory, or it would for ever be one step behind.
@@ -67,6 +70,7 @@ impl Laggard {
             matched: consensus.matched(id),
             lag: Lag::new(consensus, id, now),
             retries: 0,
+            stalls: 0,
             wait: Wait::Answer(now + FIRST_RETRY),
             pursuit: None,
             refill: None,
@@ -197,7 +201,9 @@ impl Laggard {
                 until <= turn.now || (is_reviewing && self.retries > 0)
             }
         };
-        if !consensus.is_beyond_reach(self.id) {
+        if is_due && self.has_no_room(turn) {
+            self.order_snapshot(consensus, turn);
+        } else if !consensus.is_beyond_reach(self.id) {
             if is_due {
                 self.resend(consensus, turn.now);
             }
@@ -208,6 +214,14 @@ impl Laggard {
             Wait::Answer(until) | Wait::Receipt { until, .. } => Some(until),
             _ => None,
         }
+    }
+
+    /// Whether to try a snapshot, because its disk cannot take the entries that it lacks. The deletes
+    /// that would free it may lie behind those, and a snapshot holds only what they have left.
+    fn has_no_room<T>(&mut self, turn: &Turn<'_, T>) -> bool {
+        let is_full = turn.world.presence(self.id).is_some_and(|it| it.is_disk_full);
+        self.stalls = if is_full { self.stalls % STALLS_PER_SNAPSHOT + 1 } else { 0 };
+        self.stalls == STALLS_PER_SNAPSHOT
     }
 
     /// Ends the present wait if the follower has given the answer that it was for.

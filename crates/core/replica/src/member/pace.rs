@@ -5,6 +5,7 @@
 
 use crate::Turn;
 use quillmark_model::{Moment, Urgency};
+use quillmark_proto::{Op, Request, op::Kind};
 use std::time::Duration;
 
 /// A group that stays under this rate is never held back.
@@ -13,6 +14,11 @@ const QUIET_BYTES_PER_SECOND: u64 = 200_000;
 const BURST: Duration = Duration::from_millis(200);
 /// How soon after a burst a group counts as quiet again.
 const MEMORY: Duration = Duration::from_millis(500);
+/// Once the node's hot work is booked this far ahead, hot groups refuse requests that read. Their
+/// cost is known only afterwards, so they are the first to be turned away.
+const MAX_BACKLOG_FOR_READS: Duration = Duration::from_millis(500);
+/// The same for any request.
+const MAX_BACKLOG: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -29,6 +35,22 @@ impl Pace {
     /// When the group may next start work, unless it may now.
     pub(super) fn held_until(&self, now: Moment) -> Option<Moment> {
         (self.resume_at > now).then_some(self.resume_at)
+    }
+
+    /// Whether `request` should be refused, because more hot work is booked than it should wait for.
+    pub(super) fn is_overbooked<T>(&self, request: &Request, turn: &Turn<'_, T>) -> bool {
+        let wait = self.resume_at - turn.now;
+        if wait > MAX_BACKLOG {
+            return turn.unix_micros + wait.as_micros() as u64 >= request.deadline_unix_micros;
+        }
+        let reads = |op: &Op| matches!(op.kind, Some(Kind::Get(_) | Kind::Scan(_)));
+        self.urgency(turn.now) == Urgency::Hot
+            && match turn.budget.hot_backlog(turn.now) {
+                backlog if backlog > MAX_BACKLOG_FOR_READS => {
+                    backlog > MAX_BACKLOG || request.ops.iter().any(reads)
+                }
+                _ => false,
+            }
     }
 
     /// Counts work that another node has already paced.

@@ -4,6 +4,7 @@
 mod answers;
 mod fixture;
 mod forgetting;
+mod pace;
 mod room;
 mod scrubbing;
 mod traps;

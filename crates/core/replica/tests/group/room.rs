@@ -142,3 +142,17 @@ fn a_hot_group_refuses_ids_once_its_index_has_taken_the_share() {
     assert!(count_busy(&group) > 0);
     assert!(group.node(1).budget.index_bytes() < 4 * MIB);
 }
+
+#[test]
+fn a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left() {
+    let mut group = with_a_large_value();
+    group.node(3).budget.set_disk_headroom(0);
+    group.write_bytes(1, 64 << 10);
+    pass(&mut group, 1);
+    group.full = Some(3);
+    send(&mut group, 1, 1, vec![Op::delete("key")]);
+    pass(&mut group, 15);
+    group.send_snapshot();
+    pass(&mut group, 1);
+    assert_eq!(stored_bytes(&mut group, 3), 0);
+}

@@ -92,7 +92,7 @@ impl Driver {
             is_full: room.is_full,
             is_catching_up: self.node.snapshots.was_catching_up(),
         };
-        self.node.budget.set_disk_headroom(room.headroom_bytes());
+        self.node.budget.set_disk_headroom(self.node.state.headroom_bytes());
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());

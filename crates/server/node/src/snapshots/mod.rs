@@ -8,6 +8,7 @@ mod outbox;
 mod pacer;
 mod partials;
 mod receive;
+mod replacement;
 mod resumption;
 mod send;
 mod senders;
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId, NodeId, ReplicaId};
 use quillmark_store::State;
 use rustc_hash::FxHashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use tokio::{runtime::Handle, task::block_in_place};
 
 /// One large group may be all that a node sends, so it can match what another takes.
@@ -45,6 +46,8 @@ pub(crate) struct Snapshots {
     interrupted: Mutex<FxHashMap<(GroupId, ReplicaId), resumption::Interrupted>>,
     partials: Mutex<resumption::Partials>,
     has_taken_entries: AtomicBool,
+    /// Of snapshots that a full disk is taking.
+    replacing_bytes: AtomicU64,
     sending: Pacers,
     receiving: Pacers,
     catching_up: Pacer,
@@ -60,6 +63,7 @@ impl Snapshots {
             interrupted: Mutex::default(),
             partials: Mutex::default(),
             has_taken_entries: AtomicBool::default(),
+            replacing_bytes: AtomicU64::default(),
             sending: Pacers::new(SENT_BYTES_PER_SECOND),
             receiving: Pacers::new(RECEIVED_BYTES_PER_SECOND),
             catching_up: Pacer::new(CAUGHT_UP_BYTES_PER_SECOND, 0),

@@ -5,6 +5,7 @@ use super::{
     entries,
     frame::{self, LastKey, Opening},
     partials::Claim,
+    replacement::Replacement,
 };
 use crate::Node;
 use quillmark_model::{METADATA_GROUP, NodeId};
@@ -52,13 +53,17 @@ async fn receive_snapshot(
         let last_key: LastKey = claim.with(|staging| staging.last_key().map(Vec::from))?;
         stream.send(frame::encode(&last_key)).await?;
     }
-    let mut received = 0;
+    let (mut received, mut replacement) = (0, Replacement::new(node));
     while let chunk = stream.receive().await?
         && chunk != frame::END
     {
         // The metadata group is small, and it is needed to move groups away.
-        if node.state.room().is_full && header.group != METADATA_GROUP {
+        if node.state.room().is_full
+            && header.group != METADATA_GROUP
+            && !replacement.take(&header, chunk.len() as u64)
+        {
             block_in_place(|| claim.take().map(drop))?;
+            replacement.abandon();
             return Err(io::Error::other("the disk is full"));
         }
         pacer.spend(super::cost_of(&chunk, received)).await;
@@ -70,7 +75,11 @@ async fn receive_snapshot(
         staging.hurry();
     }
     let (copy, receiver) = (staging.copy(), node.clone());
-    block_in_place(|| staging.finish(move || header.deliver(&*receiver, copy)));
+    let then = move || {
+        header.deliver(&*receiver, copy);
+        drop(replacement);
+    };
+    block_in_place(|| staging.finish(then));
     node.metrics.snapshots_received.add(1);
     Ok(())
 }

@@ -9,10 +9,11 @@ use super::{
 };
 use crate::{Node, scrub};
 use bytes::Bytes;
-use quillmark_model::{Applied, GroupId, ReplicaId};
+use quillmark_model::{Applied, GroupId, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::{
+    Io,
     custody::{self, Recipient},
     snapshots::{Header, check_sender},
 };
@@ -50,8 +51,11 @@ pub(super) async fn send_snapshot(
     let mut sending = Sending { reader, is_resumable };
     let sent = sending.run(node, group, order, lane).await;
     let through = sending.reader.applied().position.index;
+    // A full disk keeps no part of a snapshot, and may have room only for a later, smaller one.
+    let presence = node.view().and_then(|view| view.presence(order.to));
     if sent.is_err()
         && sending.is_resumable
+        && !presence.is_some_and(|it| it.is_disk_full)
         && is_worth_keeping(node, group, sending.reader.applied())
     {
         set_aside(node, (group, order.to), sending.reader);

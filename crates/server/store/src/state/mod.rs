@@ -197,6 +197,12 @@ impl State {
         self.0.room.room()
     }
 
+    /// What entries may still add to the disk, deletes included.
+    pub fn headroom_bytes(&self) -> u64 {
+        let buffered_bytes = self.0.buffer.bytes();
+        self.room().headroom_bytes(buffered_bytes)
+    }
+
     /// For testing: adds a key to the group's copy that no entry of its log put there.
     pub fn alter(&self, group: GroupId) {
         if let Some(Applied { copy, .. }) = self.applied(group) {

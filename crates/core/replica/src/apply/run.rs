@@ -1,0 +1,115 @@
+//! Runs entries and reads against a group's ledger.
+
+use super::{Outcome, Task};
+use crate::{
+    Budget,
+    consensus::{decode_membership, memory_of},
+};
+use prost::Message;
+use quillmark_ledger::{Batch, Ledger};
+use quillmark_model::{Applied, Data, EntryKind, GroupId, Position};
+use quillmark_proto::{Refusal, Reply, refusal::Reason};
+
+/// Replies up to this size were paid for on the way in.
+const PREPAID_REPLY_BYTES: usize = 4 << 10;
+
+/// What a run of tasks means for the next sweep.
+pub(super) struct Sweep {
+    /// Whether it held an entry without requests, which ends any earlier plan.
+    pub(super) has_passed: bool,
+    pub(super) after: Option<u64>,
+}
+
+/// The answer to a write that is committed, but whose outcome this copy cannot tell.
+fn unknown_outcome() -> Refusal {
+    Refusal::new(Reason::OutcomeUnknown, "the leader's copy is damaged")
+}
+
+/// Ends an entry or reads without the copy.
+pub(super) fn pass_over<T>(task: Task<T>, budget: &Budget) -> Vec<(T, Reply)> {
+    match task {
+        Task::Apply { entry, tickets, .. } => {
+            budget.finish_applying(memory_of(&entry));
+            tickets.into_iter().flatten().map(|it| (it, unknown_outcome().into())).collect()
+        }
+        Task::Read(reads) => {
+            reads.into_iter().map(|(_, it)| (it, Refusal::not_leader(0).into())).collect()
+        }
+        _ => unreachable!("only entries and reads use the copy"),
+    }
+}
+
+/// Runs entries and reads against one open ledger, and writes the store once. If a task finds
+/// the copy condemned, it passes over the rest and writes nothing. An entry comes with its batch,
+/// if that has been decoded already.
+pub(super) fn run_together<T>(
+    group: GroupId,
+    applied: &mut Applied,
+    mut ledger: Ledger<'_>,
+    tasks: impl Iterator<Item = (Task<T>, Option<Batch>)>,
+    data: &dyn Data,
+    budget: &Budget,
+    emit: &mut dyn FnMut(Outcome<T>),
+) -> Sweep {
+    let (before, copy) = (applied.position, applied.copy);
+    let is_condemned = || data.is_condemned(group, copy);
+    let (mut has_passed, mut oversized_bytes) = (false, 0);
+    let (mut replies, mut reply_bytes) = (Vec::new(), 0);
+    let mut answer = |ticket: T, reply: Reply, failure: fn() -> Refusal| {
+        let reply = if is_condemned() { failure().into() } else { reply };
+        reply_bytes += reply.encoded_len();
+        replies.push((ticket, reply));
+    };
+    for (task, decoded) in tasks {
+        match task {
+            _ if is_condemned() => emit(Outcome::Replies(pass_over(task, budget))),
+            Task::Apply { index, entry, tickets } => {
+                assert_eq!(index, applied.position.index + 1, "group {group} skipped an entry");
+                applied.position = Position { index, term: entry.term };
+                budget.finish_applying(memory_of(&entry));
+                if entry.kind == EntryKind::Membership {
+                    applied.membership = decode_membership(&entry.data);
+                    continue;
+                }
+                let batch = decoded.unwrap_or_else(|| Batch::from_bytes(entry.data));
+                has_passed |= batch.requests.is_empty();
+                let mut waiting = tickets.into_iter().zip(&batch.requests);
+                ledger.apply(&batch, |result| {
+                    let Some((Some(ticket), request)) = waiting.next() else { return };
+                    match result {
+                        Ok(reply) => answer(ticket, reply, unknown_outcome),
+                        // It may have run on the sound copies.
+                        Err(_) if is_condemned() => {
+                            answer(ticket, Reply::default(), unknown_outcome);
+                        }
+                        Err(oversized) => {
+                            oversized_bytes += oversized.reply_bytes;
+                            emit(Outcome::Oversized(Box::new(request.clone()), oversized, ticket));
+                        }
+                    }
+                });
+            }
+            Task::Read(reads) => {
+                for (request, ticket) in reads {
+                    answer(ticket, ledger.read(&request), || Refusal::not_leader(0));
+                }
+            }
+            _ => unreachable!("only entries and reads run together"),
+        }
+    }
+    if !replies.is_empty() {
+        emit(Outcome::Replies(replies));
+    }
+    if reply_bytes + oversized_bytes > PREPAID_REPLY_BYTES {
+        emit(Outcome::Charge(reply_bytes + oversized_bytes));
+    }
+    let sweep = Sweep { has_passed, after: ledger.sweep_after() };
+    if is_condemned() {
+        emit(Outcome::Unreadable(applied.replica));
+    } else if applied.position != before {
+        let (summary, changes) = ledger.close();
+        applied.summary = summary;
+        data.write(group, applied, &changes);
+    }
+    sweep
+}

@@ -1,0 +1,57 @@
+//! The room that a snapshot takes on a full disk.
+//!
+//! A full disk takes no new replicas. But one that is too full for the entries that it has missed
+//! learns of deletes only through a snapshot, and frees its old copy once it has that.
+
+use crate::Node;
+use quillmark_model::Data;
+use quillmark_wiring::snapshots::Header;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::task::block_in_place;
+
+/// Ample time for the disk's free space to be measured again.
+const MEASURING: Duration = Duration::from_secs(1);
+
+/// What one snapshot has taken. It counts until this is dropped, and a little longer.
+pub(super) struct Replacement {
+    node: Arc<Node>,
+    bytes: u64,
+}
+
+impl Replacement {
+    pub(super) fn new(node: &Arc<Node>) -> Replacement {
+        Replacement { node: node.clone(), bytes: 0 }
+    }
+
+    /// Counts `bytes` more of the snapshot, if it replaces a copy and they fit.
+    pub(super) fn take(&mut self, header: &Header, bytes: u64) -> bool {
+        let (state, taken) = (&self.node.state, &self.node.snapshots.replacing_bytes);
+        let current = block_in_place(|| state.applied(header.group));
+        let limit = state.room().replacement_bytes();
+        let add = |total: u64| Some(total + bytes).filter(|&total| total <= limit);
+        let fits = current.is_some_and(|copy| copy.replica == header.to)
+            && taken.fetch_update(Relaxed, Relaxed, add).is_ok();
+        self.bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    /// Gives the room back at once, for a snapshot that will not be written.
+    pub(super) fn abandon(&mut self) {
+        self.node.snapshots.replacing_bytes.fetch_sub(std::mem::take(&mut self.bytes), Relaxed);
+    }
+}
+
+impl Drop for Replacement {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            let (node, bytes) = (self.node.clone(), self.bytes);
+            self.node.snapshots.runtime.spawn(async move {
+                tokio::time::sleep(MEASURING).await;
+                node.snapshots.replacing_bytes.fetch_sub(bytes, Relaxed);
+            });
+        }
+    }
+}
