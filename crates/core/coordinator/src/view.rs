@@ -69,6 +69,17 @@ impl View {
         self.facts.liveness_snapshot.get(node).map_or(Health::Unknown, |sighting| sighting.health)
     }
 
+    /// Whether `replica` is present, or would be but that its log has stalled.
+    pub fn hears(&self, replica: ReplicaId) -> bool {
+        let node = replica.node();
+        let is_running = |disk: Disk| self.running_disk(node) == Some(disk.id);
+        self.presence(replica).is_some()
+            || self.health(node) == Health::Stalled
+                && self.map().disk_of(replica).is_some_and(is_running)
+                && !self.is_out_of_bounds(replica)
+                && !self.is_fenced()
+    }
+
     /// The nodes that some replica here waits for, after a restart.
     pub fn awaited(&self) -> BTreeSet<NodeId> {
         let others = self.verdict().awaited.iter().filter(|&&disk| disk != self.disk);

@@ -56,7 +56,7 @@ pub fn check(
         return Err(Withheld::Removed);
     }
     if let Recipient::Caller { is_vouched } = recipient {
-        let is_heard = |id| id == applied.replica || view.presence(id).is_some();
+        let is_heard = |id| id == applied.replica || view.hears(id);
         // A copy that lags knows only of earlier members, and the map may know only of later ones.
         let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
         let hears_wanted = wanted.iter().filter(|&&id| is_heard(id)).count() * 2 > wanted.len();

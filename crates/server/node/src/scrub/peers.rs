@@ -3,7 +3,7 @@
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_client::NodeConnection;
-use quillmark_model::{GroupId, NodeId, ReplicaId, World};
+use quillmark_model::{GroupId, NodeId, ReplicaId};
 use quillmark_proto::{Digest, ExamineCopyRequest};
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
@@ -19,14 +19,14 @@ const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Peers(Mutex<FxHashMap<NodeId, NodeConnection>>);
 
-/// Makes a call to the node of `replica`, and waits for as long as that is present.
+/// Makes a call to the node of `replica`, and waits for as long as that is heard.
 pub(super) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
     node: &Node,
     replica: ReplicaId,
     call: impl FnOnce(NodeConnection) -> F,
 ) -> Option<T> {
     let absence = async {
-        while node.view.load().as_ref().is_some_and(|view| view.presence(replica).is_some()) {
+        while node.view.load().as_ref().is_some_and(|view| view.hears(replica)) {
             sleep(PRESENCE_POLL).await;
         }
     };
