@@ -34,5 +34,6 @@ mod revival;
 mod scrub;
 mod security;
 mod shutdown;
+mod stalled_store;
 mod startup;
 mod transfers;

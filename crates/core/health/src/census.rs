@@ -28,7 +28,10 @@ pub fn census(replicas: impl IntoIterator<Item = (GroupId, Condition)>) -> Censu
             Condition::Leaderless(others) => {
                 others.iter().for_each(|other| add(&mut leaderless, other.node()));
             }
-            Condition::NoQuorum | Condition::Recovering | Condition::Joining => {}
+            Condition::NoQuorum
+            | Condition::Recovering
+            | Condition::Joining
+            | Condition::Stalled => {}
         }
     }
     let encode_all =

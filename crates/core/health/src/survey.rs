@@ -63,12 +63,15 @@ impl Survey {
             for (&other, led) in &census.leading {
                 let led = decode(led);
                 let followed = word_of(other, |it| &it.following, node) & &led;
-                caught_up -= &led - &followed;
+                let is_strained = censuses.get(&other).is_some_and(|it| it.is_strained);
+                caught_up -= if is_strained { led.clone() } else { &led - &followed };
                 // A voter without a leader will accept or elect one as soon as a client asks.
                 // But it may be in a later term, so it says nothing for this leader's log.
                 serving |= followed | (word_of(other, |it| &it.leaderless, node) & led);
             }
-            replicated |= caught_up;
+            if !census.is_strained {
+                replicated |= caught_up;
+            }
             // Idle groups elect at leisure, and any that a client asks for does so at once.
             for (&other, leaderless) in &census.leaderless {
                 serving |= word_of(other, |it| &it.leaderless, node) & decode(leaderless);
@@ -165,6 +168,16 @@ mod tests {
         );
         assert_eq!(counts(&survey(&[&[Leading(on([2, 3]))], &[Following(1)]])), (0, 1));
         assert_eq!(counts(&survey(&[&[Leading(on([2, 3]))], &[Recovering], &[Joining]])), (1, 0));
+    }
+
+    #[test]
+    fn a_group_with_a_copy_in_a_strained_store_is_short_of_it() {
+        for strained in 0..3 {
+            let mut censuses =
+                [Leading(on([2, 3])), Following(1), Following(1)].map(|it| census([(0, it)]));
+            censuses[strained].is_strained = true;
+            assert_eq!(counts(&Survey::new(1, (1..).zip(censuses.iter().map(Some)))), (0, 1));
+        }
     }
 
     #[test]

@@ -15,6 +15,8 @@ const SLOW_FACTOR: u32 = 3;
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// How long they must then stay good. Giving up load makes a disk look better, so this is long.
 const GOOD_FOR: Duration = Duration::from_secs(20);
+/// How long the state store must keep up again before the node leads.
+const RELIEVED_FOR: Duration = Duration::from_secs(5);
 
 /// The state of the local log.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct DiskReport {
     pub is_full: bool,
     /// Whether it has taken entries that it had missed, since the last report.
     pub is_catching_up: bool,
+    /// Whether the state store does not keep up. The log may be sound, so the node still votes.
+    pub is_store_strained: bool,
 }
 
 /// What the operator wants of a node.
@@ -90,6 +94,9 @@ impl Condition {
         if disk.is_catching_up {
             self.unsettle(now);
         }
+        if disk.is_store_strained {
+            self.slow_until = self.slow_until.max(now + RELIEVED_FOR);
+        }
         let lagging = disk.recent_sync > SLOW_SYNC
             && peers.is_some_and(|median| disk.recent_sync > median.saturating_mul(SLOW_FACTOR));
         self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
@@ -142,6 +149,15 @@ mod tests {
         assert_eq!(verdicts[..2], [Fitness::Fit; 2]);
         assert_eq!(verdicts[2..22], [Fitness::Slow; 20]);
         assert_eq!(verdicts[22..], [Fitness::Fit; 2]);
+    }
+
+    #[test]
+    fn a_node_whose_store_is_strained_gives_way_but_stays_present() {
+        let mut condition = Condition::new();
+        let strained = DiskReport { is_store_strained: true, ..DiskReport::default() };
+        condition.observe(strained, None, Moment(0));
+        assert_eq!(condition.fitness(Moment(1)).willingness(), Some(Willingness::Unwilling));
+        assert_eq!(condition.fitness(Moment(0) + RELIEVED_FOR), Fitness::Fit);
     }
 
     #[test]

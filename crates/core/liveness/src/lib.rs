@@ -10,12 +10,14 @@ mod heartbeat;
 mod liveness_snapshot;
 mod monitor;
 mod peer;
+mod strain;
 
 pub use fitness::{DiskReport, Duty, Fitness};
 pub use gate::Gate;
 pub use heartbeat::Heartbeat;
 pub use liveness_snapshot::{Health, LivenessSnapshot, Sighting};
 pub use monitor::Monitor;
+pub use strain::{StoreReport, StrainGauge};
 
 use std::time::Duration;
 

@@ -20,11 +20,41 @@ pub enum Condition {
     Recovering,
     /// The map has put it here, but it has no copy or no vote yet.
     Joining,
+    /// It votes, but its node's state store takes no writes, so it can answer nothing.
+    Stalled,
+}
+
+/// How far a node's state store is from keeping up. With any strain, the node hands its groups over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Strain {
+    /// It keeps up.
+    None,
+    /// Large writes have long been waiting for a flush.
+    Late,
+    /// Compaction is so far behind that writes which add data are refused.
+    Overrun,
+    /// It takes no writes, and all requests are refused.
+    Stalled,
+}
+
+impl Strain {
+    /// Every strain, in the order of its number.
+    pub const ALL: [Strain; 4] = [Strain::None, Strain::Late, Strain::Overrun, Strain::Stalled];
+
+    /// What an operator is told.
+    pub fn complaint(self) -> Option<&'static str> {
+        match self {
+            Strain::None => None,
+            Strain::Late => Some("its state store is slow to flush"),
+            Strain::Overrun => Some("its state store is too far behind with compaction"),
+            Strain::Stalled => Some("its state store has stalled"),
+        }
+    }
 }
 
 impl Condition {
     /// The name of each kind of condition, in the admin API and in metrics.
-    pub const NAMES: [&str; 7] = [
+    pub const NAMES: [&str; 8] = [
         "leading",
         "leading_short",
         "following",
@@ -32,6 +62,7 @@ impl Condition {
         "no_quorum",
         "recovering",
         "joining",
+        "stalled",
     ];
 
     /// Its place in [`Condition::NAMES`].
@@ -44,6 +75,7 @@ impl Condition {
             Condition::NoQuorum => 4,
             Condition::Recovering => 5,
             Condition::Joining => 6,
+            Condition::Stalled => 7,
         }
     }
 }

@@ -16,7 +16,7 @@ mod time;
 mod world;
 
 pub use applied::{Applied, Change, Data, section};
-pub use condition::Condition;
+pub use condition::{Condition, Strain};
 pub use excerpt::Excerpt;
 pub use floor::{LogSummary, VoteFloor};
 pub use ids::{

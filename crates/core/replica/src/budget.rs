@@ -2,7 +2,7 @@
 //! time for background tasks.
 
 use crate::headroom::Headroom;
-use quillmark_model::{GroupId, Moment};
+use quillmark_model::{GroupId, Moment, Strain};
 use std::{
     sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::Duration,
@@ -116,6 +116,7 @@ pub struct Budget {
     bulk: RateLimiter,
     background_tasks: [RateLimiter; 5],
     is_hurried: AtomicBool,
+    strain: AtomicUsize,
     pub(crate) disk: Headroom,
 }
 
@@ -200,6 +201,16 @@ impl Budget {
     /// Says how much more the disk can take. Entries count against that until it is said again.
     pub fn set_disk_headroom(&self, bytes: u64) {
         self.disk.measure(bytes, self.needed_bytes());
+    }
+
+    /// Says how the state store is doing.
+    pub fn set_strain(&self, strain: Strain) {
+        self.strain.store(strain as usize, Relaxed);
+    }
+
+    /// What was last said of that.
+    pub fn strain(&self) -> Strain {
+        Strain::ALL[self.strain.load(Relaxed)]
     }
 
     /// Whether to ignore other leaders' entries for now. Only memory that frees itself may count:

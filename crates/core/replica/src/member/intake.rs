@@ -7,7 +7,7 @@ use crate::{
     headroom::Claim,
 };
 use quillmark_ledger::{Batch, Oversized};
-use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, ReplicaId, Urgency};
+use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, ReplicaId, Strain, Urgency};
 use quillmark_proto::{Refusal, Request};
 
 impl<T> Member<T> {
@@ -32,6 +32,10 @@ impl<T> Member<T> {
         {
             return turn.refuse(waiting.ticket, Refusal::disk_full(node));
         }
+        if let Some(complaint) = self.strain_against(&waiting, turn) {
+            let message = format!("the leader cannot take this now: {complaint}");
+            return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
+        }
         if self.consensus.membership().has_sole_voter()
             && waiting.request.writes()
             && turn.group != METADATA_GROUP
@@ -41,6 +45,15 @@ impl<T> Member<T> {
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
         self.requests.enqueue(waiting);
+    }
+
+    /// What keeps the state store from a request. Nothing could answer one that waited there.
+    fn strain_against(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> Option<&'static str> {
+        let strain = turn.budget.strain();
+        let is_refused =
+            strain == Strain::Stalled || strain == Strain::Overrun && waiting.adds_data();
+        let applies = is_refused && turn.group != METADATA_GROUP && self.consensus.is_leader();
+        strain.complaint().filter(|_| applies)
     }
 
     fn lacks_memory_for(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {

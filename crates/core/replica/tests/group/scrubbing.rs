@@ -4,7 +4,7 @@ use crate::fixture::{A_WHILE, Group, id, written_once};
 use bytes::Bytes;
 use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{
-    Applied, Change, CopyId, Data, Entry, EntryKind, GroupId, NodeId, ReplicaId,
+    Applied, Change, CopyId, Data, Entry, EntryKind, GroupId, NodeId, ReplicaId, Strain,
 };
 use quillmark_proto::{Op, Request, refusal::Reason};
 use quillmark_replica::{Applier, Budget, Input, Outcome, Role, Snapshot, Task};
@@ -168,6 +168,25 @@ fn a_restart_just_after_a_repair_keeps_the_new_copy() {
     group.restart(2);
     group.review();
     assert_all_alike(&mut group);
+}
+
+#[test]
+fn a_leader_whose_store_is_strained_refuses_what_it_could_not_answer() {
+    for (strain, versions) in [
+        (Strain::Late, [Some(1), Some(2)]),
+        (Strain::Overrun, [Some(1), None]),
+        (Strain::Stalled, [None, None]),
+    ] {
+        let mut group = written_once();
+        group.node(1).budget.set_strain(strain);
+        group.read(1);
+        group.deliver_all();
+        group.write(1);
+        group.deliver_all();
+        assert_eq!(group.versions(), versions);
+        let mut refusals = group.replies.iter().filter_map(|it| it.refusal());
+        assert!(refusals.all(|it| it.reason() == Reason::Busy));
+    }
 }
 
 /// A store that takes a snapshot after the next write, and may have to wait to do so.

@@ -90,6 +90,7 @@ impl Simulation {
         DiskReport {
             is_full: false,
             is_catching_up,
+            is_store_strained: false,
             oldest_unsynced: Duration::from_micros(now - oldest),
             recent_sync: Duration::from_micros(*recent.select_nth_unstable(RECENT_SYNCS / 2).1),
         }

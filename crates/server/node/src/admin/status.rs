@@ -2,7 +2,7 @@
 
 use crate::Node;
 use quillmark_coordinator::View;
-use quillmark_model::{Disk, NodeId, World};
+use quillmark_model::{Condition, Disk, NodeId, Strain, World};
 use quillmark_placement::{Map, NodeRecord, NodeState};
 use quillmark_proto::{
     self as proto, Census, ClusterMap, DiskView, GetMapRequest, Inspection, NodeStatus, NodeView,
@@ -30,8 +30,14 @@ pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
         described: groups.iter().map(|&group| describe(node, group)).collect(),
         map_version: view.as_ref().map_or(0, |view| view.map().version()),
         enforced_map_version: view.as_ref().map_or(0, |view| view.enforced_map_version()),
-        waiting: node.control.report().waiting,
+        waiting: complaints(node),
     }
+}
+
+/// What the node waits for, in words.
+fn complaints(node: &Node) -> Vec<String> {
+    let of_store = node.budget.strain().complaint().map(String::from);
+    of_store.into_iter().chain(node.control.report().waiting).collect()
 }
 
 fn describe(node: &Node, group: u64) -> ReplicaStatus {
@@ -60,11 +66,15 @@ fn describe(node: &Node, group: u64) -> ReplicaStatus {
 }
 
 pub(crate) fn census(node: &Node) -> Census {
-    let waiting = node.control.report().waiting;
+    let (waiting, strain) = (complaints(node), node.budget.strain());
     let Some(view) = node.view.load_full() else { return Census { waiting, ..Census::default() } };
-    let condition_of = |group| node.replicas.inspect(group, |it| it.condition(group, &*view));
+    let condition_of = |group| match strain {
+        Strain::Stalled => Some(Condition::Stalled),
+        _ => node.replicas.inspect(group, |it| it.condition(group, &*view)),
+    };
+    let is_strained = strain != Strain::None;
     let groups_moving = groups_moving(view.map());
-    Census { waiting, groups_moving, ..quillmark_wiring::census(&view, condition_of) }
+    Census { waiting, groups_moving, is_strained, ..quillmark_wiring::census(&view, condition_of) }
 }
 
 pub(crate) fn members(node: &Node) -> Vec<NodeId> {

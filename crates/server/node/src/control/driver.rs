@@ -9,9 +9,10 @@ use super::{
 use crate::{Node, governor::Governor, loading};
 use bytes::Bytes;
 use quillmark_coordinator::{
-    CommandError, Committed, Coordinator, DiskReport, Event, StopReason, View, Word,
+    CommandError, Committed, Coordinator, DiskReport, Event, StopReason, StoreReport, StrainGauge,
+    View, Word,
 };
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{Data, GroupId, NodeId, Strain};
 use quillmark_proto::unix_micros;
 use quillmark_store::Store;
 use quillmark_wiring::control::{ControlIo, carry_out};
@@ -26,6 +27,7 @@ pub(crate) struct Driver {
     commands: u64,
     governor: Governor,
     set_aside: SetAside,
+    gauge: StrainGauge,
     /// Present from the first view on.
     loader: Option<loading::Orders>,
 }
@@ -40,6 +42,7 @@ impl Driver {
             commands: 0,
             governor: Governor::default(),
             set_aside: SetAside::default(),
+            gauge: StrainGauge::default(),
             loader: None,
         }
     }
@@ -84,6 +87,7 @@ impl Driver {
         for mail in mailbox.0.try_iter().take(mailbox.0.len()) {
             self.open(mail);
         }
+        let is_store_strained = self.gauge_store() != Strain::None;
         let log = &self.node.log;
         let (health, room) = (log.health(), self.node.state.room());
         let disk = DiskReport {
@@ -91,6 +95,7 @@ impl Driver {
             recent_sync: health.recent_sync,
             is_full: room.is_full,
             is_catching_up: self.node.snapshots.was_catching_up(),
+            is_store_strained,
         };
         self.node.budget.set_disk_headroom(self.node.state.headroom_bytes());
         self.handle(Event::Disk(disk));
@@ -99,6 +104,18 @@ impl Driver {
         self.set_aside.make_way(&self.store, &self.coordinator);
         self.governor.govern(&self.node);
         self.node.control.set_report(Report::of(&self.coordinator));
+    }
+
+    fn gauge_store(&mut self) -> Strain {
+        let Node { state, budget, clock, .. } = &*self.node;
+        let report = StoreReport {
+            awaited_flush: state.awaited_flush(),
+            is_buffer_full: !state.has_buffer_room(),
+            is_overrun: state.is_overrun(),
+        };
+        let strain = self.gauge.observe(report, clock.now());
+        budget.set_strain(strain);
+        strain
     }
 
     fn handle(&mut self, event: Event) {

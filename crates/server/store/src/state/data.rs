@@ -71,7 +71,7 @@ impl Data for State {
         });
         self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
         if self.awaited_index(group).is_some_and(|index| index <= applied.position.index) {
-            self.snapshot_now(group);
+            self.keep_appointment(group, applied);
         }
     }
 

@@ -56,6 +56,11 @@ impl State {
         self.0.flusher.waiters.notify();
     }
 
+    /// The number of the flush that large writes must wait for, if they must. It never waits.
+    pub fn awaited_flush(&self) -> Option<u64> {
+        self.0.buffer.is_in_reserve().then(|| self.flushed() + 1)
+    }
+
     /// Waiters may hold handles on the state store, which would keep it open for ever.
     pub(crate) fn abandon_waiters(&self) {
         let waiters = mem::take(&mut *self.0.flusher.waiters.lock());

@@ -22,13 +22,17 @@ use quillmark_model::{Applied, CopyId, Data, GroupId};
 use rocksdb::{Error, Snapshot};
 use std::{
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, LazyLock, OnceLock},
     thread,
     time::{Duration, Instant},
 };
 
 /// Copying this many changes of each table holds the buffer's lock for about a millisecond.
 const MAX_LOCKED_CHANGES: usize = 2_000;
+/// A group's writer copies its changes in pages of this size, and gives up at what its clients would notice.
+const PAGE_BYTES: usize = 256 << 10;
+const MAX_WRITER_BYTES: usize = 24 << 20;
+const CHANGE_OVERHEAD_BYTES: usize = 128;
 /// How much is read at once: a full group, or a little, for a scan that may want only one key.
 const AHEAD_BYTES: usize = 3 << 20;
 const GLANCE_BYTES: usize = 2 << 10;
@@ -51,7 +55,7 @@ pub struct SnapshotReader {
     /// The same, for a read that has to go round a bad block.
     moment: Moment,
     /// What the buffer held of the copy.
-    changes: Changes,
+    changes: LazyLock<Changes, Box<dyn FnOnce() -> Changes + Send>>,
     pin: Pin,
     applied: Applied,
     /// The key within the copy that the next chunk starts at.
@@ -71,6 +75,58 @@ impl State {
                 return Some(reader);
             }
         }
+    }
+
+    /// Only for the group's writer. The copy cannot change meanwhile, so its newest changes are copied a
+    /// page at a time, and those being flushed are left for the reader. `None` if there are too many.
+    pub(super) fn snapshot_between_writes(
+        &self,
+        group: GroupId,
+        applied: &Applied,
+    ) -> Option<SnapshotReader> {
+        let number = number_of(group, applied.copy);
+        let (pin, ranges) = (self.pin(number), ranges_of(number));
+        let (mut newer, mut bytes) = (Changes::new(), 0);
+        for mut rest in ranges.clone() {
+            loop {
+                let (stripe, limit) = (self.0.buffer.stripe(group), bytes + PAGE_BYTES);
+                let page = copy_of(stripe.active.ascending(borrowed(&rest)).take_while(|it| {
+                    let has_room = bytes < limit;
+                    bytes += CHANGE_OVERHEAD_BYTES + it.0.len() + it.1.map_or(0, <[u8]>::len);
+                    has_room
+                }));
+                drop(stripe);
+                let Some(last) = page.keys().next_back() else { break };
+                rest.start = [&last.bytes[..], &[0]].concat();
+                newer.extend(page);
+                if bytes > MAX_WRITER_BYTES {
+                    return None;
+                }
+            }
+        }
+        // In this order, since changes only move on: from the active layer to the frozen one to RocksDB.
+        let flushing = self.0.buffer.stripe(group).frozen.clone();
+        let frozen = Frozen::new(self.clone(), |state| state.0.database.snapshot());
+        let changes = move || {
+            let older = flushing
+                .iter()
+                .flat_map(|layer| ranges.iter().map(|it| layer.ascending(borrowed(it))));
+            let mut changes = copy_of(older.flatten());
+            changes.extend(newer);
+            changes
+        };
+        let (next, (windows, permit)) = (Some(Vec::new()), Default::default());
+        let applied = applied.clone();
+        Some(SnapshotReader {
+            frozen,
+            moment: Moment::now(self),
+            changes: LazyLock::new(Box::new(changes)),
+            pin,
+            applied,
+            next,
+            windows,
+            permit,
+        })
     }
 
     /// A hot group may have most of the buffer. Once that is frozen, it is copied without the lock.
@@ -114,7 +170,7 @@ impl State {
         (applied.copy == copy).then_some(SnapshotReader {
             frozen,
             moment,
-            changes,
+            changes: LazyLock::new(Box::new(|| changes)),
             pin,
             applied,
             next,

@@ -115,7 +115,7 @@ impl Buffer {
         }
     }
 
-    fn is_in_reserve(&self) -> bool {
+    pub(super) fn is_in_reserve(&self) -> bool {
         self.bytes() >= self.max_bytes / 4 * 3
     }
 

@@ -58,6 +58,8 @@ const USUAL_HEADROOM: i32 = 40;
 /// Every posting probes each run. With this much debt, heavy work gives way, and then flushes wait.
 const BEHIND_DEBT: u32 = 10;
 const MAX_DEBT: u32 = 28;
+/// From here on the node takes no new data, so that what it has taken can still be flushed.
+const OVERRUN_DEBT: u32 = 24;
 /// A merge may become due without any new file, as the disk fills.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -155,6 +157,11 @@ impl Compaction {
 }
 
 impl State {
+    /// Whether compaction is so far behind that flushes will soon have to wait. It never waits.
+    pub fn is_overrun(&self) -> bool {
+        self.0.compaction.debt() >= OVERRUN_DEBT
+    }
+
     /// Whether compaction has fallen behind. It never waits.
     pub fn is_behind(&self) -> bool {
         self.0.compaction.debt() >= BEHIND_DEBT

@@ -1,0 +1,35 @@
+//! A state store stops flushing, while the log beside it goes on.
+
+use crate::harness::{Cluster, Filling, Load, UNTHROTTLED, scratch, until};
+use std::{fs, process::Command};
+
+const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/hold_syncs.c");
+
+#[tokio::test]
+async fn a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so() {
+    let directory = scratch();
+    let shim = directory.path().join("hold_syncs.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", SHIM, "-ldl", "-o"]).arg(&shim);
+    assert!(compiler.status().unwrap().success());
+    let cluster = Cluster::launch(3, |options| {
+        options.node_arguments = vec![UNTHROTTLED.into(), "--memory=512MiB".into()];
+        options.node_environment = vec![("LD_PRELOAD".into(), shim.into())];
+    })
+    .await;
+    let flag = cluster.nodes.data_directory(1).with_extension("stalled");
+    fs::write(&flag, "").unwrap();
+    // More than the write buffer holds.
+    Filling::write(&cluster, cluster.group_led_by(2), 64).await;
+
+    until("it leads nothing", async || cluster.status(1, &[]).await.leaders == 0).await;
+    Load::everywhere(&cluster).finish().await;
+    let says_so =
+        async || cluster.http_get(2, "/readyz").await.1.contains("state store has stalled");
+    until("health says so", says_so).await;
+    assert_ne!(cluster.http_get(2, "/readyz").await.0, 200);
+
+    fs::remove_file(flag).unwrap();
+    until("it leads again", async || cluster.status(1, &[]).await.leaders > 0).await;
+    cluster.shell("cluster wait").await.succeeds();
+}
