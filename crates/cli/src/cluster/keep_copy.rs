@@ -16,6 +16,9 @@ const PATIENCE: Duration = Duration::from_secs(3600);
 /// A node that fails midway may have passed its copy on, and then it takes another.
 const ROUNDS: u32 = 4;
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Nodes that miss a few heartbeats are out of touch for a moment.
+const GRACE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 const MAX_LEAD: u64 = 1 << 12;
 
@@ -53,20 +56,20 @@ pub(crate) async fn run(arguments: Arguments, target: &Target) -> Result<()> {
 impl Dispute<'_> {
     async fn settle(&self, yes: bool) -> Result<()> {
         let (group, node) = (self.group, self.keeper);
-        let first = self.examine(node, None).await?;
         let holders = self.client.map().nodes_of(group).to_vec();
         ensure!(
-            first.replica != 0 || holders.contains(&node),
+            holders.contains(&node) || self.examine(node, None).await?.replica != 0,
             "group {group} is on nodes {holders:?}, and not on {node}"
         );
+        let first = self.examine_kept(None).await?;
         ensure!(
             first.voters.contains(&first.replica),
             "node {node} has no copy of group {group} that votes yet"
         );
         let kept = CopyName { replica: first.replica, copy: first.copy };
-        self.check_kept(kept, &self.examine(node, Some(0)).await?)?;
-        let mut others =
-            self.survey(kept, None).await?.context("a voter has no copy to show yet")?;
+        self.check_kept(kept, &self.examine_kept(Some(0)).await?)?;
+        let survey = async || self.survey(kept, None).await?.context("a voter has no copy to show");
+        let mut others = persist(survey).await?;
         others.remove(0);
         let stakes = format!(
             "The other copies of group {group} will be replaced by the one on node {node}. Whatever \
@@ -76,7 +79,12 @@ impl Dispute<'_> {
         for _ in 0..ROUNDS {
             // None is condemned until all are doubted, or one could be replaced by another.
             for step in [Step::Doubt, Step::Condemn] {
-                try_join_all(others.iter().map(|it| self.condemn(it, kept, step))).await?;
+                try_join_all(
+                    others
+                        .iter()
+                        .map(|it| persist(async move || self.condemn(it, kept, step).await)),
+                )
+                .await?;
             }
             others = self.compare(kept).await?;
             let sound = others.remove(0).checksum;
@@ -128,15 +136,17 @@ impl Dispute<'_> {
     /// Every copy, beginning with the kept one, or `None` while a voter shows none. All their nodes
     /// must answer, or one that was left out could pass its copy on.
     async fn survey(&self, kept: CopyName, index: Option<u64>) -> Result<Option<Vec<Digest>>> {
-        let own = self.examine(self.keeper, None).await?;
+        let own = self.examine_kept(None).await?;
+        self.check_kept(kept, &own)?;
         let voters: BTreeSet<_> = own.voters.iter().map(|&id| ReplicaId(id).node()).collect();
         let mut others = voters.clone();
         others.extend(self.client.map().nodes_of(self.group));
         others.remove(&self.keeper);
         let nodes: Vec<_> = [self.keeper].into_iter().chain(others).collect();
         let mut all = try_join_all(nodes.iter().map(|&node| self.examine(node, index))).await?;
-        self.check_kept(kept, &own)?;
-        self.check_kept(kept, &all[0])?;
+        if all[0].replica != 0 {
+            self.check_kept(kept, &all[0])?;
+        }
         let is_whole =
             nodes.iter().zip(&all).all(|(node, it)| it.replica != 0 || !voters.contains(node));
         all.retain(|it| it.replica != 0);
@@ -145,7 +155,6 @@ impl Dispute<'_> {
 
     fn check_kept(&self, kept: CopyName, now: &Digest) -> Result<()> {
         let copy = format!("the copy of group {} on node {}", self.group, self.keeper);
-        ensure!(now.replica != 0, "{copy} is out of touch with its group, or has been removed");
         ensure!(!now.is_unreadable, "{copy} cannot be read: keep another");
         ensure!(
             !now.is_condemned,
@@ -156,6 +165,19 @@ impl Dispute<'_> {
             "{copy} has been replaced meanwhile"
         );
         Ok(())
+    }
+
+    async fn examine_kept(&self, index: Option<u64>) -> Result<Digest> {
+        let (group, node) = (self.group, self.keeper);
+        persist(async || {
+            let found = self.examine(node, index).await?;
+            ensure!(
+                found.replica != 0,
+                "node {node} has no copy of group {group}, or is out of touch with that group"
+            );
+            Ok(found)
+        })
+        .await
     }
 
     async fn examine(&self, node: u32, index: Option<u64>) -> Result<Digest> {
@@ -175,5 +197,15 @@ impl Dispute<'_> {
             .ask(&self.client, node, async |it| it.admin().condemn(request).await)
             .await
             .map(drop)
+    }
+}
+
+async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let until = Instant::now() + GRACE;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < until => sleep(RETRY_PAUSE).await,
+            outcome => return outcome,
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! A copy that is condemned, replaced or removed does not leave its node.
 
 use crate::{
-    harness::{Cluster, Filling, GROUPS, Move, UNTHROTTLED, until},
+    harness::{Cluster, Filling, GROUPS, Move, UNTHROTTLED, find, until},
     scrub::{alter, await_all_alike, digests, total},
 };
 use quillmark_proto::{
@@ -70,9 +70,11 @@ async fn a_copy_that_is_condemned_while_it_is_being_exported_is_not_sent_to_its_
     let group = cluster.group_led_by(1);
     // More than the connection holds, so that the node waits for the reader.
     Filling::write(&cluster, group, 64).await;
-    until("it serves", async || serves(&cluster, 1, group).await).await;
-    let mut pieces = open(&cluster, 1, group).await.unwrap();
-    assert!(reaches(&mut pieces, |_| true).await);
+    let mut pieces = find("it begins to send", async || {
+        let mut pieces = open(&cluster, 1, group).await.ok()?;
+        reaches(&mut pieces, |_| true).await.then_some(pieces)
+    })
+    .await;
     condemn(&cluster, 1, group).await;
     assert!(!reaches(&mut pieces, |kind| matches!(kind, Kind::End(_))).await);
 }
