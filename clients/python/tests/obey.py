@@ -7,7 +7,10 @@ import asyncio
 import json
 import sys
 
-from quillmark import AsyncClient, Error
+from quillmark import AsyncClient, Error, link
+
+# So that a small burst fills a link, however slow the machine is.
+link.MAX_REQUESTS = 100
 
 
 async def put(client: AsyncClient, account: str, key: str) -> str:

@@ -118,7 +118,7 @@ async fn a_burst_of_calls_to_a_paused_node_does_not_jam_it() {
     client.await_service(&accounts()).await;
     let account = account_in(cluster.group_led_by(3), "a");
     cluster.pause(3).await;
-    client.put(&vec![account; 20_000], "k").await;
+    client.put(&vec![account; 200], "k").await;
     client.await_service(&accounts()).await;
 }
 
