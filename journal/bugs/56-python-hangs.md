@@ -14,6 +14,8 @@ They waited without limit on an event loop that had stopped, or whose thread the
 
 `close` ends the open calls and waits for them. A write that was sent raises `OutcomeUnknown`, and any other call the new `Closed`, as do calls in a forked child. `AsyncClient` opens no link after its `close`. `Aborted` can be pickled.
 
+gRPC itself does not work in a child that was forked after its parent had used it. A new client there ends with `NotRun` a second after its timeout, so make none before the fork.
+
 ## Test
 
 `no_call_hangs_after_it_is_closed_or_forked`.
