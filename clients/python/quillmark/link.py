@@ -95,7 +95,10 @@ class Link:
         self._release(group)
 
     async def _run(self) -> None:
-        call = self.node.pipeline()
+        try:
+            call = await self.node.pipeline()
+        except grpc.RpcError:
+            return
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read(call))

@@ -1,9 +1,11 @@
 """Calls to one address, which name the cluster that they are meant for."""
 
+import asyncio
+
 import grpc
 
 from . import quillmark_pb2 as wire
-from .tls import SERVER_NAME
+from .tls import SERVER_NAME, Unrevoked
 
 CLUSTER_HEADER = "quillmark-cluster"
 REFUSAL_TRAILER = "quillmark-refusal"
@@ -15,19 +17,31 @@ class Node:
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None, cluster: str):
         self.address = address
         self._metadata = ((CLUSTER_HEADER, cluster),) if cluster else ()
-        # Otherwise a new channel would inherit an old one's back-off.
-        options: list[tuple[str, int | str]] = [("grpc.use_local_subchannel_pool", 1)]
-        if credentials is None:
-            self._channel = grpc.aio.insecure_channel(address, options)
-        else:
-            options.append(("grpc.ssl_target_name_override", SERVER_NAME))
-            self._channel = grpc.aio.secure_channel(address, credentials, options)
+        self._credentials = credentials
+        self._channel: grpc.aio.Channel | None = None
+        self._opening = asyncio.Lock()
 
     async def aclose(self) -> None:
-        await self._channel.close()
+        if self._channel:
+            await self._channel.close()
+
+    async def _open(self) -> grpc.aio.Channel:
+        async with self._opening:
+            self._channel = self._channel or await self._new_channel()
+            return self._channel
+
+    async def _new_channel(self) -> grpc.aio.Channel:
+        # Otherwise a new channel would inherit an old one's back-off.
+        options: list[tuple[str, int | str]] = [("grpc.use_local_subchannel_pool", 1)]
+        if (credentials := self._credentials) is None:
+            return grpc.aio.insecure_channel(self.address, options)
+        if isinstance(credentials, Unrevoked):
+            credentials = await credentials.pinned_to(self.address)
+        options.append(("grpc.ssl_target_name_override", SERVER_NAME))
+        return grpc.aio.secure_channel(self.address, credentials, options)
 
     async def get_map(self, start: int, max_spans: int, timeout: float) -> wire.ClusterMap:
-        call = self._channel.unary_unary(
+        call = (await self._open()).unary_unary(
             "/quillmark.v1.Cluster/GetMap",
             wire.GetMapRequest.SerializeToString,
             wire.ClusterMap.FromString,
@@ -37,7 +51,7 @@ class Node:
 
     async def probe(self, timeout: float) -> None:
         """Returns only if the node answers as one of the cluster, and has a map."""
-        call = self._channel.unary_unary(
+        call = (await self._open()).unary_unary(
             "/quillmark.v1.Cluster/GetStatus",
             wire.GetStatusRequest.SerializeToString,
             wire.NodeStatus.FromString,
@@ -46,8 +60,8 @@ class Node:
         if not status.map_version:
             raise EOFError
 
-    def pipeline(self) -> grpc.aio.StreamStreamCall:
-        call = self._channel.stream_stream(
+    async def pipeline(self) -> grpc.aio.StreamStreamCall:
+        call = (await self._open()).stream_stream(
             "/quillmark.v1.Ledger/Pipeline",
             wire.RequestBatch.SerializeToString,
             wire.ReplyBatch.FromString,

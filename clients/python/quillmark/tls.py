@@ -1,14 +1,71 @@
 """Mutual TLS."""
 
+import asyncio
+import re
+import ssl
 from pathlib import Path
 
 import grpc
 
+from .fingerprint import fingerprints
+
 # Every node's certificate has this name, whatever its address.
 SERVER_NAME = "node.quillmark.internal"
+HANDSHAKE_SECONDS = 5.0
 
 
 def credentials(directory: str | Path, name: str = "client") -> grpc.ChannelCredentials:
-    """Loads the certificate called `name` from a directory that `quillmark certs` wrote."""
-    files = ("authority.crt", f"{name}.key", f"{name}.crt")
-    return grpc.ssl_channel_credentials(*(Path(directory, file).read_bytes() for file in files))
+    """Loads the certificate called `name` from a directory that `quillmark certs` wrote.
+
+    If the list `revoked` is there, a client that is given these refuses the nodes that it names.
+    """
+    files = [Path(directory, it) for it in ("authority.crt", f"{name}.key", f"{name}.crt")]
+    usual = grpc.ssl_channel_credentials(*(file.read_bytes() for file in files))
+    revoked = _read_revoked(Path(directory, "revoked"))
+    return Unrevoked(usual, files, revoked) if revoked else usual
+
+
+class Untrusted(grpc.RpcError):
+    """What answers at an address has not shown a certificate that is in order."""
+
+
+class Unrevoked(grpc.ChannelCredentials):
+    """gRPC does not show a server's certificate. So that is fetched and judged beforehand, and the
+    channel then trusts it alone."""
+
+    def __init__(self, usual: grpc.ChannelCredentials, files: list[Path], revoked: set[str]):
+        super().__init__(usual._credentials)
+        authority, key, certificate = files
+        self._pair, self._revoked = (key.read_bytes(), certificate.read_bytes()), revoked
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._context.load_verify_locations(authority)
+        self._context.load_cert_chain(certificate, key)
+
+    async def pinned_to(self, address: str) -> grpc.ChannelCredentials:
+        host, _, port = address.rpartition(":")
+        try:
+            async with asyncio.timeout(HANDSHAKE_SECONDS):
+                _, stream = await asyncio.open_connection(
+                    host.strip("[]"), int(port), ssl=self._context, server_hostname=SERVER_NAME
+                )
+            certificate = stream.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            stream.transport.abort()
+            is_revoked = not self._revoked.isdisjoint(fingerprints(certificate))
+        except (OSError, ValueError) as error:
+            raise Untrusted(repr(error)) from None
+        if is_revoked:
+            raise Untrusted("its certificate is revoked")
+        root = ssl.DER_cert_to_PEM_cert(certificate).encode()
+        return grpc.ssl_channel_credentials(root, *self._pair)
+
+
+def _read_revoked(path: Path) -> set[str]:
+    """A list that cannot be read is never taken for an empty one."""
+    try:
+        lines = path.read_text().lower().split("\n")
+    except FileNotFoundError:
+        return set()
+    revoked = {line.split()[0] for line in lines if line.strip()}
+    if not all(re.fullmatch("[0-9a-f]{64}", word) for word in revoked):
+        raise ValueError(f"a line of {path} does not begin with a fingerprint")
+    return revoked

@@ -3,9 +3,9 @@
 use anyhow::anyhow;
 use futures::future::select_ok;
 use quillmark_client::NodeConnection;
+use quillmark_proto::Credentials;
 use quillmark_proto::GetStatusRequest;
 use std::time::Duration;
-use tonic::transport::ClientTlsConfig;
 
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ASKED_TO_EXPLAIN: usize = 16;
@@ -13,7 +13,7 @@ const MAX_ASKED_TO_EXPLAIN: usize = 16;
 /// Why there is no map to be had, in the words of any seed that is running.
 pub(crate) async fn explain_missing_map(
     seeds: &[String],
-    tls: Option<&ClientTlsConfig>,
+    tls: Option<&Credentials>,
 ) -> Option<anyhow::Error> {
     let ask = async |address: &String| {
         let mut node = NodeConnection::open(address, tls).await.map_err(drop)?.cluster();

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, anyhow};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
 use quillmark_config::ClusterFile;
+use quillmark_proto::Credentials;
 use quillmark_tls::{Identity, Role};
 use std::{
     cell::Cell,
@@ -12,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use tonic::{Code, Response, Status, transport::ClientTlsConfig};
+use tonic::{Code, Response, Status};
 
 pub(crate) const TLS_VARIABLE: &str = "QUILLMARK_TLS";
 const DEFAULT_ADDRESSES: &str = "127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103";
@@ -139,12 +140,12 @@ pub(crate) fn inherited_path(variable: &str) -> Option<PathBuf> {
 }
 
 /// The admin's certificate if `directory` has it, or else the client's.
-pub(crate) fn credentials(directory: &Path) -> Result<ClientTlsConfig> {
+pub(crate) fn credentials(directory: &Path) -> Result<Credentials> {
     let identity = match Identity::load(directory, Role::Admin) {
         Err(quillmark_tls::Error::File { .. }) => Identity::load(directory, Role::Client),
         admin => admin,
     };
-    Ok(identity?.tonic_client_config())
+    Ok(identity?.credentials())
 }
 
 /// An answer that asking again, or asking another node, would not change.

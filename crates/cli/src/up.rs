@@ -6,6 +6,7 @@ use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, parser::ValueSource};
 use quillmark_client::NodeConnection;
 use quillmark_config::ClusterFile;
 use quillmark_launcher::{Error, FILE_HEADING, LocalCluster, Options};
+use quillmark_proto::Credentials;
 use quillmark_proto::InspectRequest;
 use std::fs::{self, File, TryLockError};
 use std::{
@@ -13,7 +14,6 @@ use std::{
     time::Duration,
 };
 use tokio::signal::unix::{SignalKind, signal};
-use tonic::transport::ClientTlsConfig;
 
 const START_LIMIT: Duration = Duration::from_secs(300);
 const STOP_GRACE: Duration = Duration::from_secs(10);
@@ -136,7 +136,7 @@ fn check_earlier_cluster(Arguments { nodes, groups, data, .. }: &Arguments) -> R
 }
 
 /// Once the cluster has formed it outlives the loss of a node, so that one can be killed on purpose.
-async fn watch(cluster: &mut LocalCluster, tls: Option<&ClientTlsConfig>) -> Result<()> {
+async fn watch(cluster: &mut LocalCluster, tls: Option<&Credentials>) -> Result<()> {
     for node in &cluster.file().nodes {
         let (pid, log) = (cluster.pid(node.id).unwrap_or_default(), cluster.log_path(node.id));
         println!("node {}  {}  pid {pid}  log {}", node.id, node.client, log.display());
@@ -154,7 +154,7 @@ async fn watch(cluster: &mut LocalCluster, tls: Option<&ClientTlsConfig>) -> Res
 
 /// Returns the address of a node that is ready. A node may exit meanwhile only if the cluster has
 /// shut it out, as it has after `cluster retire` or `cluster destroyed`.
-async fn await_ready(cluster: &mut LocalCluster, tls: Option<&ClientTlsConfig>) -> Result<String> {
+async fn await_ready(cluster: &mut LocalCluster, tls: Option<&Credentials>) -> Result<String> {
     let mut exits = Vec::new();
     loop {
         match cluster.wait_ready(START_LIMIT).await {

@@ -3,10 +3,10 @@
 use crate::NodeConnection;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use quillmark_proto::{InitReply, InitRequest};
+use quillmark_proto::{Credentials, InitReply, InitRequest};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
-use tonic::{Code, transport::ClientTlsConfig};
+use tonic::Code;
 
 /// Well within the usual limit on open files, however many nodes there are.
 const MAX_CONNECTIONS: usize = 200;
@@ -21,7 +21,7 @@ pub struct Init {
     /// Every node's client address, by its id.
     pub nodes: BTreeMap<u32, String>,
     /// An admin's credentials, if the nodes use TLS.
-    pub tls: Option<ClientTlsConfig>,
+    pub tls: Option<Credentials>,
     /// How long to wait for the nodes to be up, then for the bootstrap, and then for them to be ready.
     pub timeout: Duration,
 }

@@ -43,4 +43,4 @@ pub use init::{Init, InitError};
 pub use map::Map;
 pub use node::{ConnectError, NodeConnection};
 pub use options::Options;
-pub use quillmark_proto::{self as proto, Op};
+pub use quillmark_proto::{self as proto, Credentials, Op};

@@ -3,7 +3,7 @@
 use crate::wire::Batch;
 use futures::Stream;
 use quillmark_proto::{
-    ClusterName, NamedChannel, ReplyBatch, accounts_client::AccountsClient,
+    ClusterName, Credentials, NamedChannel, ReplyBatch, accounts_client::AccountsClient,
     admin_client::AdminClient, archive_client::ArchiveClient, cluster_client::ClusterClient,
     ledger_client::LedgerClient,
 };
@@ -12,7 +12,7 @@ use tonic::{
     Status, Streaming,
     client::Grpc,
     codegen::http::uri::PathAndQuery,
-    transport::{Channel, ClientTlsConfig, Endpoint},
+    transport::{Channel, Endpoint},
 };
 use tonic_prost::ProstCodec;
 
@@ -58,7 +58,7 @@ impl NodeConnection {
     /// Connects to `address`, which is `host:port`.
     pub async fn open(
         address: &str,
-        tls: Option<&ClientTlsConfig>,
+        tls: Option<&Credentials>,
     ) -> Result<NodeConnection, ConnectError> {
         let connect = async { endpoint(address, tls)?.connect().await };
         match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
@@ -115,19 +115,9 @@ impl NodeConnection {
     }
 }
 
-fn endpoint(
-    address: &str,
-    tls: Option<&ClientTlsConfig>,
-) -> Result<Endpoint, tonic::transport::Error> {
-    let scheme = if tls.is_some() { "https" } else { "http" };
-    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
-        // The channel also reconnects by itself, where only these two limits apply.
-        .connect_timeout(CONNECT_TIMEOUT)
+fn endpoint(address: &str, tls: Option<&Credentials>) -> Result<Endpoint, tonic::transport::Error> {
+    Ok(quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?
         .tcp_nodelay(true)
         .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES);
-    match tls {
-        Some(tls) => endpoint.tls_config(tls.clone().timeout(CONNECT_TIMEOUT)),
-        None => Ok(endpoint),
-    }
+        .initial_connection_window_size(WINDOW_BYTES))
 }

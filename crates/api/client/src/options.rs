@@ -1,7 +1,7 @@
 //! What a caller may tune.
 
+use quillmark_proto::Credentials;
 use std::time::Duration;
-use tonic::transport::ClientTlsConfig;
 
 /// Settings for a [`Client`](crate::Client).
 #[derive(Debug, Clone)]
@@ -18,7 +18,7 @@ pub struct Options {
     /// here, or without `retry_busy` are refused here. Turn it off only to test a node.
     pub follow_windows: bool,
     /// Credentials for mutual TLS. Without them, connections are plain.
-    pub tls: Option<ClientTlsConfig>,
+    pub tls: Option<Credentials>,
 }
 
 impl Default for Options {

@@ -1,6 +1,9 @@
 //! How a call names the cluster that it is meant for.
 
-use crate::Refusal;
+use crate::{
+    Refusal,
+    details::{WithoutDetails, without_details},
+};
 use tonic::{
     Request, Status,
     metadata::AsciiMetadataValue,
@@ -12,7 +15,7 @@ use tonic::{
 pub const CLUSTER_HEADER: &str = "quillmark-cluster";
 
 /// A channel whose calls all name one cluster, or all name none.
-pub type NamedChannel = InterceptedService<Channel, ClusterName>;
+pub type NamedChannel = InterceptedService<WithoutDetails, ClusterName>;
 
 /// A [`ClusterMap::cluster`](crate::ClusterMap::cluster). The default names no cluster.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -26,7 +29,7 @@ impl ClusterName {
 
     /// Has every call on `channel` name this cluster.
     pub fn on(&self, channel: Channel) -> NamedChannel {
-        InterceptedService::new(channel, self.clone())
+        InterceptedService::new(without_details(channel), self.clone())
     }
 
     /// How a node of this cluster refuses a call that is meant for another.

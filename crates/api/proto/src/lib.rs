@@ -5,11 +5,14 @@ mod generated {
     tonic::include_proto!("quillmark.v1");
 }
 mod cluster_name;
+mod credentials;
+mod details;
 pub mod limits;
 mod refusals;
 mod requests;
 
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NamedChannel};
+pub use credentials::{Credentials, endpoint};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;
 

@@ -18,12 +18,12 @@ fn anonymous(cluster: &Cluster) -> ClientTlsConfig {
     ClientTlsConfig::new().domain_name(SERVER_NAME).ca_certificate(Certificate::from_pem(authority))
 }
 
-fn as_client(cluster: &Cluster, certificates: &Path) -> ClientTlsConfig {
+fn as_client(cluster: &Cluster, certificates: &Path) -> Credentials {
     let read = |name| fs::read(certificates.join(name)).unwrap();
-    anonymous(cluster).identity(Identity::from_pem(read("client.crt"), read("client.key")))
+    anonymous(cluster).identity(Identity::from_pem(read("client.crt"), read("client.key"))).into()
 }
 
-async fn can_write(cluster: &Cluster, tls: Option<ClientTlsConfig>) -> bool {
+async fn can_write(cluster: &Cluster, tls: Option<Credentials>) -> bool {
     let Ok(node) = NodeConnection::open(&cluster.address(1), tls.as_ref()).await else {
         return false;
     };
@@ -39,7 +39,7 @@ async fn only_a_valid_certificate_of_this_cluster_gets_in() {
 
     assert!(can_write(&cluster, Some(as_client(&cluster, &own))).await);
     assert!(!can_write(&cluster, None).await, "without TLS");
-    assert!(!can_write(&cluster, Some(anonymous(&cluster))).await, "without a certificate");
+    assert!(!can_write(&cluster, Some(anonymous(&cluster).into())).await, "without a certificate");
     assert!(!can_write(&cluster, Some(as_client(&cluster, &foreign))).await, "foreign");
     Authority::open(&own).unwrap().issue_expired(quillmark_tls::Role::Client).unwrap();
     assert!(!can_write(&cluster, Some(as_client(&cluster, &own))).await, "expired");
@@ -155,6 +155,29 @@ async fn the_audit_log_says_who_gave_each_command_and_which_certificates_were_re
     quillmark_tls::generate(&foreign, []).unwrap();
     assert!(!can_write(&cluster, Some(as_client(&cluster, &foreign))).await);
     await_audit(&cluster, &["refused a certificate", "invalid peer certificate"]).await;
+}
+
+#[tokio::test]
+async fn both_clients_refuse_a_node_that_their_list_revokes() {
+    let cluster = Cluster::start_secure().await;
+    let (certs, program) = (cluster.path("certs"), cluster.path("secure.py"));
+    let source = "import sys, quillmark as q\n\
+        with q.Client([sys.argv[1]], q.credentials(sys.argv[2]), 10) as c: c.put('a', 'k', 'v')";
+    fs::write(&program, source).unwrap();
+    let are_served = async || {
+        let address = cluster.address(1);
+        let mut by_rust = quillmark(&format!("put a k v --timeout 10s --address {address} --tls"));
+        let mut by_python = crate::python::python(program.to_str().unwrap());
+        let (rust, python) =
+            tokio::join!(by_rust.arg(&certs).output(), by_python.arg(address).arg(&certs).output());
+        [rust, python].map(|it| it.unwrap().status.success())
+    };
+    // The nodes are not told, so they go on answering.
+    quillmark_tls::generate(&certs, [4]).unwrap();
+    quillmark_tls::revoke(&certs, &certs.join("node-4.crt")).unwrap();
+    assert_eq!(are_served().await, [true; 2]);
+    quillmark_tls::revoke(&certs, &certs.join("node-1.crt")).unwrap();
+    assert_eq!(are_served().await, [false; 2]);
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! The shape of a local cluster.
 
 use crate::PowerSwitch;
+use quillmark_proto::Credentials;
 use std::{ffi::OsString, path::PathBuf};
-use tonic::transport::ClientTlsConfig;
 
 /// What to start, and where.
 #[derive(Debug, Clone)]
@@ -27,7 +27,7 @@ pub struct Options {
     /// so a client that routes by the map is cut off along with the node that it asked.
     pub forwarding_proxied: bool,
     /// How to ask nodes for their status, if `node_arguments` turns TLS on.
-    pub tls: Option<ClientTlsConfig>,
+    pub tls: Option<Credentials>,
     /// Gives each node a file system of its own, in `node-ID.ext4`, so that its power can be cut.
     pub power: Option<PowerSwitch>,
 }

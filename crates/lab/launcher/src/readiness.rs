@@ -3,7 +3,6 @@
 use crate::{Error, LocalCluster};
 use quillmark_proto::{GetStatusRequest, NodeStatus, cluster_client::ClusterClient};
 use std::time::{Duration, Instant};
-use tonic::transport::Endpoint;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const CALL_LIMIT: Duration = Duration::from_secs(2);
@@ -47,12 +46,11 @@ impl LocalCluster {
         &self,
         address: &str,
     ) -> Result<NodeStatus, Box<dyn std::error::Error + Send + Sync>> {
-        let endpoint = match self.options.tls.clone() {
-            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
-            None => Endpoint::from_shared(format!("http://{address}"))?,
-        };
+        let endpoint = quillmark_proto::endpoint(address, self.options.tls.as_ref(), CALL_LIMIT)?;
         let call = async {
-            let mut client = ClusterClient::new(endpoint.connect().await?);
+            let mut client = ClusterClient::new(
+                quillmark_proto::ClusterName::default().on(endpoint.connect().await?),
+            );
             Ok(client.get_status(GetStatusRequest::default()).await?.into_inner())
         };
         tokio::time::timeout(CALL_LIMIT, call).await?

@@ -13,7 +13,8 @@ use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Options};
 use quillmark_proto::{
-    BackupDestination, BackupPlan, ListAccountsReply, ListAccountsRequest, Piece, ReadGroupsRequest,
+    BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest, Piece,
+    ReadGroupsRequest,
 };
 use std::{io, sync::Arc, time::Duration};
 use tokio::{
@@ -23,7 +24,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Status, transport::ClientTlsConfig};
+use tonic::Status;
 
 const MAX_READS: usize = 256;
 /// Of those, how many may be filling a part in memory. The rest wait.
@@ -67,7 +68,7 @@ pub trait Source: Send + Sync + 'static {
     fn pace(&self, bytes: usize) -> impl Future<Output = ()> + Send;
 
     /// The node's client address, and its credentials.
-    fn own_port(&self) -> (Option<String>, Option<ClientTlsConfig>);
+    fn own_port(&self) -> (Option<String>, Option<Credentials>);
 
     /// How often those credentials have been reloaded.
     fn reloads(&self) -> u64 {

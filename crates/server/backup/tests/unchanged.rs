@@ -3,10 +3,11 @@
 use futures::TryStreamExt;
 use quillmark_backup::{Server, Source};
 use quillmark_model::section::ENTRIES;
-use quillmark_proto::{ReadGroupsRequest, Revision, WantedGroup, account_hash, piece::Kind};
+use quillmark_proto::{
+    Credentials, ReadGroupsRequest, Revision, WantedGroup, account_hash, piece::Kind,
+};
 use std::{io, sync::Arc};
 use tokio::runtime::Handle;
-use tonic::transport::ClientTlsConfig;
 
 /// A node whose copy has one key. Its version is the same whatever that holds.
 #[derive(Clone, Copy)]
@@ -50,7 +51,7 @@ impl Source for Node {
 
     async fn pace(&self, _: usize) {}
 
-    fn own_port(&self) -> (Option<String>, Option<ClientTlsConfig>) {
+    fn own_port(&self) -> (Option<String>, Option<Credentials>) {
         (None, None)
     }
 }

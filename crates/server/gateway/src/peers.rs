@@ -13,11 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::time::timeout;
-use tonic::{
-    Status,
-    metadata::MetadataValue,
-    transport::{Channel, Endpoint},
-};
+use tonic::{Status, metadata::MetadataValue, transport::Channel};
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 /// Marks an `Execute` call that must not be forwarded again.
@@ -93,17 +89,8 @@ impl Peers {
     }
 
     fn channel(&self, address: &str) -> Result<Channel, tonic::transport::Error> {
-        let endpoint = match &self.tls {
-            Some(identity) => {
-                // No other limit covers the handshake, so a node that died in it would hold the
-                // channel for ever.
-                let tls = identity.tonic_client_config().timeout(CONNECTION_TIMEOUT);
-                Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?
-            }
-            None => Endpoint::from_shared(format!("http://{address}"))?,
-        };
-        Ok(endpoint
-            .connect_timeout(CONNECTION_TIMEOUT)
+        let credentials = self.tls.as_ref().map(Identity::credentials);
+        Ok(quillmark_proto::endpoint(address, credentials.as_ref(), CONNECTION_TIMEOUT)?
             .http2_keep_alive_interval(CONNECTION_TIMEOUT)
             .keep_alive_timeout(CONNECTION_TIMEOUT)
             .connect_lazy())

@@ -2,10 +2,10 @@
 
 use crate::Node;
 use quillmark_backup::Source;
+use quillmark_proto::Credentials;
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
 use std::io;
-use tonic::transport::ClientTlsConfig;
 
 impl Source for Node {
     type Copy = SnapshotReader;
@@ -39,8 +39,8 @@ impl Source for Node {
         self.snapshots.pace_archiving(bytes).await;
     }
 
-    fn own_port(&self) -> (Option<String>, Option<ClientTlsConfig>) {
-        let tls = self.identity.as_ref().map(Identity::tonic_client_config);
+    fn own_port(&self) -> (Option<String>, Option<Credentials>) {
+        let tls = self.identity.as_ref().map(Identity::credentials);
         (self.client_address(self.settings.id), tls)
     }
 

@@ -5,10 +5,12 @@ use crate::{
     expiry::expiry,
     files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_pem},
     role_of,
+    verifier::Unrevoked,
 };
+use quillmark_proto::Credentials;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    client::Resumption,
+    client::{Resumption, WebPkiServerVerifier},
     pki_types::{CertificateDer, PrivateKeyDer},
     server::WebPkiClientVerifier,
 };
@@ -40,6 +42,7 @@ struct Files {
     http_server: Arc<ServerConfig>,
     client: Arc<ClientConfig>,
     tonic: ClientTlsConfig,
+    verifier: Arc<WebPkiServerVerifier>,
     expiries: [(&'static str, u64); 2],
     revoked: HashSet<String>,
 }
@@ -104,17 +107,19 @@ impl Identity {
         self.files.borrow().client.clone()
     }
 
-    /// For a gRPC channel to any node.
-    pub fn tonic_client_config(&self) -> ClientTlsConfig {
-        self.files.borrow().tonic.clone()
+    /// For a gRPC channel to any node that is not revoked when it connects. A channel that is to
+    /// heed a later reload must be dropped when the [`generation`](Self::generation) changes.
+    pub fn credentials(&self) -> Credentials {
+        let files = self.files.borrow();
+        let verifier = Unrevoked { usual: files.verifier.clone(), identity: self.clone() };
+        Credentials::verified_by(files.tonic.clone(), Arc::new(verifier))
     }
 }
 
 impl Files {
     fn read(directory: &Path, role: Role, generation: u64) -> Result<Files, Error> {
         let path = certificate_path(directory, role);
-        let (authority_text, authority) =
-            read_pem::<CertificateDer>(&certificate_path(directory, AUTHORITY))?;
+        let (_, authority) = read_pem::<CertificateDer>(&certificate_path(directory, AUTHORITY))?;
         let (certificate_text, certificate) = read_pem::<CertificateDer>(&path)?;
         let (key_text, key) = read_pem::<PrivateKeyDer>(&key_path(directory, role))?;
         let expiries = [("own", expiry(&certificate)), (AUTHORITY, expiry(&authority))];
@@ -134,6 +139,8 @@ impl Files {
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain.clone(), key.clone_key())?;
         server.send_tls13_tickets = 0;
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
@@ -141,13 +148,12 @@ impl Files {
         client.resumption = Resumption::disabled();
         let tonic = ClientTlsConfig::new()
             .domain_name(SERVER_NAME)
-            .ca_certificate(transport::Certificate::from_pem(authority_text))
             .identity(transport::Identity::from_pem(certificate_text, key_text));
         let mut http_server = server.clone();
         http_server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         let (server, http_server, client) = (server.into(), http_server.into(), client.into());
         let revoked = read_revoked(&directory.join(REVOKED))?;
-        Ok(Files { generation, server, http_server, client, tonic, expiries, revoked })
+        Ok(Files { generation, server, http_server, client, tonic, verifier, expiries, revoked })
     }
 
     fn revokes(&self, holder: &Holder) -> bool {

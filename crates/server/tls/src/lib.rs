@@ -3,7 +3,7 @@
 //!
 //! A certificate directory holds `NAME.crt` and `NAME.key` in PEM for `authority`, `admin`,
 //! `client` and each `node-N`. A machine needs only `authority.crt` and the pair for its own role,
-//! and a node also the list of certificates that are `revoked`, if there is one.
+//! and the list of certificates that are `revoked`, if there is one.
 
 pub mod audit;
 mod authority;
@@ -17,6 +17,7 @@ mod holder;
 mod identity;
 mod lobby;
 mod role;
+mod verifier;
 
 pub use authority::{Authority, generate, revoke};
 pub use error::Error;

@@ -14,12 +14,11 @@ pub(crate) use shell::{Output, QUILLMARK, quillmark, run};
 
 use quillmark_client::{Client, Op};
 use quillmark_launcher::{LocalCluster, Options};
-use quillmark_proto::{Request, group_of, unix_micros};
+use quillmark_proto::{Credentials, Request, group_of, unix_micros};
 use quillmark_tls::{Identity, Role};
 use std::{fs, path::PathBuf, sync::LazyLock, time::Duration};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tonic::transport::ClientTlsConfig;
 
 /// Enough for every order of every three nodes out of five.
 pub(crate) const GROUPS: u64 = 60;
@@ -38,7 +37,7 @@ pub(crate) struct Cluster {
     pub(crate) nodes: LocalCluster,
     /// An admin, if the cluster uses TLS.
     pub(crate) client: Client,
-    tls: Option<ClientTlsConfig>,
+    tls: Option<Credentials>,
     directory: TempDir,
     _room: SemaphorePermit<'static>,
 }
@@ -59,7 +58,7 @@ impl Cluster {
             let certificates = options.directory.join("certs");
             quillmark_tls::generate(&certificates, 1..=3).unwrap();
             let admin = Identity::load(&certificates, Role::Admin).unwrap();
-            options.tls = Some(admin.tonic_client_config());
+            options.tls = Some(admin.credentials());
             options.node_arguments = vec![format!("--tls={}", certificates.display())];
         })
         .await

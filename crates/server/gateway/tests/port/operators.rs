@@ -2,6 +2,7 @@
 
 use crate::{execute::execute, harness::*};
 use futures::future::try_join_all;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use quillmark_gateway::Options;
 use quillmark_proto::{
     admin_client::AdminClient,
@@ -17,7 +18,7 @@ use tokio::{
 };
 use tonic::{
     Status, Streaming,
-    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
+    transport::{Certificate, Channel, ClientTlsConfig},
 };
 use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
@@ -117,13 +118,13 @@ async fn secure_port(certificates: &Path, node: u32) -> Port {
     Port::with(Options { tls, ..Options::default() }).await
 }
 
-fn dial(port: &Port, tls: ClientTlsConfig) -> Channel {
-    let endpoint = Endpoint::from_shared(format!("https://{}", port.address)).unwrap();
-    endpoint.tls_config(tls).unwrap().connect_lazy()
+fn dial(port: &Port, tls: Credentials) -> Channel {
+    let timeout = std::time::Duration::from_secs(60);
+    endpoint(&port.address.to_string(), Some(&tls), timeout).unwrap().connect_lazy()
 }
 
 fn dial_as(port: &Port, certificates: &Path, role: Role) -> Channel {
-    dial(port, Identity::load(certificates, role).unwrap().tonic_client_config())
+    dial(port, Identity::load(certificates, role).unwrap().credentials())
 }
 
 #[tokio::test]
@@ -162,7 +163,7 @@ async fn strangers_are_not_served() {
 
     for (stranger, channel) in [
         ("plain", port.channel()),
-        ("anonymous", dial(&port, anonymous)),
+        ("anonymous", dial(&port, anonymous.into())),
         ("foreign", dial_as(&port, theirs.path(), Role::Admin)),
         ("expired", dial_as(&port, ours.path(), Role::Client)),
     ] {
@@ -204,6 +205,57 @@ async fn forwarding_works_under_tls() {
     });
     leader.take().await.1.reply(done());
     assert!(call.await.unwrap().is_ok());
+}
+
+#[tokio::test]
+async fn a_revoked_node_is_not_called_again() {
+    let home = tempfile::tempdir().unwrap();
+    let certificates = home.path();
+    let mut leader = secure_port(certificates, 1).await;
+    quillmark_tls::generate(certificates, [2]).unwrap();
+    let identity = Identity::load(certificates, Role::Node(2)).unwrap();
+    let mut follower =
+        Port::with(Options { tls: Some(identity.clone()), ..Options::default() }).await;
+    follower.node.peers.lock().push(leader.address);
+    let channel = dial_as(&follower, certificates, Role::Client);
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                (_, ticket) = follower.take() => ticket.reply(Refusal::not_leader(1).into()),
+                (_, ticket) = leader.take() => ticket.reply(done()),
+            }
+        }
+    });
+    assert!(execute(channel.clone(), write(1, "a")).await.unwrap().is_ok());
+    quillmark_tls::revoke(certificates, &certificates.join("node-1.crt")).unwrap();
+    identity.reload().unwrap();
+    assert!(execute(channel, write(2, "a")).await.unwrap().is_err());
+}
+
+#[tokio::test]
+async fn no_status_that_a_server_sends_ends_its_caller() {
+    use axum::{body::Body, http::HeaderMap, response::IntoResponse};
+    use http_body_util::{BodyExt, Empty};
+    let fields = [("grpc-status", "2"), ("grpc-status-details-bin", "!")];
+    let status =
+        HeaderMap::from_iter(fields.map(|it| (it.0.parse().unwrap(), it.1.parse().unwrap())));
+    let trailers = std::future::ready(Some(Ok(status.clone())));
+    let in_trailers = Body::new(Empty::<bytes::Bytes>::new().with_trailers(trailers));
+    for answer in [status.into_response(), in_trailers.into_response()] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = format!("http://{}", listener.local_addr().unwrap());
+        let answer = parking_lot::Mutex::new(Some(answer));
+        let once = move |_| std::future::ready(answer.lock().take().ok_or("it has answered"));
+        tokio::spawn(async move {
+            let socket = TokioIo::new(listener.accept().await.unwrap().0);
+            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            server.serve_connection(socket, hyper::service::service_fn(once)).await
+        });
+        let channel = Channel::from_shared(address).unwrap().connect_lazy();
+        let mut caller = AdminClient::new(ClusterName::default().on(channel));
+        let failure = soon(caller.inspect(InspectRequest {})).await.unwrap_err();
+        assert_eq!(failure.code(), tonic::Code::Unknown);
+    }
 }
 
 #[tokio::test]

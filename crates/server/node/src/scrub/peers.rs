@@ -17,7 +17,10 @@ const PRESENCE_POLL: Duration = Duration::from_millis(250);
 const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Peers(Mutex<FxHashMap<NodeId, NodeConnection>>);
+pub(super) struct Peers(Mutex<FxHashMap<NodeId, (Generation, NodeConnection)>>);
+
+/// Of the certificates with which a connection was made. Later ones may revoke its node.
+type Generation = Option<u64>;
 
 /// Makes a call to the node of `replica`, and waits for as long as that is heard.
 pub(super) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
@@ -53,16 +56,17 @@ pub(super) async fn describe(node: &Node, group: GroupId, replica: ReplicaId) ->
 
 async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
     let connections = &node.scrubber.peers.0;
-    if let Some(connection) = connections.lock().get(&id) {
+    let generation = node.identity.as_ref().map(Identity::generation);
+    if let Some((_, connection)) = connections.lock().get(&id).filter(|it| it.0 == generation) {
         return Some(connection.clone());
     }
-    let tls = node.identity.as_ref().map(Identity::tonic_client_config);
+    let tls = node.identity.as_ref().map(Identity::credentials);
     let opened = NodeConnection::open(&node.client_address(id)?, tls.as_ref()).await.ok()?;
     let opened = opened.only_in(&node.cluster_name());
     let mut connections = connections.lock();
     if connections.len() >= MAX_CONNECTIONS {
         connections.clear();
     }
-    connections.insert(id, opened.clone());
+    connections.insert(id, (generation, opened.clone()));
     Some(opened)
 }

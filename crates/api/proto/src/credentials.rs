@@ -1,0 +1,48 @@
+//! How a caller proves who it is, and judges the node that answers.
+
+use rustls::client::danger::ServerCertVerifier;
+use std::{sync::Arc, time::Duration};
+use tonic::transport::{ClientTlsConfig, Endpoint, Error};
+
+/// Settings for mutual TLS. Those made from a plain [`ClientTlsConfig`] know of no revocations.
+#[derive(Debug, Clone)]
+pub struct Credentials {
+    settings: ClientTlsConfig,
+    verifier: Option<Arc<dyn ServerCertVerifier>>,
+}
+
+impl Credentials {
+    /// `verifier` alone judges a node's certificate, so `settings` must name no authority.
+    pub fn verified_by(
+        settings: ClientTlsConfig,
+        verifier: Arc<dyn ServerCertVerifier>,
+    ) -> Credentials {
+        Credentials { settings, verifier: Some(verifier) }
+    }
+}
+
+impl From<ClientTlsConfig> for Credentials {
+    fn from(settings: ClientTlsConfig) -> Credentials {
+        Credentials { settings, verifier: None }
+    }
+}
+
+/// The way to the client port at `address`, which is plain if there are no `credentials`.
+///
+/// `timeout` bounds connecting, and then the handshake, whenever the channel connects. A node that
+/// died in either would otherwise hold it for ever.
+pub fn endpoint(
+    address: &str,
+    credentials: Option<&Credentials>,
+    timeout: Duration,
+) -> Result<Endpoint, Error> {
+    let scheme = if credentials.is_some() { "https" } else { "http" };
+    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?.connect_timeout(timeout);
+    let Some(Credentials { settings, verifier }) = credentials.cloned() else {
+        return Ok(endpoint);
+    };
+    match verifier {
+        Some(verifier) => endpoint.tls_config_with_verifier(settings.timeout(timeout), verifier),
+        None => endpoint.tls_config(settings.timeout(timeout)),
+    }
+}
