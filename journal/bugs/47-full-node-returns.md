@@ -14,16 +14,17 @@ It took the entries that it had missed until it had no room for more, and the de
 
 A leader tries a snapshot each third time that a follower with a full disk fails to answer. A full disk takes one that replaces a copy, within half of what is
 free above a quarter of its reserve. The old copy is then cleaned up. A snapshot that a full disk refused is not resumed, since a later one may be smaller.
+A node that has no room even for deletes shows as `slow`, and hands its groups over.
 
 ## What is left
 
-- A group whose snapshot is still too large after the deletes must be moved away. That is over about 5 MiB on the smallest disk, and 512 MiB on the largest.
-  The replica would have to give up its copy first, which was not tried.
-- A node with no headroom refuses deletes in the groups that it leads, until the groups that it follows have freed some, or it is drained.
+A group whose snapshot is still too large after the deletes must be moved away. That is over about 5 MiB on the smallest disk, and 512 MiB on the largest.
+The replica would have to give up its copy first, which was not tried.
 
 ## Test
 
-`a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes`, `a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left`.
+`a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes`, `a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left`,
+`a_node_with_no_room_even_for_deletes_lets_others_lead`.
 
 ## Cost
 

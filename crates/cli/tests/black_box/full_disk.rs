@@ -94,24 +94,22 @@ async fn a_full_disk_refuses_new_data_until_some_is_deleted() {
 #[tokio::test]
 async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes() {
     let Some(mut cluster) = start(192).await else { return };
-    let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
-    let mut rounds = 0;
-    while join_all(accounts.iter().map(|it| put(&cluster, it, rounds))).await.contains(&true) {
-        rounds += 1;
+    let (account, mut keys) = (account_in(0, "filling"), 0);
+    while join_all((keys..keys + 8).map(|key| put(&cluster, &account, key))).await.contains(&true) {
+        keys += 8;
     }
     cluster.kill(3).await;
     // More than its reserve.
-    let missed = rounds..rounds + (80 << 20) / (GROUPS as usize * VALUE_BYTES);
-    for round in missed.clone() {
-        let write = async |account: &String| {
+    let missed = Vec::from_iter(keys..keys + (96 << 20) / VALUE_BYTES);
+    for some in missed.chunks(8) {
+        let write = async |key: &usize| {
             let mut value = vec![0; VALUE_BYTES];
             rand::fill(&mut value[..]);
-            let ops = [Op::put(round.to_string(), value)];
-            let is_written =
-                async || cluster.client.execute(account.clone(), ops.clone()).await.is_ok();
+            let put = || [Op::put(key.to_string(), value.clone())];
+            let is_written = async || cluster.client.execute(account.clone(), put()).await.is_ok();
             until("the others write", is_written).await;
         };
-        join_all(accounts.iter().map(write)).await;
+        join_all(some.iter().map(write)).await;
     }
     cluster.nodes.restart(3).await.unwrap();
     let free_mib = async || {
@@ -120,13 +118,31 @@ async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes
         Some(status.into_inner().disk_free_bytes >> 20)
     };
     until("node 3 has used up its reserve", async || matches!(free_mib().await, Some(..40))).await;
-    let empty = async |account: &String| {
-        let deletes = || (0..missed.end).map(|round| Op::delete(round.to_string()));
+    for some in Vec::from_iter(0..keys + missed.len()).chunks(256) {
+        let deletes = || some.iter().map(|key| Op::delete(key.to_string()));
         let is_done = async || cluster.client.execute(account.clone(), deletes()).await.is_ok();
         until("deletes are taken", is_done).await;
-    };
-    join_all(accounts.iter().map(empty)).await;
+    }
     until("node 3 is emptied", async || free_mib().await > Some(96)).await;
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_with_no_room_even_for_deletes_lets_others_lead() {
+    let Some(cluster) = start(192).await else { return };
+    let free_bytes = async || {
+        let node = cluster.client.node(3).await.unwrap();
+        let status = node.cluster().get_status(GetStatusRequest::default()).await.unwrap();
+        status.into_inner().disk_free_bytes
+    };
+    // It leaves less than 3/8 of the reserve.
+    let ballast = vec![1; free_bytes().await as usize - (24 << 20)];
+    fs::write(cluster.path("node-3").join(".ballast"), ballast).unwrap();
+    until("node 3 has noticed", async || free_bytes().await < 26 << 20).await;
+    for account in (0..GROUPS).map(|group| account_in(group, "emptying")) {
+        let delete = async || cluster.client.execute(account.clone(), [Op::delete("0")]).await;
+        until("a delete is taken", async || delete().await.is_ok()).await;
+    }
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
 }
 

@@ -19,6 +19,9 @@ use quillmark_wiring::control::{ControlIo, carry_out};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, sync::Arc};
 
+/// With less, a leader could not even propose the deletes that would empty its disk.
+const MIN_LEADING_HEADROOM_BYTES: u64 = 1 << 20;
+
 pub(crate) struct Driver {
     node: Arc<Node>,
     store: Arc<Store>,
@@ -87,7 +90,9 @@ impl Driver {
         for mail in mailbox.0.try_iter().take(mailbox.0.len()) {
             self.open(mail);
         }
-        let is_store_strained = self.gauge_store() != Strain::None;
+        let headroom_bytes = self.node.state.headroom_bytes();
+        let is_store_strained =
+            self.gauge_store() != Strain::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;
         let log = &self.node.log;
         let (health, room) = (log.health(), self.node.state.room());
         let disk = DiskReport {
@@ -97,7 +102,7 @@ impl Driver {
             is_catching_up: self.node.snapshots.was_catching_up(),
             is_store_strained,
         };
-        self.node.budget.set_disk_headroom(self.node.state.headroom_bytes());
+        self.node.budget.set_disk_headroom(headroom_bytes);
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());
