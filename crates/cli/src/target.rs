@@ -107,6 +107,20 @@ impl Target {
         Ok(answer.ok().with_context(|| format!("node {node} did not answer"))??.into_inner())
     }
 
+    /// Makes one call to whichever node is at `address`, within the timeout.
+    pub(crate) async fn ask_at<T>(
+        &self,
+        address: &str,
+        call: impl AsyncFnOnce(NodeConnection) -> Result<Response<T>, Status>,
+    ) -> Result<T> {
+        let tls = self.tls().as_deref().map(credentials).transpose()?;
+        let exchange = async {
+            call(NodeConnection::open(address, tls.as_ref()).await?).await.map_err(explain)
+        };
+        let answer = tokio::time::timeout(self.timeout, exchange).await;
+        Ok(answer.ok().with_context(|| format!("{address} did not answer"))??.into_inner())
+    }
+
     /// Makes one call to the first node that answers it or refuses it for a lasting reason. If
     /// any node gave no such answer, a failure leaves the outcome unknown.
     pub(crate) async fn ask_any<T>(

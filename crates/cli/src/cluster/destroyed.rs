@@ -1,11 +1,12 @@
 //! `quillmark cluster destroyed`
 
 use crate::target::{Refused, Target};
+use super::reach::reach;
 use crate::{confirm::confirm, exit};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::Client;
-use quillmark_proto::{ChangeRequest, DiskName, DiskView, InspectRequest, change_request::Change};
+use quillmark_proto::{ChangeRequest, DiskName, DiskView, change_request::Change};
 use std::collections::BTreeMap;
 
 #[derive(clap::Args)]
@@ -35,16 +36,16 @@ pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Targe
         let change = Some(Change::Destroyed(DiskName { node, id }));
         let request = ChangeRequest { change, is_checked: true, ..Default::default() };
         let tell =
-            |to| target.ask(&client, to, async |it| it.admin().change(request.clone()).await);
+            async |(_, address): &(u32, String)| target.ask_at(address, async |it| it.admin().change(request.clone()).await).await;
         // The node that is best placed to hear the disk goes first, and its refusal stops the rest.
         let (first, others) = reachable.split_first().context("no node answers")?;
-        tell(*first).await.map_err(|it| if it.is::<Refused>() { it } else { exit::unknown(it) })?;
-        let answers = join_all(others.iter().copied().map(tell)).await;
+        tell(first).await.map_err(|it| if it.is::<Refused>() { it } else { exit::unknown(it) })?;
+        let answers = join_all(others.iter().map(|other| tell(other))).await;
         let told = 1 + answers.iter().flatten().count();
         println!(
             "Disk {id:016x} of node {node} is destroyed. {told} nodes know, and tell the rest."
         );
-        for (other, answer) in others.iter().zip(answers) {
+        for ((other, _), answer) in others.iter().zip(answers) {
             if let Err(error) = answer {
                 eprintln!("Node {other} has yet to learn it: {error}");
             }
@@ -53,17 +54,14 @@ pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Targe
     Ok(())
 }
 
-/// The nodes that answer, with `node` itself and then its peers first, and all that they know
+/// The nodes that answer and their addresses, with `node` itself and then its peers first, and all that they know
 /// between them of its disks.
-async fn survey(target: &Target, client: &Client, node: u32) -> (Vec<u32>, Vec<DiskView>) {
-    let inspect =
-        |id| target.ask(client, id, async |it| it.admin().inspect(InspectRequest {}).await);
-    let inspections = join_all(client.map().nodes().iter().map(|it| inspect(it.id))).await;
+async fn survey(target: &Target, client: &Client, node: u32) -> (Vec<(u32, String)>, Vec<DiskView>) {
     let (mut reachable, mut disks) = (Vec::new(), BTreeMap::<u64, DiskView>::new());
-    for inspection in inspections.into_iter().flatten().filter(|it| !it.nodes.is_empty()) {
+    for (address, inspection) in reach(target, client).await {
         let view = inspection.nodes.into_iter().find(|it| it.id == node);
         let is_peer = view.as_ref().is_some_and(|it| it.health != "unknown");
-        reachable.push((inspection.id != node, !is_peer, inspection.id));
+        reachable.push((inspection.id != node, !is_peer, inspection.id, address));
         for seen in view.into_iter().flat_map(|it| it.disks) {
             let known = disks.entry(seen.id).or_insert(seen);
             known.running |= seen.running;
@@ -72,7 +70,8 @@ async fn survey(target: &Target, client: &Client, node: u32) -> (Vec<u32>, Vec<D
         }
     }
     reachable.sort_unstable();
-    (reachable.into_iter().map(|(.., id)| id).collect(), disks.into_values().collect())
+    reachable.dedup_by_key(|&mut (_, _, id, _)| id);
+    (reachable.into_iter().map(|(_, _, id, address)| (id, address)).collect(), disks.into_values().collect())
 }
 
 /// The disks that the operator means. It never guesses where a wrong guess would cost a sound disk:

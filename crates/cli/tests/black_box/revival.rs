@@ -1,7 +1,8 @@
 //! Two disks of a group are destroyed, and an operator revives it from the third.
 
-use crate::harness::{Cluster, GROUPS, account_in, pipeline, request, until};
+use crate::harness::{Cluster, GROUPS, TIMEOUT, account_in, pipeline, request, until};
 use quillmark_client::Op;
+use quillmark_proto::{ListSurvivorsRequest, ReviveRequest};
 
 /// Adds one in every group, and checks that this is the `count`th time.
 async fn count_everywhere(cluster: &Cluster, count: u32) {
@@ -47,6 +48,14 @@ async fn the_metadata_group_is_revived_too_and_the_survivor_may_restart_at_any_p
     cluster.restart(3).await;
     assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("the metadata group"));
     cluster.restart(3).await;
+    // The disk cannot tell itself from an old copy, and there is nobody that it could ask.
+    until("it asks for the operator's word again", async || {
+        cluster.status(3, &[]).await.waiting.concat().contains("quillmark cluster recover")
+    })
+    .await;
+    let read = request(&account_in(0, "a"), [Op::get("count")]);
+    assert!(pipeline(&cluster.connect(3).await, read).await.unwrap().refusal().is_some());
+    assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("the metadata group"));
     assert_eq!(cluster.client.get(account_in(0, "a"), "count").await.unwrap().unwrap(), "1");
     let write = request(&account_in(0, "a"), [Op::put("key", "value")]);
     let reply = pipeline(&cluster.connect(3).await, write).await.unwrap();
@@ -57,4 +66,47 @@ async fn the_metadata_group_is_revived_too_and_the_survivor_may_restart_at_any_p
     cluster.shell("cluster wait").await.succeeds();
     cluster.kill(3).await;
     count_everywhere(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn survivors_are_found_at_addresses_that_no_map_has() {
+    let mut cluster = Cluster::start(5).await;
+    for node in [4, 5] {
+        cluster.nodes.relocate(node).await.unwrap();
+        cluster.nodes.wait_ready(TIMEOUT).await.unwrap();
+    }
+    until("each has the other's new address", async || {
+        cluster.map(4).await.nodes[4].client_address == cluster.address(5)
+            && cluster.map(5).await.nodes[3].client_address == cluster.address(4)
+    })
+    .await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.nodes.kill_all().await.unwrap();
+    for node in [4, 5] {
+        cluster.nodes.relocate(node).await.unwrap();
+    }
+    // So that it starts with a file that has both of the newest addresses.
+    cluster.restart(4).await;
+    cluster.nodes.wait_node_ready(5, TIMEOUT).await.unwrap();
+    for node in [1, 2, 3] {
+        let told = cluster.shell(&format!("cluster destroyed {node} --yes")).await.succeeds();
+        assert!(told.contains("2 nodes know"), "{told}");
+    }
+    // It gets to the end, where it counts the groups that were on just the three that are lost.
+    cluster.shell("cluster recover --yes").await.fails_with("have no copy left");
+}
+
+#[tokio::test]
+async fn a_revival_in_the_last_term_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    destroy(&mut cluster, [1, 2]).await;
+    let mut admin = cluster.connect(3).await.admin();
+    let listed = admin.list_survivors(ListSurvivorsRequest::default()).await.unwrap();
+    let mut survivors = listed.into_inner().survivors;
+    survivors.iter_mut().for_each(|survivor| survivor.term = u64::MAX);
+    let refusal =
+        admin.revive(ReviveRequest { survivors, ..Default::default() }).await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::InvalidArgument);
+    cluster.shell("cluster recover --yes").await.succeeds();
+    assert_eq!(cluster.client.get(account_in(0, "a"), "count").await.unwrap(), None);
 }

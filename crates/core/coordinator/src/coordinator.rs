@@ -5,6 +5,7 @@ mod heartbeats;
 mod leaving;
 mod notes;
 mod old_disks;
+mod revival;
 mod upkeep;
 
 use crate::{
@@ -82,6 +83,7 @@ impl Coordinator {
         map_store.durable().map_or(Ok(()), |map| identity::check(&settings, disk, map))?;
 
         let mut outbox = Actions::new(node);
+        outbox.disk = Some(disk.id);
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
         let boots = Boots::recover(&recovered, (node, boot))?;
@@ -216,12 +218,15 @@ impl Coordinator {
             }
             _ if !running => {}
             Event::Tick => {}
+            Event::Leap(from) => self.leap(from),
+            Event::Newest(version) => self.recovery.take_as_newest(version),
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
             Event::ControlMessage { from, bytes } => self.read_note(from, &bytes),
             Event::LinkReset(node) => self.monitor.link_reset(node),
             Event::Sealed { group, epoch } => self.metadata_client.seal(group, epoch, self.now),
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
             Event::Measured { requester, summaries } => {
+                self.recovery.note_own_logs(requester, &summaries);
                 self.responder.answer(requester, summaries, &mut self.outbox);
             }
             Event::Computed(computed) => {
@@ -239,6 +244,7 @@ impl Coordinator {
     fn stored(&mut self, token: u64) {
         match self.outbox.stored(token) {
             Some(Storing::Successor) => self.stop(StopReason::Superseded),
+            Some(Storing::Banishment) => self.stop(StopReason::Destroyed),
             _ if self.phase == Phase::Over => {}
             Some(Storing::Identity) => {
                 self.phase = Phase::Running;

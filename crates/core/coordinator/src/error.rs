@@ -29,6 +29,12 @@ pub enum StopReason {
     )]
     Destroyed,
     #[error(
+        "the cluster was recovered from a map that does not know this disk; its data has been left \
+         alone; if `quillmark cluster recover` was given to an old copy of a disk by mistake, stop \
+         that node and start this one again, and otherwise start this one on an empty directory"
+    )]
+    Forsaken,
+    #[error(
         "the data directory belongs to another cluster than most nodes in cluster.toml do; \
          check --data and --cluster"
     )]

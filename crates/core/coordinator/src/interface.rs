@@ -67,6 +67,12 @@ pub enum Event {
     Computed(Computed),
     /// An operator wants the map edited. Exactly one [`Action::Answer`] follows.
     Command { token: u64, command: Command },
+    /// An operator has found that the metadata group has lost its majority, and that every disk that
+    /// is left has this version of the map. Unless it has changed since, it takes a leap.
+    Leap(MapVersion),
+    /// An operator has asked every disk that is left, during this boot, and none has a later map.
+    /// That stands in for the word of the metadata group.
+    Newest(MapVersion),
     /// The node is shutting down, and should hand its leaderships over.
     Leave,
 }

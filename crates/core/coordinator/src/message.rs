@@ -1,6 +1,6 @@
 //! What coordinators say to each other. Any note may be lost, delayed, repeated or reordered.
 
-use crate::recovery::{Answer, Page};
+use crate::{joining::boots::Roll, recovery::{Answer, Page}};
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId};
 use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};
@@ -15,6 +15,9 @@ pub struct Committed {
     /// A version of the map that shows it. The local map may not have got there yet.
     pub version: MapVersion,
 }
+
+/// A note, with the boots that its sender knows of, and the disk that it runs on.
+pub(crate) type Note = (Header, Body, Roll, Option<DiskId>);
 
 /// What every note says about its sender.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
@@ -64,7 +67,7 @@ pub(crate) enum Body {
     AskVoteFloors(Page),
     /// The answer, and where its next page begins if there is one.
     VoteFloors(Page, Answer, Option<GroupId>),
-    /// An operator has declared these disks destroyed, and the sender's map does not say so yet.
+    /// An operator has declared these disks destroyed, and the receiver may not know it.
     Destroyed(Vec<Disk>),
     /// The receiver's node has had this boot, so the sender will never hear an earlier one.
     Superseded(BootId),
@@ -115,23 +118,21 @@ pub(crate) struct Absent {
 
 #[cfg(test)]
 mod tests {
-    use super::{Body, Header};
-    use crate::{
-        codec::{decode, encode},
-        joining::boots::Roll,
-    };
+    use super::Note;
+    use crate::codec::{decode, encode};
 
-    /// The roll that ends each of those notes: edition 3 of a boot of node 1, which knows one of node 2.
-    const ROLL: &str = "e8070308010201e80702d00f";
+    /// What ends each of those notes: edition 3 of the roll of a boot of node 1, which knows one of
+    /// node 2, and then disk 7.
+    const END: &str = "e8070308010201e80702d00f0107";
 
     /// Each line is a note of protocol 5. A new version gets a sample of its own.
     #[test]
     fn notes_of_protocol_5_are_still_understood() {
         for line in include_str!("../tests/samples/notes-5.hex").lines() {
-            let line = &format!("{line}{ROLL}");
+            let line = &format!("{line}{END}");
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
             let bytes: Vec<u8> = (0..line.len()).step_by(2).map(byte).collect();
-            assert_eq!(encode(&decode::<(Header, Body, Roll)>(&bytes).expect(line)), bytes);
+            assert_eq!(encode(&decode::<Note>(&bytes).expect(line)), bytes);
         }
     }
 }

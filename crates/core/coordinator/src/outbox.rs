@@ -6,7 +6,7 @@ use crate::{
     message::{Body, Header},
 };
 use bytes::Bytes;
-use quillmark_model::{NodeId, Urgency};
+use quillmark_model::{DiskId, NodeId, Urgency};
 use std::collections::{BTreeMap, VecDeque};
 
 /// What a store is for. At most one of each kind is in flight, but for `Boots`.
@@ -19,6 +19,8 @@ pub(crate) enum Storing {
     Map,
     Marks,
     Destroyed,
+    /// That this very disk was declared destroyed.
+    Banishment,
     /// Nothing, to see how long a sync takes.
     Probe,
 }
@@ -26,6 +28,8 @@ pub(crate) enum Storing {
 #[derive(Debug, Default)]
 pub(crate) struct Actions {
     node: NodeId,
+    /// Every note ends with it.
+    pub(crate) disk: Option<DiskId>,
     pub(crate) header: Header,
     pub(crate) roll: Roll,
     pub(crate) counts: Counts,
@@ -51,7 +55,7 @@ impl Actions {
             self.loopback.push_back(body);
             return 0;
         }
-        let bytes = codec::encode(&(&self.header, body, &self.roll));
+        let bytes = codec::encode(&(&self.header, body, &self.roll, self.disk));
         let length = bytes.len();
         self.counts.notes_sent += 1;
         self.push(Action::Send { to, bytes });

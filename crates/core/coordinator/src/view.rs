@@ -26,11 +26,13 @@ pub(crate) struct Facts {
     pub(crate) verdict: Arc<Verdict>,
     pub(crate) enforced: MapVersion,
     pub(crate) ready: bool,
+    pub(crate) is_editing: bool,
 }
 
 impl PartialEq for Facts {
     fn eq(&self, other: &Facts) -> bool {
         Arc::ptr_eq(&self.verdict, &other.verdict)
+            && self.is_editing == other.is_editing
             && (self.map.version(), self.enforced, self.ready, &self.liveness_snapshot)
                 == (other.map.version(), other.enforced, other.ready, &other.liveness_snapshot)
     }
@@ -99,6 +101,16 @@ impl View {
     /// Whether an operator has declared `disk` destroyed.
     pub fn is_destroyed(&self, disk: Disk) -> bool {
         self.verdict().is_destroyed(disk)
+    }
+
+    /// Whether the map is known to have been the newest at some time in this boot.
+    pub fn is_map_current(&self) -> bool {
+        self.verdict().is_map_current()
+    }
+
+    /// Whether this node may yet come by an edit of the map that a destroyed disk helped to make.
+    pub fn is_editing(&self) -> bool {
+        self.facts.is_editing
     }
 
     /// Whether this disk is fenced, and so can do nothing until the metadata group lets it in again.

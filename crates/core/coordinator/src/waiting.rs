@@ -19,6 +19,13 @@ pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
             verdict.silent,
             describe(view, &awaited)
         ));
+    } else if verdict.stranded > 0 && !is_loading {
+        reasons.push(format!(
+            "{} groups have lost most of their disks, and wait to hear that this one is no old copy, \
+             from the metadata group; if that has lost its majority too, or has one voter, start \
+             every node and run `quillmark cluster recover`, even if that was done before",
+            verdict.stranded
+        ));
     } else if verdict.silent > 0 && !is_loading && !verdict.doubted.is_empty() {
         reasons.push(format!(
             "{} groups wait for the metadata group, or for news of a move from {}",

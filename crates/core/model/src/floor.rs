@@ -26,6 +26,10 @@ pub struct LogSummary {
     pub committed: Membership,
     /// The last one in it, committed or not.
     pub latest: Membership,
+    /// Where it ends. Of a member without a vote, that may be beyond its floor.
+    pub last: Position,
+    /// Whether it has been revived, and that is not yet durable.
+    pub is_reviving: bool,
 }
 
 impl VoteFloor {

@@ -7,8 +7,12 @@ use std::fmt;
 pub type NodeId = u32;
 /// A consensus group: a data group below the cluster's count, or [`METADATA_GROUP`].
 pub type GroupId = u64;
-/// Rises by one with each edit to the map. The bootstrap map is version 1.
+/// Rises by one with each edit to the map, or by a [`LEAP`]. The bootstrap map is version 1.
 pub type MapVersion = u64;
+
+/// The least by which the version rises when the map goes on without a metadata group that was lost.
+/// At ten edits a second, that group would have needed three years to make as many.
+pub const LEAP: MapVersion = 1 << 30;
 
 /// The group that keeps the map.
 pub const METADATA_GROUP: GroupId = u64::MAX;

@@ -20,7 +20,8 @@ pub use condition::{Condition, Strain};
 pub use excerpt::Excerpt;
 pub use floor::{LogSummary, VoteFloor};
 pub use ids::{
-    BootId, ClusterId, CopyId, Disk, DiskId, GroupId, METADATA_GROUP, MapVersion, NodeId, ReplicaId,
+    BootId, ClusterId, CopyId, Disk, DiskId, GroupId, LEAP, METADATA_GROUP, MapVersion, NodeId,
+    ReplicaId,
 };
 pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};

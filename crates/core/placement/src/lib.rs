@@ -21,6 +21,7 @@ mod disks;
 mod draft;
 mod invalid;
 mod layout;
+mod leap;
 mod map;
 mod metadata;
 mod moves;

@@ -185,8 +185,10 @@ impl Draft<'_> {
         }
         // Nobody can have completed a move that this very draft starts.
         let is_current = |&(group, version): &(GroupId, MapVersion)| {
-            version < self.map.version
-                && self.map.assignment(group).is_some_and(|each| each.moving == Some(version))
+            // Once most of the new voters are destroyed, the best copy may be one that is leaving.
+            let is_safe = |it: &Assignment| wants_majority(it, |id| !self.map.is_destroyed(id));
+            let is_done = |it: &Assignment| it.moving == Some(version) && is_safe(it);
+            version < self.map.version && self.map.assignment(group).is_some_and(is_done)
         };
         let mut groups: Vec<GroupId> =
             reports.iter().copied().filter(is_current).map(|(group, _)| group).collect();

@@ -201,7 +201,7 @@ impl<T> Replica<T> {
             (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
             (Input::SweepAfter(time), Occupant::Awake(member)) => member.plan_sweep(time, turn),
 
-            (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival),
+            (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
             (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
                 member.condemn(turn)
             }

@@ -43,10 +43,15 @@ pub enum Input<T> {
 /// Makes a replica the only voter of its group. Its log must be the best of all the survivors'.
 #[derive(Debug, Clone, Copy)]
 pub struct Revival {
-    /// The floor that it set when they were compared.
+    /// Where its log ended when they were compared.
     pub last: Position,
     /// Later than any survivor's term.
     pub term: u64,
+}
+
+impl Revival {
+    /// Beyond any term that elections can reach, and far below those that peers refuse to hear.
+    pub const MAX_TERM: u64 = 1 << 60;
 }
 
 /// A record to make durable. A group's writes must complete in order.

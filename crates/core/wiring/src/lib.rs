@@ -24,6 +24,7 @@ pub mod loading;
 mod log;
 mod peers;
 mod replicas;
+pub mod revival;
 pub mod snapshots;
 pub mod spool;
 mod waiting;

@@ -7,6 +7,8 @@
 //! 2. Another member set it a floor that no present log reaches.
 //! 3. It is fenced, and the metadata group has no majority with which to let it in.
 //! 4. It has no copy, as its disk went back to before its snapshot.
+//! 5. It restarted, and has not yet spoken, while its group lists two destroyed disks, and so may have
+//!    been revived. It then waits for newcomers too, and for a majority of the metadata group.
 //!
 //! What a node says that it waits for is never consulted.
 
@@ -137,14 +139,22 @@ impl Simulation {
     ) -> bool {
         let Some(view) = self.view_of(own) else { return true };
         let has_spoken = self.replica(own.node(), group).is_some_and(|it| it.is_vouched());
+        let listed = view.assignment(group).into_iter().flat_map(|it| it.replicas());
+        let may_be_revived = group != METADATA_GROUP
+            && listed.filter(|&id| self.has_word_of_destruction(own, id)).count() >= 2;
+        let lacks_metadata = || {
+            let memberships = self.oracle.memberships(METADATA_GROUP);
+            !self.has_majority(METADATA_GROUP, &clique.to_vec(), &memberships)
+        };
         let is_away = |&other: &ReplicaId| {
             !(self.reaches(own.node(), other.node()) && self.view_of(other).is_some())
-                && self.oracle.may_have_voted(group, other)
+                && (may_be_revived || self.oracle.may_have_voted(group, other))
                 && !self.has_word_of_destruction(own, other)
         };
         self.oracle.restarts.has_past(own.node())
             && !(has_spoken || view.vouched(group))
-            && self.members_known_to(group, clique).iter().any(is_away)
+            && (self.members_known_to(group, clique).iter().any(is_away)
+                || may_be_revived && lacks_metadata())
     }
 
     /// Whoever has the latest map may be away too, or may have forgotten it.

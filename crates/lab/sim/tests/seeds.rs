@@ -64,6 +64,26 @@ fn five_hundred_seeds_replace_their_bad_copies() {
     }
 }
 
+#[test]
+fn a_thousand_seeds_recover_from_disasters_and_lose_only_what_no_survivor_held() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::FIRST_SEED_WITH_DISASTERS;
+    let report = quillmark_sim::run_all(first..first + 1_000, threads);
+    assert_eq!(report.failures, []);
+    for name in [
+        "disasters: destroyed disks started",
+        "disasters: old copies of a survivor started",
+        "recover: given again after a restart",
+        "recover: groups that lost committed entries",
+        "recover: leaps ordered",
+    ] {
+        assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
+    }
+    // These seeds end early, so they must stay rare. About 60 are expected.
+    let excused = report.counts.get("seeds: ended with a group that has no copy left");
+    assert!(excused <= 120, "{excused} seeds ended early");
+}
+
 /// A node that is stopping gets a metadata replica, which must wait for a member that has just died.
 #[test]
 fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group() {

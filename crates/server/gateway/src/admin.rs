@@ -176,13 +176,14 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn list_survivors(&self, call: Request<ListSurvivorsRequest>) -> Outcome<Survivors> {
-        let start = self.require_admin(call)?.start;
-        let survivors = self.describe(move |backend, _| backend.survivors(start)).await?;
+        let request = self.require_admin(call)?;
+        let survivors = self.describe(move |backend, _| backend.survivors(request)).await?;
         survivors.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
     }
 
     async fn revive(&self, call: Request<ReviveRequest>) -> Outcome<ReviveReply> {
-        self.backend.revive(self.require_admin(call)?.survivors);
+        let order = self.require_admin(call)?;
+        self.describe(move |backend, _| backend.revive(order)).await??;
         Ok(Response::new(ReviveReply {}))
     }
 

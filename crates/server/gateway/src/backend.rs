@@ -5,8 +5,8 @@ use futures::stream::BoxStream;
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, MoveRequest, NodeStatus, Piece, ReadGroupsRequest,
-    Removed, Request, Survivor, Survivors,
+    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus, Piece,
+    ReadGroupsRequest, Removed, Request, ReviveRequest, Survivors,
 };
 use std::time::Duration;
 use tonic::Status;
@@ -86,13 +86,15 @@ pub trait Backend: Send + Sync + 'static {
         request: ChangeRequest,
     ) -> impl Future<Output = Result<ChangeReply, Status>> + Send;
 
-    /// Looks at the replicas, from group `start` on, whose groups may have lost their majority for good.
-    fn survivors(&self, _start: u64) -> Option<Survivors> {
+    /// Looks at the replicas whose groups may have lost their majority for good.
+    fn survivors(&self, _: ListSurvivorsRequest) -> Option<Survivors> {
         None
     }
 
     /// Has these replicas go on alone, without waiting for them to.
-    fn revive(&self, _survivors: Vec<Survivor>) {}
+    fn revive(&self, _: ReviveRequest) -> Result<(), Status> {
+        Ok(())
+    }
 
     /// Streams whole groups from this node's copies. The work must be done on other threads.
     fn read_groups(&self, _: ReadGroupsRequest) -> Result<Pieces, Status> {

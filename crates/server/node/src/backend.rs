@@ -7,8 +7,8 @@ use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, MoveRequest, NodeStatus, ReadGroupsRequest, Request,
-    Survivor, Survivors,
+    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus,
+    ReadGroupsRequest, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -82,12 +82,12 @@ impl Backend for Front {
         changes::record(&self.0, request).await
     }
 
-    fn survivors(&self, start: u64) -> Option<Survivors> {
-        revival::survivors(&self.0, start)
+    fn survivors(&self, request: ListSurvivorsRequest) -> Option<Survivors> {
+        revival::survivors(&self.0, request)
     }
 
-    fn revive(&self, survivors: Vec<Survivor>) {
-        revival::revive(&self.0, survivors);
+    fn revive(&self, order: ReviveRequest) -> Result<(), Status> {
+        revival::revive(&self.0, order)
     }
 
     fn read_groups(&self, request: ReadGroupsRequest) -> Result<Pieces, Status> {

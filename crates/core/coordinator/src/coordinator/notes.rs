@@ -3,16 +3,17 @@
 use super::Coordinator;
 use crate::{
     Action, StopReason, codec,
-    joining::{boots::Roll, identity},
-    message::{Body, Header},
+    joining::identity,
+    message::{Body, Note},
 };
-use quillmark_model::{ClusterId, MapVersion, NodeId};
+use quillmark_model::{ClusterId, Disk, MapVersion, NodeId};
+use quillmark_placement::Map;
 use std::sync::Arc;
 
 impl Coordinator {
     pub(super) fn read_note(&mut self, from: NodeId, bytes: &[u8]) {
-        let note = codec::decode::<(Header, Body, Roll)>(bytes).filter(|_| from != self.disk.node);
-        let Some((header, body, roll)) = note else {
+        let note = codec::decode::<Note>(bytes).filter(|_| from != self.disk.node);
+        let Some((header, body, roll, Some(disk))) = note else {
             self.outbox.counts.notes_ignored += 1;
             return;
         };
@@ -25,6 +26,9 @@ impl Coordinator {
             None if matches!(body, Body::Fetch(_) | Body::FetchPages { .. }) => {}
             None if matches!(body, Body::Survey(..) | Body::Blank(_)) => {}
             None => return,
+        }
+        if self.turns_away(Disk { node: from, id: disk }, &body) {
+            return;
         }
         self.strangers.remove(&from);
         if let Some(address) = header.address {
@@ -115,9 +119,7 @@ impl Coordinator {
                 self.recovery.requester.receive((page, answer, next), version, now, outbox);
             }
             (Body::VoteFloors(..), _) => outbox.counts.notes_ignored += 1,
-            (Body::Destroyed(disks), _) if disks.contains(&self.disk) => {
-                self.stop(StopReason::Destroyed);
-            }
+            (Body::Destroyed(disks), _) if disks.contains(&self.disk) => self.banish(),
             (Body::Destroyed(disks), _) => self.recovery.destroyed.declare(disks, None),
         }
     }
@@ -134,6 +136,12 @@ impl Coordinator {
                 return self.stop(reason);
             }
             self.unbootstrapped = None;
+        }
+        // One history never forgets a disk. This map would have every replica here deleted.
+        let knows_disk = |map: &Map| map.state_of(self.disk).is_some();
+        let is_forgotten = |old: &Arc<Map>| old.version() < map.version() && knows_disk(old);
+        if !knows_disk(&map) && self.map_store.latest().is_some_and(is_forgotten) {
+            return self.stop(StopReason::Forsaken);
         }
         self.map_store.replace(Arc::new(map));
     }

@@ -119,7 +119,7 @@ impl Coordinator {
             self.monitor.unsettle();
         }
         self.publisher.update(
-            (map.clone(), liveness_snapshot, verdict),
+            (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way()),
             self.now,
             &mut self.outbox,
         );

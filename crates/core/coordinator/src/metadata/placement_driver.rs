@@ -145,6 +145,10 @@ impl PlacementDriver {
         (!self.is_busy() && !self.waiting.is_empty()).then_some(self.next_round)
     }
 
+    pub(crate) fn leads(&self) -> bool {
+        self.leads
+    }
+
     fn is_busy(&self) -> bool {
         self.in_flight.is_some() || self.is_computing
     }

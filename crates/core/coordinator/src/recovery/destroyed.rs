@@ -4,7 +4,7 @@
 //! and passes it on to its neighbours until the map has it.
 
 use crate::{
-    Action, Committed, StartError,
+    Action, Committed, StartError, StopReason,
     codec::{self, Recovered},
     outbox::{Actions, Storing},
 };
@@ -26,13 +26,26 @@ pub(crate) struct Destroyed {
 }
 
 impl Destroyed {
-    pub(super) fn recover(recovered: &Recovered) -> Result<Destroyed, StartError> {
+    pub(super) fn recover(recovered: &Recovered, own: Disk) -> Result<Destroyed, StartError> {
         let stored: BTreeSet<Disk> = codec::recover(recovered, KEY)?.unwrap_or_default();
+        if stored.contains(&own) {
+            return Err(StopReason::Destroyed.into());
+        }
         Ok(Destroyed { declared: stored.clone(), stored, waiting: Vec::new(), storing: None })
     }
 
     pub(crate) fn stored(&self) -> &BTreeSet<Disk> {
         &self.stored
+    }
+
+    pub(crate) fn contains(&self, disk: Disk) -> bool {
+        self.declared.contains(&disk)
+    }
+
+    /// Stores that this node's `own` disk is among them.
+    pub(crate) fn banish(&mut self, own: Disk, outbox: &mut Actions) {
+        self.declared.insert(own);
+        outbox.store(Storing::Banishment, vec![(KEY.into(), Some(codec::encode(&self.declared)))]);
     }
 
     /// Takes the word of a neighbour, or of the operator's `command`.

@@ -26,7 +26,9 @@ use crate::{StartError, View, codec::Recovered, outbox::Actions};
 use destroyed::Destroyed;
 use marks::Marks;
 use quillmark_liveness::Monitor;
-use quillmark_model::{BootId, Disk, GroupId, MapVersion, Moment};
+use quillmark_model::{
+    BootId, Disk, GroupId, LogSummary, METADATA_GROUP, MapVersion, Moment, NodeId,
+};
 use quillmark_placement::Map;
 use requester::Requester;
 use rule::Evidence;
@@ -62,7 +64,7 @@ impl Recovery {
             verdict: None,
             requester: Requester::new(boot),
             marks: Marks::recover(recovered)?,
-            destroyed: Destroyed::recover(recovered)?,
+            destroyed: Destroyed::recover(recovered, disk)?,
             obstructed_at: BTreeMap::new(),
         })
     }
@@ -70,6 +72,22 @@ impl Recovery {
     /// Whether `disk` has answered at all in this boot.
     pub(crate) fn has_answered(&self, disk: Disk) -> bool {
         self.evidence.answers.contains_key(&disk)
+    }
+
+    /// Takes an operator's word that no disk has a later map than `version`.
+    pub(crate) fn take_as_newest(&mut self, version: MapVersion) {
+        if self.evidence.has_past && self.evidence.confirmed.is_none() {
+            Arc::make_mut(&mut self.evidence).confirmed = Some(version);
+        }
+    }
+
+    /// Keeps the voters of the metadata group, if these are the logs that this disk asked itself about.
+    pub(crate) fn note_own_logs(&mut self, requester: NodeId, logs: &[(GroupId, LogSummary)]) {
+        if let Some((METADATA_GROUP, log)) = logs.last()
+            && requester == self.evidence.disk.node
+        {
+            Arc::make_mut(&mut self.evidence).metadata_voters = Some(log.committed.clone());
+        }
     }
 
     /// Weighs all that is known against the durable `map`, which admits this disk. `confirmed` is a

@@ -4,7 +4,9 @@
 //! forgotten. `crates/lab/recovery-model` checks this rule, and what goes wrong without each part of it.
 
 use super::{Answer, mark::Mark};
-use quillmark_model::{Assignment, Disk, GroupId, METADATA_GROUP, MapVersion, ReplicaId, Replicas};
+use quillmark_model::{
+    Assignment, Disk, GroupId, METADATA_GROUP, MapVersion, Membership, ReplicaId, Replicas,
+};
 use quillmark_placement::{DiskState, Map, REPLICAS};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +30,8 @@ pub(super) struct Evidence {
     pub(super) marks: BTreeMap<Disk, Mark>,
     /// The operator's word, which the map may not have yet.
     pub(super) destroyed: BTreeSet<Disk>,
+    /// The last membership that this disk's replica of the metadata group knows to be committed.
+    pub(super) metadata_voters: Option<Membership>,
 }
 
 /// What a silent replica waits for.
@@ -46,8 +50,8 @@ pub(super) struct Subject<'a> {
 
 impl Evidence {
     pub(super) fn new(disk: Disk, has_past: bool) -> Evidence {
-        let (answers, marks, destroyed) = Default::default();
-        Evidence { disk, has_past, confirmed: None, answers, marks, destroyed }
+        let (answers, marks, destroyed, metadata_voters) = Default::default();
+        Evidence { disk, has_past, confirmed: None, answers, marks, destroyed, metadata_voters }
     }
 
     /// Whether `map` shows every edit that was made before this boot.
@@ -92,7 +96,10 @@ impl Evidence {
         // A newcomer that no log has made a voter was promised nothing. It may never come back.
         let voters_until =
             changes().map(|it| it.newest_voter).fold(settled_until(subject), u64::max);
-        let needed = members().filter(|&(id, _)| id == own || id.version() <= voters_until);
+        // A revived replica promotes newcomers by itself, so no older member need know of them.
+        let may_be_revived = self.may_be_revived(map, subject);
+        let is_needed = |id: ReplicaId| id == own || may_be_revived || id.version() <= voters_until;
+        let needed = members().filter(|&(id, _)| is_needed(id));
         let has_answered = |&(id, disk): &(ReplicaId, Disk)| {
             let covers_both = |it: &Arc<Answer>| it.covers >= id.version().max(own.version());
             self.answers.get(&disk).is_some_and(covers_both)
@@ -100,14 +107,15 @@ impl Evidence {
         let mut awaited: Vec<_> = needed.filter(|it| !has_answered(it)).map(|it| it.1).collect();
 
         // Nor has such a newcomer promised anything, and no single member could have promoted it.
-        if own.version() > voters_until && awaited.len() == 1 && awaited[0] != self.disk {
+        let is_untried = own.version() > voters_until && !may_be_revived;
+        if is_untried && awaited.len() == 1 && awaited[0] != self.disk {
             awaited.clear();
         }
         awaited.retain(|&disk| !self.is_excused(map, assignment, disk));
 
         // The map may lack a voter. Or it may still list this replica, whose removal was acknowledged.
         let may_be_stale = voters_until > map.version() || changes().any(|it| it.is_voted_out);
-        (!awaited.is_empty() || may_be_stale && !self.is_map_current(map))
+        (!awaited.is_empty() || (may_be_stale || may_be_revived) && !self.is_map_current(map))
             .then_some(Wait { awaited })
     }
 
@@ -125,6 +133,24 @@ impl Evidence {
         let is_asked = |disk: Disk| disk != self.disk && !self.is_destroyed(map, disk);
         let asked = settled.iter().filter(|&&disk| is_asked(disk) && chosen(disk));
         asked.count() > usize::from(!settled.contains(&self.disk))
+    }
+
+    /// Whether the group may have lost its majority, and gone on from this very replica. The members
+    /// that it had then can tell nothing of what followed, so only a current map says whom to ask.
+    fn may_be_revived(&self, map: &Map, Subject { assignment, group }: Subject) -> bool {
+        let is_destroyed = |id| map.disk_of(id).is_some_and(|disk| self.is_destroyed(map, disk));
+        match &self.metadata_voters {
+            // This group must not wait for its own word while it has a majority, so its log decides.
+            Some(known) if group == Some(METADATA_GROUP) => {
+                known.has_sole_voter() || !known.has_quorum(|id| !is_destroyed(id))
+            }
+            _ => assignment.replicas().filter(|&id| is_destroyed(id)).count() >= 2,
+        }
+    }
+
+    /// Whether that keeps this disk's replica of `subject` silent, for want of a current map.
+    pub(super) fn awaits_revival(&self, map: &Map, subject: Subject) -> bool {
+        !self.is_map_current(map) && self.may_be_revived(map, subject)
     }
 
     fn is_excused(&self, map: &Map, assignment: &Assignment, disk: Disk) -> bool {

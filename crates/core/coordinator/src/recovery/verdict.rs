@@ -19,14 +19,17 @@ pub(crate) struct Verdict {
     pub(crate) awaited: BTreeSet<Disk>,
     /// The disks whose answers keep a replica silent, and may since have changed.
     pub(crate) doubted: BTreeSet<Disk>,
+    /// How many of them may have lost their majority, and wait to hear that the map is current.
+    pub(crate) stranded: u64,
     /// The groups that were judged apart from their spans, and whether each may speak.
     pub(crate) singled_out: BTreeMap<GroupId, bool>,
 }
 
 impl Verdict {
     pub(super) fn new(evidence: Arc<Evidence>, map: Arc<Map>, last: Option<&Verdict>) -> Verdict {
-        let (awaited, doubted, singled_out) = Default::default();
-        let mut verdict = Verdict { evidence, map, silent: 0, awaited, doubted, singled_out };
+        let (silent, awaited, doubted, stranded, singled_out) = Default::default();
+        let mut verdict =
+            Verdict { evidence, map, silent, awaited, doubted, stranded, singled_out };
         if verdict.evidence.has_past && !last.is_some_and(Verdict::is_final) {
             verdict.weigh();
         }
@@ -83,6 +86,10 @@ impl Verdict {
         &self.evidence.destroyed
     }
 
+    pub(crate) fn is_map_current(&self) -> bool {
+        self.evidence.is_map_current(&self.map)
+    }
+
     /// Whether no later map can bring a replica that has a past.
     fn is_final(&self) -> bool {
         self.silent == 0 && self.evidence.is_map_current(&self.map)
@@ -115,6 +122,7 @@ impl Verdict {
     fn count(&mut self, subject: Subject, groups: u64) -> bool {
         let Some(wait) = self.evidence.wait(&self.map, subject) else { return true };
         self.silent += groups;
+        self.stranded += groups * u64::from(self.evidence.awaits_revival(&self.map, subject));
         self.awaited.extend(wait.awaited);
         false
     }

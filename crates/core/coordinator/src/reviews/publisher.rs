@@ -65,7 +65,12 @@ impl Publisher {
     /// Publishes a view if anything has changed, and then sends the reviews that are due.
     pub(crate) fn update(
         &mut self,
-        (map, liveness_snapshot, verdict): (Arc<Map>, LivenessSnapshot, Arc<Verdict>),
+        (map, liveness_snapshot, verdict, is_editing): (
+            Arc<Map>,
+            LivenessSnapshot,
+            Arc<Verdict>,
+            bool,
+        ),
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -75,7 +80,7 @@ impl Publisher {
         }
         let ready = now >= *warm_at;
         let enforced = self.enforced_version(&map);
-        let facts = Facts { map, liveness_snapshot, verdict, enforced, ready };
+        let facts = Facts { map, liveness_snapshot, verdict, enforced, ready, is_editing };
         if self.view().is_none_or(|view| view.facts != facts) {
             self.publish(View::new(self.disk, facts), outbox);
         }

@@ -229,3 +229,20 @@ fn a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_
         cluster.settle();
     }
 }
+
+#[test]
+fn a_disk_that_a_recovered_map_does_not_know_stops_and_keeps_its_own() {
+    let mut cluster = Cluster::bootstrapped(3);
+    let (copy, version) = (cluster.host(3).disk.clone(), cluster.view(3).unwrap().map().version());
+    cluster.unmount(1);
+    cluster.start(1);
+    cluster.settle();
+    cluster.cuts.extend([(1, 3), (2, 3)]);
+    cluster.start_on(3, copy);
+    cluster.run_for(SECOND / 10);
+    let stored = cluster.host(1).disk.values["map"].clone();
+    cluster.give(3, Event::Leap(version));
+    cluster.cuts.clear();
+    cluster.run_until(5 * SECOND, |it| it.hosts[&1].stopped == Some(StopReason::Forsaken));
+    assert_eq!(cluster.host(1).disk.values["map"], stored);
+}

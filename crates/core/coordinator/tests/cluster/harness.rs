@@ -321,7 +321,8 @@ impl Cluster {
                         Membership::bootstrap(view.assignment(group).unwrap().replicas().collect());
                     let newest_voter = committed.members().map(ReplicaId::version).max().unwrap();
                     let latest = Membership { newest_voter, ..committed.clone() };
-                    (group, LogSummary { floor: host.floor, committed, latest })
+                    let (floor, last) = (host.floor, host.floor.last);
+                    (group, LogSummary { floor, committed, latest, last, is_reviving: false })
                 };
                 let summaries = groups.into_iter().map(summarise).collect();
                 events.push(Event::Measured { requester, summaries });

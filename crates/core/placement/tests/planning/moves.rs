@@ -183,3 +183,15 @@ fn spans_merge_again_as_scattered_reports_arrive() {
         groups
     );
 }
+
+#[test]
+fn a_move_is_not_finished_once_most_of_its_new_voters_are_destroyed() {
+    let mut cluster = five_nodes();
+    cluster.run(moving(&[5], 2, 4)).unwrap();
+    let disk = |node| quillmark_model::Disk { node, id: cluster.map.node(node).unwrap().disk() };
+    // No node is left to take the place of any of them.
+    cluster.run(Command::Destroy([5, 4, 3, 1].map(disk).into())).unwrap();
+    let epoch = cluster.map.assignment(5).unwrap().moving.unwrap();
+    cluster.run(Command::Done(vec![(5, epoch)])).unwrap();
+    assert_eq!(cluster.map.assignment(5).unwrap().moving, Some(epoch));
+}

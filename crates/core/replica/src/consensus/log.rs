@@ -66,8 +66,10 @@ impl Log {
         let last = self.position(end);
         LogSummary {
             floor: VoteFloor { term: self.hard_state.term, last: last.unwrap_or_default() },
+            is_reviving: committed.has_sole_voter() && committed.voters != self.membership.voters,
             committed,
             latest: membership_at(self.last()),
+            last: self.position(self.last()).expect("a log knows its end"),
         }
     }
 

@@ -2,16 +2,18 @@
 
 use super::{Consensus, membership::encode_membership, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_model::{Entry, EntryKind, LogSummary, Membership, Replicas};
+use quillmark_model::{Entry, EntryKind, Membership, Replicas};
 
 impl Consensus {
     /// Commits the whole log, and after it a membership of this replica alone. It does nothing if the
-    /// log has changed since the operator compared it with the other survivors'.
-    pub(crate) fn revive(&mut self, Revival { last, term }: Revival) {
-        let LogSummary { floor, latest, .. } = self.summary();
-        if floor.last != last || term <= self.term() || self.has_unwritten() {
-            return;
+    /// log has changed since the operator compared it with the other survivors'. Returns
+    /// whether it was done.
+    pub(crate) fn revive(&mut self, Revival { last, term }: Revival) -> bool {
+        let is_new_term = self.term() < term && term <= Revival::MAX_TERM;
+        if self.last() != last || !is_new_term || self.has_unwritten() {
+            return false;
         }
+        let latest = self.summary().latest;
         let alone = Membership {
             voters: [self.id()][..].into(),
             outgoing: Replicas::new(),
@@ -26,5 +28,6 @@ impl Consensus {
         let index = self.last_index() + 1;
         self.raft.raft_log.append(&[to_raft_entry(index, entry)]);
         self.raft.raft_log.commit_to(index);
+        true
     }
 }

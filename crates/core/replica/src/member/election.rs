@@ -1,6 +1,6 @@
 //! Who leads, as far as this member knows, and when to campaign if nobody does.
 //!
-//! None of this bears on safety. It only decides when to try.
+//! With one exception in `could_win`, none of this bears on safety. It only decides when to try.
 
 use crate::{Turn, budget::BackgroundTask, consensus::Consensus};
 use quillmark_model::{
@@ -222,7 +222,11 @@ impl Election {
             leader.is_some_and(|(leader, boot)| turn.world.sees(voter.node(), leader.node(), boot))
         };
         let id = consensus.id();
+        // A sole voter asks nobody, so its floor could not stop it later. This does bear on safety.
+        let has_forgotten = consensus.membership().has_sole_voter()
+            && consensus.last().is_behind(turn.world.floor(turn.group).last);
         turn.is_present(id)
+            && !has_forgotten
             && consensus
                 .membership()
                 .has_quorum(|voter| voter == id || (turn.is_present(voter) && !loyal(voter)))

@@ -36,14 +36,6 @@ impl<T> Member<T> {
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
-        if self.consensus.membership().has_sole_voter()
-            && waiting.request.writes()
-            && turn.group != METADATA_GROUP
-        {
-            let message =
-                "this group was revived, and takes writes once it has other copies".into();
-            return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
-        }
         self.requests.enqueue(waiting);
     }
 

@@ -150,9 +150,12 @@ impl<T> Member<T> {
         self.consensus.persisted(last);
     }
 
-    pub(crate) fn revive(&mut self, revival: Revival) {
-        self.consensus.revive(revival);
-        self.lasting.election = Election::default();
+    pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
+        if self.consensus.revive(revival) {
+            // What it proposed as leader is now committed, but on this disk alone.
+            self.requests.abandon_in_flight(0, turn);
+            self.lasting.election = Election::default();
+        }
     }
 
     pub(crate) fn review(&mut self) {

@@ -6,7 +6,7 @@
 use super::{intake, pace::Pace, waiting::Waiting};
 use crate::{Task, Turn, consensus::Consensus};
 use quillmark_ledger::Batch;
-use quillmark_model::{Moment, NodeId, Position};
+use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
 use quillmark_proto::{Refusal, Request, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -86,6 +86,9 @@ impl<T> Requests<T> {
         round: &mut u64,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
+        if consensus.membership().has_sole_voter() && turn.group != METADATA_GROUP {
+            self.refuse_writes_to_sole_voter(turn);
+        }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;
         if self.queue.is_empty() || uncommitted + self.rounds.len() >= IN_FLIGHT {
             return None;
@@ -143,6 +146,17 @@ impl<T> Requests<T> {
         pace.spend(bytes, turn);
         (weight >= QUANTUM_BYTES && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
+    }
+
+    /// One disk is no majority. The writes leave the queue, so that they hold up no read.
+    fn refuse_writes_to_sole_voter(&mut self, turn: &mut Turn<'_, T>) {
+        let mut queue = Vec::from(mem::take(&mut self.queue));
+        for Waiting { ticket, .. } in queue.extract_if(.., |it| it.request.writes()) {
+            let message =
+                "this group was revived, and takes writes once it has other copies".into();
+            turn.refuse(ticket, Refusal { message, ..Refusal::busy(100_000) });
+        }
+        self.queue = queue.into();
     }
 
     /// When the request at the head of the queue may start, if it is a large write that must wait.

@@ -4,6 +4,7 @@
 
 mod forgetting;
 mod moves;
+mod revivals;
 mod service;
 mod twins;
 

@@ -113,10 +113,15 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
 }
 
 pub(crate) fn inspection(node: &Node) -> Inspection {
-    let own = Inspection { id: node.settings.id, ..Inspection::default() };
+    let own = Inspection {
+        id: node.settings.id,
+        listed_addresses: node.settings.cluster.nodes.iter().map(|it| it.client.clone()).collect(),
+        ..Inspection::default()
+    };
     let Some(view) = node.view.load_full() else { return own };
     let map = view.map();
     Inspection {
+        cluster: map.cluster().0,
         nodes: node_views(node, &view),
         groups_moving: groups_moving(map),
         rebalancer_paused: map.is_paused(),

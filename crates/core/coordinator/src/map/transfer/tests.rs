@@ -7,10 +7,9 @@
 use crate::{
     Action, Coordinator, Event, Settings,
     codec::{self, Recovered},
-    joining::boots::Roll,
     map::gossip::Gossip,
     map::store::MapStore,
-    message::{Body, Header},
+    message::{Body, Header, Note},
     outbox::Actions,
 };
 use quillmark_config::{ClusterFile, NodeEntry};
@@ -128,6 +127,7 @@ impl Pair {
             self.map_store.begin_store(&mut Actions::new(SOURCE));
             self.map_store.finish_store();
         }
+        self.outbox.disk = Some(DiskId(SOURCE.into()));
         self.outbox.header.version = self.map_store.version();
         self.outbox.header.cluster = Some(ClusterId(1));
     }
@@ -172,13 +172,13 @@ impl Pair {
     fn carry_out(&mut self, action: Action) -> Option<Event> {
         let (map_store, outbox) = (&self.map_store, &mut self.outbox);
         match action {
-            Action::Send { to: SOURCE, bytes } => match codec::decode::<(_, _, Roll)>(&bytes)
+            Action::Send { to: SOURCE, bytes } => match codec::decode::<Note>(&bytes)
                 .unwrap()
             {
-                (Header { version, .. }, Body::Fetch(pending_id), _) => {
+                (Header { version, .. }, Body::Fetch(pending_id), ..) => {
                     self.gossip.serve((FETCHER, version, pending_id), map_store, self.now, outbox);
                 }
-                (_, Body::FetchPages { version, first }, _) => {
+                (_, Body::FetchPages { version, first }, ..) => {
                     self.gossip.serve_pages((FETCHER, version, first), map_store, self.now, outbox);
                 }
                 _ => {}

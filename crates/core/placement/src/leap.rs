@@ -1,0 +1,38 @@
+//! How the map goes on once the metadata group has lost its majority.
+//!
+//! The lost members may have made edits that no survivor has seen. If the revived group simply counted
+//! on, there would be two maps of each of those versions, and two replicas of each of those ids. So the
+//! survivors' map first takes a version far beyond them. Whoever holds one of them is then behind.
+
+use crate::{Conditions, Map, Span, draft::Draft};
+use quillmark_model::{Disk, LEAP, MapVersion};
+use std::time::Duration;
+
+/// A clock that is later than this, the year 2109, is wrong, and must not use up the versions.
+const LATEST_MILLIS: MapVersion = 1 << 42;
+
+impl Map {
+    /// This map under a far later version, with these disks `destroyed`. The wall time, `now`, keeps
+    /// two leaps from one map apart. There is none if the versions have run out.
+    pub fn leap(&self, destroyed: &[Disk], now: Duration) -> Option<Map> {
+        let millis = now.as_millis().min(LATEST_MILLIS.into()) as MapVersion;
+        let version = (self.version + LEAP + millis % LEAP).max(millis);
+        let conditions = Conditions { now, ..Conditions::default() };
+        let mut draft = Draft::new(self, &conditions);
+        draft.map.version = version;
+        draft.map.validate_version().ok()?;
+
+        // A log may know of a later move than this map does, and would never go back to an earlier one.
+        let renewed = |span: &Span| {
+            let mut span = span.clone();
+            span.assignment.moving = Some(version);
+            span
+        };
+        draft.overwrite(self.moving_spans().map(renewed).collect());
+        draft.map.metadata.moving = Some(version);
+        for disk in destroyed {
+            draft.destroy(disk.node, disk.id).ok()?;
+        }
+        Some(draft.map)
+    }
+}

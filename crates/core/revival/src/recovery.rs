@@ -1,0 +1,200 @@
+//! The command, from one round of answers to the next.
+
+use crate::{
+    Obstacle,
+    fate::{Fate, Group},
+    survey::Survey,
+};
+use quillmark_model::{Disk, GroupId, LEAP, METADATA_GROUP, MapVersion};
+use quillmark_proto::{DiskName, ListSurvivorsRequest, ReviveRequest, Survivor, Survivors};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+const GROUPS_PER_ORDER: usize = 10_000;
+/// Keeps a question well under 1 MiB.
+const MAX_ASKED: usize = 50_000;
+
+/// One run of `quillmark cluster recover`.
+#[derive(Debug, Default)]
+pub struct Recovery {
+    /// The version that every node must have: the newest at the start, or after the leap.
+    barrier: MapVersion,
+    /// The version from which a leap was last ordered.
+    leap_from: Option<MapVersion>,
+    /// The groups that some member would not list of its own accord.
+    asked: BTreeSet<GroupId>,
+    /// Those that the operator has agreed to revive.
+    agreed: BTreeSet<GroupId>,
+    /// The boots that answered in the last round.
+    boots: BTreeSet<(Disk, u64)>,
+    /// The survivors of each group that seemed lost in the last round.
+    lost: BTreeMap<GroupId, Vec<Survivor>>,
+}
+
+/// What to do before the next round.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Step {
+    /// Nothing. Give up if the obstacle lasts.
+    Wait(Obstacle),
+    /// Have the operator agree that these groups may lose their latest writes, or else give up.
+    Ask(BTreeSet<GroupId>),
+    /// Send these orders, each to the process that answered for that disk. They may be lost.
+    Order(Vec<(DiskName, ReviveRequest)>, Obstacle),
+    /// There is no next round. So many groups have no copy left.
+    Done {
+        /// They need a backup.
+        beyond_help: u64,
+    },
+}
+
+impl Recovery {
+    /// What to ask every node in the next round.
+    pub fn question(&self) -> ListSurvivorsRequest {
+        ListSurvivorsRequest { start: 0, groups: self.asked.iter().copied().collect() }
+    }
+
+    /// Takes the whole answer of every node that gave one, all asked for since the last step.
+    pub fn step(&mut self, answers: &[Survivors]) -> Step {
+        Survey::new(answers).and_then(|survey| self.decide(&survey)).unwrap_or_else(Step::Wait)
+    }
+
+    fn decide(&mut self, survey: &Survey) -> Result<Step, Obstacle> {
+        let boots = survey.answers.iter().map(|(&disk, answer)| (disk, answer.boot)).collect();
+        let earlier_boots = mem::replace(&mut self.boots, boots);
+        let newest = survey.newest.map_version;
+        let has_leapt = self.leap_from.is_some_and(|from| newest >= from + LEAP);
+        // Another run of this command may have made a leap too.
+        if self.barrier == 0 || newest >= self.barrier + LEAP {
+            self.barrier = newest;
+        }
+        survey.require(|disk| disk.listed)?;
+        survey.require_informed(self.barrier)?;
+
+        let metadata = fate_of(survey, METADATA_GROUP, false);
+        let keeper = match metadata {
+            Fate::Lost(best) | Fate::Pending(best) => holder(survey, METADATA_GROUP, best),
+            _ => None,
+        };
+        let is_map_lost = match metadata {
+            Fate::Lost(_) | Fate::BeyondHelp => true,
+            Fate::Pending(_) => {
+                keeper.is_some_and(|(disk, _)| !survey.answers[&disk].is_map_current)
+            }
+            _ => survey.newest.metadata_destroyed,
+        };
+        let is_unconfirmed = survey.answers.values().any(|answer| !answer.is_map_current);
+        let must_confirm =
+            is_unconfirmed && (is_map_lost || survey.groups.contains_key(&METADATA_GROUP));
+        if is_map_lost || must_confirm {
+            // An edit that no survivor saw may have given any node a replica.
+            survey.require(|disk| disk.current)?;
+        }
+
+        let fate = |&group| match group {
+            METADATA_GROUP => (group, metadata),
+            _ => (group, fate_of(survey, group, !is_map_lost)),
+        };
+        let fates: BTreeMap<_, _> = survey.groups.keys().map(fate).collect();
+        let those = |fits: &dyn Fn(Fate) -> bool| {
+            let fitting = fates.iter().filter(|(_, fate)| fits(**fate));
+            fitting.map(|(&group, _)| group).collect::<BTreeSet<_>>()
+        };
+        let room = MAX_ASKED - self.asked.len();
+        self.asked.extend(those(&|fate| fate == Fate::Unknown).into_iter().take(room));
+        let steady = self.keep_steady(survey, those(&|fate| matches!(fate, Fate::Lost(_))));
+        let left =
+            Obstacle::Groups(those(&|it| !matches!(it, Fate::Alive | Fate::BeyondHelp)).len());
+        if left == Obstacle::Groups(0) {
+            let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
+            return Ok(Step::Done { beyond_help: empty + survey.newest.groups_destroyed });
+        }
+
+        let must_leap = is_map_lost && !(has_leapt && survey.require_recorded().is_ok());
+        if must_leap {
+            survey.require_agreement()?;
+        }
+        let at_stake =
+            |fate| matches!(fate, Fate::Lost(_)) || must_leap && matches!(fate, Fate::Pending(_));
+        let new = &those(&at_stake) - &self.agreed;
+        if !new.is_empty() {
+            self.agreed.extend(&new);
+            return Ok(Step::Ask(new));
+        }
+
+        let order = ReviveRequest { map_version: newest, ..ReviveRequest::default() };
+        if must_leap {
+            if matches!(metadata, Fate::Lost(_)) && !steady.contains(&METADATA_GROUP) {
+                return Err(left);
+            }
+            // The node that is to make the next edits can tell whether it has made one already.
+            let first = survey.answers.keys().next().expect("a node has answered");
+            let leaper = keeper.map_or(*first, |(disk, _)| disk);
+            self.leap_from = Some(newest);
+            return Ok(Step::Order(
+                vec![(name(leaper), ReviveRequest { leap: true, ..order })],
+                left,
+            ));
+        }
+
+        // Only a boot that had begun before this round knows that it has missed nothing since.
+        let unconfirmed = earlier_boots
+            .intersection(&self.boots)
+            .filter(|(disk, _)| must_confirm && !survey.answers[disk].is_map_current);
+        let confirm = |&(disk, boot)| {
+            (name(disk), ReviveRequest { confirmed_boot: Some(boot), ..order.clone() })
+        };
+        let mut orders: Vec<_> = unconfirmed.map(confirm).collect();
+        if let Err(obstacle) = survey.require_recorded() {
+            return Ok(Step::Order(orders, obstacle));
+        }
+        let mut chosen = BTreeMap::<_, Vec<_>>::new();
+        for (disk, survivor) in steady.iter().filter_map(|&it| revival(survey, it, fates[&it])) {
+            chosen.entry(disk).or_default().push(survivor);
+        }
+        for (disk, survivors) in chosen {
+            // Any map from the barrier on lists the same survivors, and more edits may follow each round.
+            let map_version = self.barrier;
+            let order =
+                |part: &[_]| ReviveRequest { survivors: part.to_vec(), map_version, ..order };
+            orders.extend(survivors.chunks(GROUPS_PER_ORDER).map(|part| (name(disk), order(part))));
+        }
+        Ok(Step::Order(orders, left))
+    }
+
+    /// Those of the `lost` groups whose logs were the same in the last round. Nodes answer at different
+    /// times, so only two rounds that agree show a state that the group was really in.
+    fn keep_steady(&mut self, survey: &Survey, lost: BTreeSet<GroupId>) -> BTreeSet<GroupId> {
+        let logs = |group: GroupId| {
+            let with_data = survey.groups[&group].iter().filter(|(_, it)| it.last_index > 0);
+            let log = |&(_, it): &(Disk, &Survivor)| Survivor { members: Vec::new(), ..it.clone() };
+            (group, with_data.map(log).collect())
+        };
+        let earlier = mem::replace(&mut self.lost, lost.iter().copied().map(logs).collect());
+        lost.into_iter().filter(|group| earlier.get(group) == self.lost.get(group)).collect()
+    }
+}
+
+fn fate_of(survey: &Survey, group: GroupId, may_have_later_maps: bool) -> Fate {
+    let survivors: Vec<_> =
+        survey.groups.get(&group).into_iter().flatten().map(|it| it.1).collect();
+    Group { survivors: &survivors, newest_map: survey.newest.map_version, may_have_later_maps }
+        .fate()
+}
+
+fn holder<'a>(survey: &Survey<'a>, group: GroupId, replica: u64) -> Option<(Disk, &'a Survivor)> {
+    survey.groups.get(&group)?.iter().copied().find(|(_, it)| it.replica == replica)
+}
+
+/// The order that revives a lost group, in a term that no survivor has reached.
+fn revival(survey: &Survey, group: GroupId, fate: Fate) -> Option<(Disk, Survivor)> {
+    let Fate::Lost(best) = fate else { return None };
+    let (disk, &Survivor { last_term, last_index, .. }) = holder(survey, group, best)?;
+    let term = survey.groups[&group].iter().map(|(_, it)| it.term).max()?.saturating_add(1);
+    Some((disk, Survivor { group, term, last_term, last_index, ..Survivor::default() }))
+}
+
+fn name(disk: Disk) -> DiskName {
+    DiskName { node: disk.node, id: disk.id.0 }
+}

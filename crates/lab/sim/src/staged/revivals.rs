@@ -1,0 +1,213 @@
+//! Most of a group's disks are lost, and something else goes wrong around `quillmark cluster recover`.
+
+use super::SEEDS;
+use crate::{
+    event_queue::{MILLISECOND, SECOND},
+    oracle::Deposit,
+    simulation::Simulation,
+    world::{Absence, Event, Packet},
+};
+use quillmark_model::{Body, GroupId, NodeId};
+use quillmark_placement::{Change, Command};
+use quillmark_revival::{Obstacle, Recovery, Step};
+
+impl Simulation {
+    fn recover_once(&mut self) {
+        assert!(self.run_recover().is_ok(), "some group has no copy left");
+    }
+
+    /// Starts the lost nodes on empty disks, and demands a cluster as good as new.
+    fn replace_and_repair(&mut self) {
+        self.replace_victims(100);
+        self.recover_unaided();
+        self.review_accidents();
+    }
+
+    fn answers_read(&mut self, group: GroupId, node: NodeId) -> bool {
+        let read = self.begin_operation(group, None, SECOND);
+        self.attempt(read, node);
+        self.run_until(SECOND, |it| it.oracle.history.is_complete(read))
+    }
+
+    fn group_on(&mut self, nodes: [NodeId; 3]) -> GroupId {
+        self.group_where(|found| nodes.iter().all(|node| found.contains(node)))
+    }
+
+    fn order_move(&mut self, group: GroupId, from: NodeId, to: NodeId) {
+        self.command_at(1, Command::Move { groups: vec![group], from, to, move_id: None });
+    }
+}
+
+#[test]
+fn destroyed_disks_that_return_with_a_later_map_stop_and_change_nothing() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 3);
+        simulation.begin_absence(Absence::partition(&[3], simulation.nodes()));
+        for edit in 0..30 {
+            simulation.command_at(1, Change::PauseRebalancer(edit % 2 == 0).into());
+            simulation.run_for(200 * MILLISECOND);
+        }
+        simulation.lose(&[1, 2]);
+        simulation.recover_once();
+        simulation.haunt();
+        simulation.replace_and_repair();
+        simulation.haunt();
+        simulation.recover_unaided();
+        assert!(simulation.counts.get("disasters: destroyed disks started") > 0);
+    }
+}
+
+#[test]
+fn a_copy_of_the_survivor_from_before_or_after_its_revival_is_silent_until_the_new_members_answer()
+{
+    for seed in 0..2 * SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 3);
+        simulation.lose(&[1, 2]);
+        simulation.declare_graves();
+        simulation.run_for(SECOND);
+        let before = simulation.copy_of(3);
+        simulation.recover_once();
+        let after = simulation.copy_of(3);
+        simulation.replace_and_repair();
+
+        simulation.begin_absence(Absence::partition(&[3], simulation.nodes()));
+        assert!(simulation.roll_back(3, if seed % 2 == 0 { before } else { after }));
+        simulation.run_for(10 * SECOND);
+        for group in simulation.scenario.all_groups() {
+            assert!(!simulation.speaks(3, group), "the copy speaks in group {group}");
+        }
+        assert!(!simulation.answers_read(0, 3));
+        simulation.recover_unaided();
+    }
+}
+
+/// The map is current, but does not say that the newcomers have votes, since that report is lost.
+#[test]
+fn a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        let group = simulation.group_where(|nodes| nodes.contains(&6) && nodes.contains(&7));
+        let survivor = simulation.nodes_of(group).into_iter().min().expect("there are three");
+        simulation.withhold(group, |it| matches!(it.body, Body::AppendAccepted { .. }));
+        simulation.lose(&[6, 7]);
+        simulation.recover_once();
+        let copy = simulation.copy_of(survivor);
+        simulation
+            .await_state("both are replaced", |it| it.nodes_of(group).iter().all(|&it| it < 6));
+        simulation.run_for(20 * SECOND);
+        simulation.network.filters.clear();
+        simulation.nodes().for_each(|node| simulation.stop_before(group, node, |it| it.sealed));
+        let joins = |it: &Simulation| {
+            it.oracle
+                .memberships(group)
+                .iter()
+                .any(|it| it.voters.len() == 3 && it.voters.iter().all(|id| id.node() < 6))
+        };
+        simulation.await_state("the newcomers are promoted", joins);
+        simulation.run_for(100 * MILLISECOND);
+
+        let newcomers: Vec<_> =
+            simulation.nodes_of(group).into_iter().filter(|&it| it != survivor).collect();
+        let links = newcomers.iter().flat_map(|&it| [(it, survivor), (survivor, it)]);
+        simulation.begin_absence(Absence::Cut(links.collect()));
+        simulation.accidents.clear();
+        assert!(simulation.roll_back(survivor, copy));
+        for _ in 0..100 {
+            simulation.run_for(20 * MILLISECOND);
+            assert!(!simulation.speaks(survivor, group), "it has asked nobody");
+        }
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn recover_waits_for_a_node_whose_map_is_old() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 6, 20);
+        let group = simulation.group_on([4, 5, 6]);
+        simulation.begin_absence(Absence::partition(&[6], simulation.nodes()));
+        simulation.order_move(group, 4, 3);
+        simulation.run_for(25 * SECOND);
+        assert!(
+            simulation.nodes_of(group).contains(&3) && simulation.takes_write(group, 0, SECOND)
+        );
+        simulation.lose(&[4, 5]);
+        simulation.run_for(3 * SECOND);
+        simulation.declare_graves();
+        let mut recovery = Recovery::default();
+        for _ in 0..10 {
+            simulation.run_for(SECOND);
+            assert_eq!(simulation.take_step(&mut recovery), Step::Wait(Obstacle::Behind(6)));
+        }
+        simulation.recover_once();
+        simulation.replace_and_repair();
+    }
+}
+
+/// The edit that ends the move is in the survivors' logs of the metadata group, but not in their maps.
+#[test]
+fn an_edit_that_no_survivor_has_seen_does_not_drop_a_revived_copy() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        let group = simulation.group_on([1, 2, 4]);
+        simulation.order_move(group, 4, 3);
+        simulation.await_state("the move is sealed", |it| {
+            it.oracle.memberships(group).first().is_some_and(|it| it.epoch > 1)
+        });
+        let is_news = |from, to, packet: &Packet| {
+            from <= 3 && to > 3 && matches!(packet, Packet::ControlMessage(_))
+        };
+        simulation.network.filters.push(Box::new(is_news));
+        simulation
+            .await_state("the map drops it", |it| it.latest_map().replica_on(group, 4).is_none());
+        simulation.lose(&[1, 2, 3]);
+        // The groups that were on just those three nodes need a backup.
+        let _ = simulation.run_recover();
+        simulation.run_for(10 * SECOND);
+        assert!(simulation.answers_read(group, 4), "its last copy is gone");
+    }
+}
+
+/// Both survivors hold a joint membership that neither knows to be committed.
+#[test]
+fn one_recover_revives_a_group_that_loses_its_majority_only_by_its_next_election() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 4);
+        let group = simulation.group_on([1, 2, 3]);
+        let leader = simulation.nodes_of(group)[0];
+        simulation.order_move(group, 1, 4);
+        let has_joint = |it: &Simulation, node| {
+            it.latest_membership(node, group).is_some_and(|it| !it.outgoing.is_empty())
+        };
+        simulation.await_state("the leader proposes it", |it| has_joint(it, leader));
+        simulation.withhold(group, |it| matches!(it.body, Body::AppendAccepted { .. }));
+        simulation.run_for(50 * MILLISECOND);
+        assert!(has_joint(&simulation, 1) && has_joint(&simulation, 3));
+        simulation.lose(&[2, 4]);
+        [1, 3].into_iter().for_each(|node| simulation.crash(node));
+        simulation.network.filters.clear();
+        simulation.run_for(100 * MILLISECOND);
+        simulation.recover_once();
+        simulation.replace_and_repair();
+    }
+}
+
+/// The oracle fails any write that is committed on one disk.
+#[test]
+fn a_revived_group_takes_no_write_alone_even_in_its_first_turn_after_a_restart() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        simulation.lose(&[1, 2]);
+        for _ in 0..2 {
+            simulation.crash(3);
+            for delay in (0..3 * SECOND).step_by(200) {
+                let deposit = Deposit { amount: 1, padding: 0, has_id: false };
+                let write = simulation.begin_operation(0, Some(deposit), 10 * SECOND);
+                simulation.event_queue.after(delay, Event::Attempt(write, 3));
+            }
+            simulation.run_for(100 * MILLISECOND);
+            simulation.recover_once();
+            assert!(simulation.answers_read(0, 3));
+        }
+    }
+}
