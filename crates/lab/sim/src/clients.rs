@@ -54,7 +54,7 @@ impl Simulation {
 
     pub(crate) fn attempt(&mut self, operation: OperationId, node: NodeId) {
         let group = self.oracle.history.operation(operation).group;
-        if self.running(node).is_none() {
+        if self.running(node).is_none() || self.is_ghost(node) {
             self.clients.leaders.remove(&group);
             return self.retry(operation, 0);
         }

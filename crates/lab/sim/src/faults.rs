@@ -103,7 +103,7 @@ impl Simulation {
         self.nodes().filter(|_| self.rng.percent(45)).collect()
     }
 
-    fn separate(&mut self, side: &[NodeId], until: Micros) {
+    pub(crate) fn separate(&mut self, side: &[NodeId], until: Micros) {
         for other in self.nodes().filter(|other| !side.contains(other)) {
             for &node in side {
                 self.network.cut(node, other, until);

@@ -47,6 +47,9 @@ impl Simulation {
         else {
             return;
         };
+        if !self.disaster.ghosts.is_empty() {
+            return;
+        }
         // The others may still count on its paused successor.
         let paused = self.nodes().find(|&node| self.is_superseded_twin(node));
         let survey = self.survey();

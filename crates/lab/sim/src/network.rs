@@ -71,7 +71,9 @@ impl Simulation {
     }
 
     pub(crate) fn send(&mut self, node: NodeId, envelope: Envelope, urgency: Urgency) {
-        self.oracle.sent(&envelope);
+        if !self.is_ghost(node) {
+            self.oracle.sent(&envelope);
+        }
         // A mark, which follows the fence, must be sure to follow every promise to that disk.
         let map = self.process(node).view.as_ref().expect("replicas act only on a map").map();
         let state = map.disk_of(envelope.to).and_then(|disk| map.state_of(disk));

@@ -70,7 +70,7 @@ impl Simulation {
     pub(crate) fn probe(&mut self, group: GroupId, replica: ReplicaId) {
         let node = replica.node();
         let has_no_view = self.running(node).is_none_or(|process| process.view.is_none());
-        if has_no_view || self.oracle.maps.is_excused(group, replica) {
+        if has_no_view || self.is_ghost(node) || self.oracle.maps.is_excused(group, replica) {
             return;
         }
         self.counts.note("removals: probed");
@@ -116,7 +116,7 @@ impl Simulation {
         }
     }
 
-    fn move_groups(&mut self) {
+    pub(crate) fn move_groups(&mut self) {
         let (from, to) = (self.any_node(), self.any_node());
         let Some(map) = self.oracle.maps.latest() else { return };
         let to = if self.rng.percent(30) { 0 } else { to };

@@ -28,6 +28,7 @@ pub(crate) struct Scenario {
     pub(crate) faults_begin: Micros,
     /// How long each storm lasts.
     pub(crate) storms: Vec<Micros>,
+    pub(crate) has_disaster: bool,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -40,7 +41,9 @@ pub(crate) struct Scenario {
     pub(crate) sync: Micros,
 }
 
-/// This seed and all later ones have copies that go bad.
+/// This seed and all later ones lose several disks at once, and need `quillmark cluster recover`.
+pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
+/// This seed and the later ones before that have copies that go bad.
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 /// The one node whose copies do.
 pub(crate) const VICTIM: NodeId = 1;
@@ -65,6 +68,14 @@ impl Scenario {
         self.faults.extend([BadCopy, BadCopy, BadCopy, Crash, Starve]);
     }
 
+    /// The disaster brings its own lost disks and old copies, and the other faults all pass.
+    pub(crate) fn add_disaster(&mut self) {
+        self.add_bad_copies();
+        self.faults.retain(|fault| ![Fault::BadCopy, Fault::Relocate].contains(fault));
+        self.storms.truncate(1);
+        self.has_disaster = true;
+    }
+
     pub(crate) fn draw(rng: &mut Rng) -> Scenario {
         let faults_begin = rng.pick(&[0, SECOND, SECOND, SECOND]);
         let repair_after = rng.within(2 * SECOND..6 * SECOND);
@@ -83,6 +94,7 @@ impl Scenario {
             faults,
             faults_begin,
             storms: (0..rng.within(1..5)).map(|_| rng.within(2 * SECOND..12 * SECOND)).collect(),
+            has_disaster: false,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

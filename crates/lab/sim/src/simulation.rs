@@ -5,9 +5,10 @@ use crate::{
     event_queue::{EventQueue, Micros},
     oracle::Oracle,
     rng::Rng,
-    scenario::{FIRST_SEED_WITH_BAD_COPIES, Scenario},
+    scenario::{FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, Scenario},
     world::{
-        Absence, Accidents, Call, Clients, Event, Machine, Network, Process, Rescue, Surveys, Twin,
+        Absence, Accidents, Call, Clients, Disaster, Event, Machine, Network, Process, Rescue,
+        Surveys, Twin,
     },
 };
 use quillmark_model::NodeId;
@@ -33,6 +34,7 @@ pub(crate) struct Simulation {
     pub(crate) absences: Vec<Absence>,
     pub(crate) twin: Option<Twin>,
     pub(crate) rescue: Rescue,
+    pub(crate) disaster: Disaster,
     /// The operator's commands that were accepted, by token.
     pub(crate) accepted: BTreeSet<u64>,
     /// When the latest storm ends.
@@ -48,7 +50,9 @@ impl Simulation {
     pub(crate) fn new(seed: u64, tracing: bool) -> Simulation {
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
-        if seed >= FIRST_SEED_WITH_BAD_COPIES {
+        if seed >= FIRST_SEED_WITH_DISASTERS {
+            scenario.add_disaster();
+        } else if seed >= FIRST_SEED_WITH_BAD_COPIES {
             scenario.add_bad_copies();
         }
         Simulation {
@@ -67,6 +71,7 @@ impl Simulation {
             absences: Vec::new(),
             twin: None,
             rescue: Rescue::default(),
+            disaster: Disaster::default(),
             accepted: BTreeSet::new(),
             storm_until: 0,
             is_over: false,
@@ -88,7 +93,9 @@ impl Simulation {
             self.run_storm(duration);
             self.run_lull();
         }
-        if self.recover().is_err() {
+        if self.scenario.has_disaster && self.run_disaster().is_err() {
+            self.counts.note("seeds: ended with a group that has no copy left");
+        } else if self.recover().is_err() {
             self.counts.note("seeds: ended with two disks of a group at fault");
         }
 
@@ -176,6 +183,7 @@ impl Simulation {
             Event::Start(node) => self.start(node),
             Event::FollowMove(token) => self.follow_move(token),
             Event::Init => self.init(),
+            Event::Revive(disk, order) => self.deliver_order(disk, *order),
             Event::Attempt(operation, node) => self.attempt(operation, node),
             Event::CorrectClocks => self.set_all_clocks(0),
             Event::Return(absence) => self.end_absence(&absence),

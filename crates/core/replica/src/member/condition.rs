@@ -47,7 +47,7 @@ impl Glance<'_> {
             let followers = &lasting.followers;
             let is_caught_up = |id| is_present(id) && followers.is_caught_up(id);
             let is_responsive = |id| is_present(id) && followers.is_responsive(id);
-            return if others().all(is_caught_up) {
+            return if others().all(is_caught_up) && !membership.has_sole_voter() {
                 Condition::Leading(others().collect())
             } else if membership.has_quorum(is_responsive) {
                 Condition::LeadingShort(others().filter(|&id| is_responsive(id)).collect())

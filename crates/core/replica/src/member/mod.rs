@@ -225,6 +225,8 @@ impl<T> Member<T> {
         // else a replica says rests on everything it has written so far. So do appends in joint
         // consensus: if this leader lost them, the other side could elect without its floor.
         let may_race = self.consensus.is_leader() && !self.consensus.is_joint();
+        // A sole voter leads before its term is durable, and could lead in it again after a crash.
+        let may_race = may_race && !self.consensus.membership().has_sole_voter();
         let wait = !may_race && (unwritten || !writes.is_idle());
         let mut held: Vec<Envelope> = Vec::new();
         for envelope in self.consensus.take_messages(turn.group, self.lasting.retention.settled) {

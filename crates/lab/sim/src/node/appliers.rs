@@ -15,6 +15,9 @@ impl Host<'_> {
     /// Now and then the data is not in memory.
     pub(super) fn lend_applier(&self, group: GroupId, run: impl FnOnce(&mut Applier, &dyn Data)) {
         let (node, mut simulation) = (self.node, self.simulation());
+        if simulation.is_ghost(node) {
+            return;
+        }
         let is_cached = simulation.rng.percent(70);
         let process = simulation.process(node);
         let Some(seat) = process.appliers.get_mut(&group).filter(|it| it.tasks.is_empty()) else {
@@ -50,10 +53,12 @@ impl Simulation {
             let before = data.applied(group).map(|applied| applied.replica);
             wiring::apply(io, &data, group, &mut seat.applier, batch);
             let mut simulation = io.simulation();
-            simulation.oracle.applied(group, before, &data);
+            if !simulation.is_ghost(node) {
+                simulation.oracle.applied(group, before, &data);
+            }
             simulation.process(node).data = data;
             let has_replied = simulation.process(node).unanswered.len() < owed;
-            if has_replied {
+            if has_replied && !simulation.is_ghost(node) {
                 simulation.oracle.maps.check_may_serve(group, node);
             }
         });

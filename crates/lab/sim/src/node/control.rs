@@ -96,7 +96,7 @@ impl Simulation {
         }
         match self.wire(node, |io| carry_out(io, &mut &*io, action)) {
             None => {}
-            Some(StopReason::Destroyed) => {
+            Some(reason) if reason == StopReason::Destroyed || self.is_ghost(node) => {
                 self.halt(node);
                 self.replace_disk(node);
             }
@@ -120,7 +120,7 @@ impl Simulation {
 
     fn publish(&mut self, node: NodeId, view: Arc<View>) {
         trace!(self, "node {node} publishes {}", self.describe_view(&view));
-        if self.oracle.maps.published(&view) {
+        if !self.is_ghost(node) && self.oracle.maps.published(&view) {
             trace!(self, "{}", self.describe_map());
         }
         if let Some(old) = self.process(node).view.replace(view.clone()) {
@@ -136,6 +136,9 @@ impl Simulation {
     pub(super) fn replace_disk(&mut self, node: NodeId) {
         trace!(self, "node {node} refuses its disk");
         self.counts.note("nodes: refused a destroyed disk");
+        if self.is_ghost(node) {
+            return self.lay_ghost(node);
+        }
         let disk = self.mounted(node).expect("it has run");
         assert!(self.oracle.restarts.destroyed.contains(&disk), "node {node} gave up a sound disk");
         self.machine(node).disk = Disk::default();

@@ -10,7 +10,7 @@ use quillmark_coordinator::{Event, Gate, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
-use quillmark_wiring::{Io, Job, Mail};
+use quillmark_wiring::{Io, Job, Mail, revival::Log};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,
@@ -43,6 +43,10 @@ impl Simulation {
 }
 
 impl Host<'_> {
+    pub(crate) fn log_of(&self, group: GroupId) -> Option<Log> {
+        self.simulation().log_of(self.node, group)
+    }
+
     pub(super) fn simulation(&self) -> RefMut<'_, Simulation> {
         RefMut::map(self.simulation.borrow_mut(), |simulation| &mut **simulation)
     }

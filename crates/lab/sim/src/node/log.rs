@@ -15,7 +15,9 @@ impl Simulation {
     pub(super) fn write(&mut self, node: NodeId, job: wiring::Job) {
         let wiring::Job { write, urgency, then } = job;
         let submitted = self.event_queue.now();
-        if let Write::Record(group, record) = &write {
+        if let Write::Record(group, record) = &write
+            && !self.is_ghost(node)
+        {
             self.oracle.writes(*group, record);
             self.last_activity = submitted;
             self.counts.add("replicas: paced writes", u64::from(urgency == Urgency::Hot));
@@ -117,7 +119,9 @@ impl Simulation {
         assert!(!log.waiting.iter().any(is_overtaken), "a mark overtook a write on node {node}");
         let (writes, done): (Vec<_>, _) = jobs.into_iter().map(|job| (job.write, job.then)).unzip();
         for write in &writes {
-            if let Write::Record(group, record) = write {
+            if let Write::Record(group, record) = write
+                && !self.is_ghost(node)
+            {
                 self.oracle.synced(*group, record);
             }
         }

@@ -34,7 +34,9 @@ impl Simulation {
         }
         let (mounted, marks) = (self.mounted(node), self.machine(node).disk.marks());
         let has_company = self.accidents.values().any(|&disk| Some(disk) != mounted);
-        self.oracle.started(node, mounted.map(|disk| (disk, marks)), has_company);
+        if !self.is_ghost(node) {
+            self.oracle.started(node, mounted.map(|disk| (disk, marks)), has_company);
+        }
         let file = self.file_at_start(node);
         let machine = &mut self.machines[node as usize - 1];
         let wall = (EPOCH + self.event_queue.now()).saturating_add_signed(machine.clock_error);
@@ -51,6 +53,7 @@ impl Simulation {
         }
         let started = Coordinator::start(settings, disk.values.clone(), Moment(0));
         let coordinator = match started {
+            Err(_) if self.disaster.ghosts.contains_key(&node) => return self.lay_ghost(node),
             Err(StartError::Barred(StopReason::Retired)) => return machine.retired = true,
             Err(StartError::Barred(StopReason::Destroyed)) => return self.replace_disk(node),
             started => started.expect("a node starts on its own disk"),

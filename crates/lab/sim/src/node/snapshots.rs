@@ -23,7 +23,9 @@ impl Simulation {
                 self,
                 "node {node} sends group {} {order:?} {:?}", group as i64, applied.position
             );
-            self.oracle.maps.check_not_removed(group, order.from);
+            if !self.is_ghost(node) {
+                self.oracle.maps.check_not_removed(group, order.from);
+            }
             let header = self.wire(node, |io| Header::new(io, group, order, applied));
             let transfer = Box::new(Transfer { header, contents });
             if self.transmit(node, order.to.node(), Packet::Snapshot(transfer), duration) {

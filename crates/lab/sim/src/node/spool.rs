@@ -41,7 +41,9 @@ impl Simulation {
             let (stamp, bytes) = (self.process(node).stamp(), self.rng.pick(&[1, 500, 64 << 10]));
             delivery = Delivery::Missing;
             for (last, append) in appends(group, order, excerpts, bytes) {
-                self.oracle.sent(&append);
+                if !self.is_ghost(node) {
+                    self.oracle.sent(&append);
+                }
                 trace!(self, "node {node} sends from its spool, through {last}: {order:?}");
                 duration += MILLISECOND;
                 if !self.transmit(node, order.to.node(), Packet::Spooled(stamp, append), duration) {

@@ -79,6 +79,13 @@ impl Simulation {
         if (before.role, before.term) != (status.role, status.term) {
             trace!(self, "node {node} group {} is now {status:?}", group as i64);
         }
+        if self.is_ghost(node) {
+            return self.soon(node, Step::EndTurn(group, effects));
+        }
+        if self.oracle.follow_revival(group, status, &effects.writes, &effects.tasks) {
+            self.counts.note("recover: groups that lost committed entries");
+            self.surveys.clear();
+        }
         if status.role == Role::Leader {
             self.oracle.leads(group, status, boot, &effects.writes, unix_micros);
         }
@@ -117,7 +124,9 @@ impl Simulation {
         for &group in &groups {
             let replica = self.replica(node, group);
             let log = replica.and_then(|it| it.status().id.zip(it.summary()));
-            self.oracle.answered(group, (requester, responder), log);
+            if !self.is_ghost(node) && !self.is_ghost(requester) {
+                self.oracle.answered(group, (requester, responder), log);
+            }
         }
         self.wire(node, |io| {
             loading::measure(io, requester, groups, |group| {

@@ -3,7 +3,7 @@
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
     Applied, Body, BootId, Data, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord,
-    MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
+    METADATA_GROUP, MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
 };
 use rustc_hash::{FxHashMap, FxHasher};
 use std::{
@@ -122,6 +122,10 @@ impl Group {
 
     /// If `leader` has only just been elected, returns where its log ended then.
     pub(super) fn leads(&mut self, leader: ReplicaId, term: u64, boot: BootId) -> Option<Position> {
+        // A sole voter wins at once, but can do nothing until its term is durable.
+        if self.membership().has_sole_voter() && self.stored(leader).term < term {
+            return None;
+        }
         let (group, first) = (self.id, self.leaders.insert(term, boot));
         assert!(first.is_none_or(|it| it == boot), "group {group} has two leaders in term {term}");
         let last = self.campaigned_with(leader, term).filter(|_| first.is_none())?;
@@ -280,13 +284,40 @@ impl Group {
             in_force.any(|(_, membership)| membership.has_quorum(holds)),
             "group {group} committed entry {index} before it was durable on a majority"
         );
+        let is_write = entry.kind == EntryKind::Requests && !entry.data.is_empty();
+        assert!(
+            !(is_write && group != METADATA_GROUP && self.membership().has_sole_voter()),
+            "group {group} committed the write at {index} on one disk"
+        );
+        self.append(index, entry, term);
+        true
+    }
+
+    pub(super) fn append(&mut self, index: u64, entry: &Entry, term: u64) {
+        assert!(index == self.last_committed() + 1, "group {} skipped to {index}", self.id);
         if entry.kind == EntryKind::Membership {
             self.memberships.push((index, decode(entry)));
         }
         self.proposed.retain(|&(at, _)| at > index);
         self.committed_in = term;
         self.committed.push(entry.clone());
-        true
+    }
+
+    /// Takes back the commits from `index` on, of which none of the `survivors` may hold the first.
+    pub(super) fn forget_from(&mut self, index: u64, survivors: &[ReplicaId]) {
+        let position = Position { index, term: self.entry(index).expect("it was committed").term };
+        let holds = |id: &&ReplicaId| self.durable.get(id).is_some_and(|it| it.holds(position));
+        let holder = survivors.iter().find(holds);
+        assert!(holder.is_none(), "group {} lost entry {index}, which {holder:?} held", self.id);
+        self.committed.truncate((index - Position::BOOTSTRAP.index - 1) as usize);
+        self.memberships.retain(|&(since, _)| since < index);
+        self.states.retain(|&at, _| at < index);
+    }
+
+    /// The group was revived in `term`. Only destroyed disks can have led in it, or in a later one.
+    pub(super) fn begin_anew(&mut self, term: u64) {
+        self.leaders.retain(|&led, _| led < term);
+        self.proposed.clear();
     }
 
     /// Checks a copy against the log and against other copies. Returns whether it is the first.
@@ -313,7 +344,7 @@ impl Group {
         earlier.is_none()
     }
 
-    fn entry(&self, index: u64) -> Option<&Entry> {
+    pub(super) fn entry(&self, index: u64) -> Option<&Entry> {
         self.committed.get(index.checked_sub(Position::BOOTSTRAP.index + 1)? as usize)
     }
 }
@@ -328,6 +359,6 @@ fn swap_part<K: Eq + Hash, V>(
     all.extend(std::mem::replace(part, chosen));
 }
 
-fn decode(entry: &Entry) -> Membership {
+pub(super) fn decode(entry: &Entry) -> Membership {
     postcard::from_bytes(&entry.data).expect("a membership decodes")
 }

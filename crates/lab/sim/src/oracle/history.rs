@@ -149,6 +149,25 @@ impl History {
         state.versions.insert(index, state.account.version());
     }
 
+    /// Takes back all that `group` has committed, but for the batches that are `kept`.
+    pub(super) fn replay(&mut self, group: GroupId, kept: impl Iterator<Item = (u64, Batch)>) {
+        let (told, repeats) = (self.groups.remove(&group).map(|it| it.newest_told), self.repeats);
+        for attempt in &mut self.attempts {
+            let record = &mut self.operations[attempt.operation];
+            if record.operation.group == group {
+                attempt.refused &= attempt.fate != Some(Fate::TooLate);
+                (attempt.fate, record.outcome) = (None, None);
+            }
+        }
+        kept.for_each(|(index, batch)| self.committed(group, index, &batch));
+        let state = self.groups.entry(group).or_default();
+        (state.newest_told, self.repeats) =
+            (told.unwrap_or(0).min(state.account.version()), repeats);
+        for record in self.operations.iter_mut().filter(|it| it.operation.group == group) {
+            record.floor = record.floor.map(|floor| floor.min(state.newest_told));
+        }
+    }
+
     pub(crate) fn answered(&mut self, id: AttemptId, reply: &Reply) {
         let attempt = &mut self.attempts[id];
         if let Some(refusal) = reply.refusal() {

@@ -6,6 +6,7 @@ mod expiry;
 mod history;
 mod maps;
 mod restarts;
+mod revivals;
 
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
@@ -28,6 +29,8 @@ pub(crate) struct Oracle {
     pub(crate) maps: Maps,
     pub(crate) restarts: Restarts,
     groups: BTreeMap<GroupId, Group>,
+    /// The index at which each revived replica has made itself the only voter.
+    revivals: BTreeMap<(GroupId, ReplicaId), u64>,
 }
 
 impl Oracle {

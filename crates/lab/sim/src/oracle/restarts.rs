@@ -62,6 +62,15 @@ impl Restarts {
         self.boots.extend(paused.and_then(|(node, boot)| Some((node, boot?))));
     }
 
+    /// A revival has left `group` with nothing committed after `last`.
+    pub(super) fn forget_after(&mut self, group: GroupId, last: Position) {
+        for past in self.boots.values_mut().filter_map(|boot| boot.groups.get_mut(&group)) {
+            if past.committed.index > last.index {
+                past.committed = last;
+            }
+        }
+    }
+
     pub(super) fn first_boot(&mut self, node: NodeId) {
         self.boots.remove(&node);
     }

@@ -3,6 +3,7 @@
 use super::{Absence, Fault, Packet, Transfer, Waiter};
 use crate::{disk::Disk, event_queue::Micros, oracle::OperationId};
 use quillmark_model::{BootId, GroupId, NodeId, ReplicaId};
+use quillmark_proto::{DiskName, ReviveRequest};
 use quillmark_replica::{Delivery, Effects, EntriesOrder, SnapshotOrder};
 
 pub(crate) enum Event {
@@ -24,6 +25,8 @@ pub(crate) enum Event {
     RollBack(NodeId, Box<Disk>),
     Return(Absence),
     CorrectClocks,
+    /// An order of `quillmark cluster recover` reaches the node of that disk.
+    Revive(DiskName, Box<ReviveRequest>),
     /// The twins change places.
     Alternate,
 }

@@ -2,6 +2,7 @@
 
 mod absence;
 mod callers;
+mod disaster;
 mod event;
 mod fault;
 mod machine;
@@ -10,6 +11,7 @@ mod queues;
 
 pub(crate) use absence::Absence;
 pub(crate) use callers::{Call, Clients, Rescue};
+pub(crate) use disaster::Disaster;
 pub(crate) use event::{Event, Step};
 pub(crate) use fault::Fault;
 pub(crate) use machine::{EPOCH, Machine, Process, Twin};

@@ -1,0 +1,151 @@
+//! An operator who gives `quillmark cluster recover`, and who reaches nodes that their peers cannot.
+
+use crate::{
+    event_queue::{MILLISECOND, Micros, SECOND},
+    rescue::Stranded,
+    simulation::Simulation,
+    world::Event,
+};
+use quillmark_model::{Data, GroupId, NodeId};
+use quillmark_proto::{DiskName, ReviveRequest, Survivors};
+use quillmark_revival::{Obstacle, Recovery, Step};
+use quillmark_wiring::revival::{self, Log};
+
+/// From the end of the faults.
+const TIMEOUT: Micros = 120 * SECOND;
+const POLL: Micros = 200 * MILLISECOND;
+/// How long a node must have asked for the command before it is given again.
+const REACTION_TIME: Micros = 15 * SECOND;
+
+impl Simulation {
+    /// Gives the command until it has succeeded once.
+    pub(crate) fn run_recover(&mut self) -> Result<(), Stranded> {
+        self.declare_graves();
+        let deadline = self.storm_until.max(self.event_queue.now()) + TIMEOUT;
+        let mut recovery = Recovery::default();
+        loop {
+            if self.is_raging() && self.rng.percent(5) {
+                self.counts.note("recover: begun anew");
+                recovery = Recovery::default();
+            }
+            if !self.is_raging() {
+                self.await_calm();
+            }
+            let obstacle = match self.take_step(&mut recovery) {
+                Step::Done { beyond_help: 0 } => return Ok(()),
+                Step::Done { .. } => return Err(self.check_is_beyond_help()),
+                Step::Ask(_) => continue,
+                Step::Wait(obstacle) | Step::Order(_, obstacle) => obstacle,
+            };
+            assert!(self.event_queue.now() < deadline, "recover does not end: {obstacle}");
+            match obstacle {
+                // A node may have retired by a map that no survivor has.
+                Obstacle::Away(disk) if self.machine(disk.node).retired => self.lose(&[disk.node]),
+                Obstacle::Groups(_) => {}
+                _ => self.counts.note("recover: held up by a node"),
+            }
+            if self.rng.percent(20) {
+                self.declare_graves();
+            }
+            self.run_for(POLL);
+        }
+    }
+
+    /// One round of the command. Nodes answer one by one, and orders may come late or never.
+    pub(crate) fn take_step(&mut self, recovery: &mut Recovery) -> Step {
+        let mut answers = Vec::new();
+        for node in self.nodes() {
+            answers.extend(self.list_survivors(node, recovery));
+            let pause = self.rng.duration(100..30 * MILLISECOND);
+            self.run_for(pause);
+        }
+        // The command cannot wait for a node that no map of theirs has. The manual says to start it.
+        let is_known = |node: NodeId| {
+            let mut names = answers.iter().flat_map(|it| it.disks.iter().filter_map(|it| it.name));
+            let disk = self.mounted(node).map(|it| DiskName { node, id: it.id.0 });
+            names.any(|name| Some(name) == disk)
+        };
+        let was_admitted =
+            |node| self.mounted(node).and_then(|it| self.oracle.maps.latest()?.state_of(it));
+        if self.nodes().any(|node| was_admitted(node).is_some() && !is_known(node)) {
+            return Step::Wait(Obstacle::Silence);
+        }
+        let step = recovery.step(&answers);
+        trace!(self, "recover: {step:?}");
+        if let Step::Order(orders, _) = &step {
+            for (disk, order) in orders.iter().cloned() {
+                self.counts.add("recover: leaps ordered", u64::from(order.leap));
+                self.counts
+                    .add("recover: maps confirmed", order.confirmed_boot.iter().count() as u64);
+                let longest = self.rng.pick(&[MILLISECOND, MILLISECOND, 5 * SECOND]);
+                let delay = self.rng.duration(100..longest);
+                self.event_queue.after(delay, Event::Revive(disk, Box::new(order)));
+            }
+        }
+        step
+    }
+
+    fn list_survivors(&mut self, node: NodeId, recovery: &Recovery) -> Option<Survivors> {
+        if !self.takes_calls(node) {
+            return None;
+        }
+        self.wire(node, |io| revival::survivors(io, recovery.question(), |it| io.log_of(it)))
+    }
+
+    pub(crate) fn deliver_order(&mut self, disk: DiskName, order: ReviveRequest) {
+        if self.takes_calls(disk.node) {
+            self.wire(disk.node, |io| revival::revive(io, order, |group| io.log_of(group)));
+        }
+    }
+
+    pub(crate) fn log_of(&self, node: NodeId, group: GroupId) -> Option<Log> {
+        Log::of(self.replica(node, group)?)
+    }
+
+    fn takes_calls(&self, node: NodeId) -> bool {
+        self.running(node).is_some_and(|process| {
+            process.view.is_some()
+                && process.paused_until <= self.event_queue.now()
+                && process.loading.iter().all(|group| process.replicas[group].has_had_turn)
+        })
+    }
+
+    fn check_is_beyond_help(&self) -> Stranded {
+        let has_copy = |group| {
+            self.nodes().any(|node| {
+                let applied = self.running(node).and_then(|it| it.data.applied(group));
+                applied.is_some_and(|it| self.members(group).contains(&it.replica))
+                    && self.log_of(node, group).is_some()
+            })
+        };
+        assert!(
+            !self.scenario.all_groups().all(has_copy),
+            "recover gave up on a group with a copy"
+        );
+        Stranded
+    }
+
+    /// Runs until every group has got over its lost disks. The command is given again only if a node
+    /// asks for it, as a sole voter does that has restarted.
+    pub(crate) fn await_repair(&mut self) -> Result<(), Stranded> {
+        self.await_calm();
+        let deadline = self.event_queue.now() + 2 * TIMEOUT + self.scenario.repair_after;
+        let mut content_at = self.event_queue.now();
+        while !self.accidents.is_empty() {
+            let now = self.event_queue.now();
+            assert!(now < deadline, "groups {:?} are not repaired", self.accidents.keys());
+            let waiting =
+                self.nodes().filter_map(|it| Some(self.running(it)?.coordinator.waiting()));
+            if !waiting.flatten().any(|reason| reason.contains("cluster recover")) {
+                content_at = now;
+            } else if now - content_at > REACTION_TIME {
+                self.counts.note("recover: given again after a restart");
+                self.run_recover()?;
+                content_at = self.event_queue.now();
+            }
+            self.help_where_needed()?;
+            self.run_for(POLL);
+        }
+        Ok(())
+    }
+}
