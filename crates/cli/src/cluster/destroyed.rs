@@ -1,7 +1,7 @@
 //! `quillmark cluster destroyed`
 
-use crate::target::{Refused, Target};
 use super::reach::reach;
+use crate::target::{Refused, Target};
 use crate::{confirm::confirm, exit};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -35,12 +35,13 @@ pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Targe
         ensure!(!is_back, "that disk of node {node} is running; nothing was changed");
         let change = Some(Change::Destroyed(DiskName { node, id }));
         let request = ChangeRequest { change, is_checked: true, ..Default::default() };
-        let tell =
-            async |(_, address): &(u32, String)| target.ask_at(address, async |it| it.admin().change(request.clone()).await).await;
+        let tell = async |(_, address): &(u32, String)| {
+            target.ask_at(address, async |it| it.admin().change(request.clone()).await).await
+        };
         // The node that is best placed to hear the disk goes first, and its refusal stops the rest.
         let (first, others) = reachable.split_first().context("no node answers")?;
         tell(first).await.map_err(|it| if it.is::<Refused>() { it } else { exit::unknown(it) })?;
-        let answers = join_all(others.iter().map(|other| tell(other))).await;
+        let answers = join_all(others.iter().map(&tell)).await;
         let told = 1 + answers.iter().flatten().count();
         println!(
             "Disk {id:016x} of node {node} is destroyed. {told} nodes know, and tell the rest."
@@ -56,7 +57,11 @@ pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Targe
 
 /// The nodes that answer and their addresses, with `node` itself and then its peers first, and all that they know
 /// between them of its disks.
-async fn survey(target: &Target, client: &Client, node: u32) -> (Vec<(u32, String)>, Vec<DiskView>) {
+async fn survey(
+    target: &Target,
+    client: &Client,
+    node: u32,
+) -> (Vec<(u32, String)>, Vec<DiskView>) {
     let (mut reachable, mut disks) = (Vec::new(), BTreeMap::<u64, DiskView>::new());
     for (address, inspection) in reach(target, client).await {
         let view = inspection.nodes.into_iter().find(|it| it.id == node);
@@ -71,7 +76,10 @@ async fn survey(target: &Target, client: &Client, node: u32) -> (Vec<(u32, Strin
     }
     reachable.sort_unstable();
     reachable.dedup_by_key(|&mut (_, _, id, _)| id);
-    (reachable.into_iter().map(|(_, _, id, address)| (id, address)).collect(), disks.into_values().collect())
+    (
+        reachable.into_iter().map(|(_, _, id, address)| (id, address)).collect(),
+        disks.into_values().collect(),
+    )
 }
 
 /// The disks that the operator means. It never guesses where a wrong guess would cost a sound disk:

@@ -3,7 +3,7 @@
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
     Applied, Body, BootId, Data, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord,
-    METADATA_GROUP, MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
+    MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
 };
 use rustc_hash::{FxHashMap, FxHasher};
 use std::{
@@ -284,9 +284,9 @@ impl Group {
             in_force.any(|(_, membership)| membership.has_quorum(holds)),
             "group {group} committed entry {index} before it was durable on a majority"
         );
-        let is_write = entry.kind == EntryKind::Requests && !entry.data.is_empty();
+        let is_write = super::requests_in(group, entry).is_some_and(|it| !it.requests.is_empty());
         assert!(
-            !(is_write && group != METADATA_GROUP && self.membership().has_sole_voter()),
+            !(is_write && self.membership().has_sole_voter()),
             "group {group} committed the write at {index} on one disk"
         );
         self.append(index, entry, term);

@@ -123,7 +123,7 @@ fn a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted() {
 #[test]
 fn recover_waits_for_a_node_whose_map_is_old() {
     for seed in 0..SEEDS {
-        let mut simulation = Simulation::calm(seed, 6, 20);
+        let mut simulation = Simulation::calm(seed, 6, 120);
         let group = simulation.group_on([4, 5, 6]);
         simulation.begin_absence(Absence::partition(&[6], simulation.nodes()));
         simulation.order_move(group, 4, 3);
