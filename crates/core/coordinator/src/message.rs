@@ -1,6 +1,9 @@
 //! What coordinators say to each other. Any note may be lost, delayed, repeated or reordered.
 
-use crate::{joining::boots::Roll, recovery::{Answer, Page}};
+use crate::{
+    joining::boots::Roll,
+    recovery::{Answer, Page},
+};
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId};
 use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};

@@ -106,7 +106,7 @@ impl Recovery {
         let steady = self.keep_steady(survey, those(&|fate| matches!(fate, Fate::Lost(_))));
         let left =
             Obstacle::Groups(those(&|it| !matches!(it, Fate::Alive | Fate::BeyondHelp)).len());
-        if left == Obstacle::Groups(0) {
+        if left == Obstacle::Groups(0) && (is_map_lost || !must_confirm) {
             let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
             return Ok(Step::Done { beyond_help: empty + survey.newest.groups_destroyed });
         }
@@ -123,7 +123,10 @@ impl Recovery {
             return Ok(Step::Ask(new));
         }
 
-        let order = ReviveRequest { map_version: newest, ..ReviveRequest::default() };
+        let order = |disk: Disk, order| {
+            (name(disk), ReviveRequest { boot: survey.answers[&disk].boot, ..order })
+        };
+        let blank = || ReviveRequest { map_version: newest, ..ReviveRequest::default() };
         if must_leap {
             if matches!(metadata, Fate::Lost(_)) && !steady.contains(&METADATA_GROUP) {
                 return Err(left);
@@ -133,19 +136,18 @@ impl Recovery {
             let leaper = keeper.map_or(*first, |(disk, _)| disk);
             self.leap_from = Some(newest);
             return Ok(Step::Order(
-                vec![(name(leaper), ReviveRequest { leap: true, ..order })],
+                vec![order(leaper, ReviveRequest { leap: true, ..blank() })],
                 left,
             ));
         }
 
         // Only a boot that had begun before this round knows that it has missed nothing since.
-        let unconfirmed = earlier_boots
-            .intersection(&self.boots)
-            .filter(|(disk, _)| must_confirm && !survey.answers[disk].is_map_current);
-        let confirm = |&(disk, boot)| {
-            (name(disk), ReviveRequest { confirmed_boot: Some(boot), ..order.clone() })
-        };
-        let mut orders: Vec<_> = unconfirmed.map(confirm).collect();
+        let lasting = earlier_boots.intersection(&self.boots).map(|&(disk, _)| disk);
+        let unconfirmed =
+            lasting.filter(|disk| must_confirm && !survey.answers[disk].is_map_current);
+        let mut orders: Vec<_> = unconfirmed
+            .map(|disk| order(disk, ReviveRequest { confirm: true, ..blank() }))
+            .collect();
         if let Err(obstacle) = survey.require_recorded() {
             return Ok(Step::Order(orders, obstacle));
         }
@@ -156,9 +158,9 @@ impl Recovery {
         for (disk, survivors) in chosen {
             // Any map from the barrier on lists the same survivors, and more edits may follow each round.
             let map_version = self.barrier;
-            let order =
-                |part: &[_]| ReviveRequest { survivors: part.to_vec(), map_version, ..order };
-            orders.extend(survivors.chunks(GROUPS_PER_ORDER).map(|part| (name(disk), order(part))));
+            let revive =
+                |part: &[_]| ReviveRequest { survivors: part.to_vec(), map_version, ..blank() };
+            orders.extend(survivors.chunks(GROUPS_PER_ORDER).map(|part| order(disk, revive(part))));
         }
         Ok(Step::Order(orders, left))
     }

@@ -64,11 +64,11 @@ pub fn survivors(
 
 /// Carries out as much of `order` as this node's own map and logs bear out, whatever the caller believes.
 pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Option<Log>) {
-    let Some(view) = io.view().filter(|view| view.map().version() >= order.map_version) else {
-        return;
-    };
+    let is_meant =
+        |view: &View| order.boot == io.boot().0 && view.map().version() >= order.map_version;
+    let Some(view) = io.view().filter(|view| is_meant(view)) else { return };
     let (view, version) = (&*view, view.map().version());
-    if order.confirmed_boot == Some(io.boot().0) {
+    if order.confirm {
         io.tell(Event::Newest(order.map_version));
     }
     if order.leap && has_lost_metadata(view, &log_of) {

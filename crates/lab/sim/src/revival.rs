@@ -67,7 +67,8 @@ impl Simulation {
         };
         let was_admitted =
             |node| self.mounted(node).and_then(|it| self.oracle.maps.latest()?.state_of(it));
-        if self.nodes().any(|node| was_admitted(node).is_some() && !is_known(node)) {
+        let may_know_it = |node| self.running(node).is_none_or(|process| process.view.is_some());
+        if self.nodes().any(|it| was_admitted(it).is_some() && may_know_it(it) && !is_known(it)) {
             return Step::Wait(Obstacle::Silence);
         }
         let step = recovery.step(&answers);
@@ -75,8 +76,7 @@ impl Simulation {
         if let Step::Order(orders, _) = &step {
             for (disk, order) in orders.iter().cloned() {
                 self.counts.add("recover: leaps ordered", u64::from(order.leap));
-                self.counts
-                    .add("recover: maps confirmed", order.confirmed_boot.iter().count() as u64);
+                self.counts.add("recover: maps confirmed", u64::from(order.confirm));
                 let longest = self.rng.pick(&[MILLISECOND, MILLISECOND, 5 * SECOND]);
                 let delay = self.rng.duration(100..longest);
                 self.event_queue.after(delay, Event::Revive(disk, Box::new(order)));

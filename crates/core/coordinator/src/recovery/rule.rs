@@ -142,7 +142,8 @@ impl Evidence {
         match &self.metadata_voters {
             // This group must not wait for its own word while it has a majority, so its log decides.
             Some(known) if group == Some(METADATA_GROUP) => {
-                known.has_sole_voter() || !known.has_quorum(|id| !is_destroyed(id))
+                let is_own = |id| map.disk_of(id) == Some(self.disk);
+                known.has_quorum(is_own) || !known.has_quorum(|id| !is_destroyed(id))
             }
             _ => assignment.replicas().filter(|&id| is_destroyed(id)).count() >= 2,
         }

@@ -100,6 +100,13 @@ impl Simulation {
                 self.halt(node);
                 self.replace_disk(node);
             }
+            Some(StopReason::Forsaken) => {
+                let (disk, map) = (self.mounted(node), self.oracle.maps.latest());
+                let is_known = disk.zip(map).is_some_and(|(it, map)| map.state_of(it).is_some());
+                assert!(self.scenario.has_disaster && !is_known, "node {node} was forsaken");
+                self.crash(node);
+                self.machine(node).disk = Disk::default();
+            }
             Some(StopReason::Superseded) => {
                 trace!(self, "node {node} is superseded");
                 self.counts.note("nodes: superseded");

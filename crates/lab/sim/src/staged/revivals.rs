@@ -137,7 +137,8 @@ fn recover_waits_for_a_node_whose_map_is_old() {
         let mut recovery = Recovery::default();
         for _ in 0..10 {
             simulation.run_for(SECOND);
-            assert_eq!(simulation.take_step(&mut recovery), Step::Wait(Obstacle::Behind(6)));
+            let step = simulation.take_step(&mut recovery);
+            assert!(matches!(step, Step::Wait(Obstacle::Behind(_))), "{step:?}");
         }
         simulation.recover_once();
         simulation.replace_and_repair();

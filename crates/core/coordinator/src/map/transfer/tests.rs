@@ -172,9 +172,7 @@ impl Pair {
     fn carry_out(&mut self, action: Action) -> Option<Event> {
         let (map_store, outbox) = (&self.map_store, &mut self.outbox);
         match action {
-            Action::Send { to: SOURCE, bytes } => match codec::decode::<Note>(&bytes)
-                .unwrap()
-            {
+            Action::Send { to: SOURCE, bytes } => match codec::decode::<Note>(&bytes).unwrap() {
                 (Header { version, .. }, Body::Fetch(pending_id), ..) => {
                     self.gossip.serve((FETCHER, version, pending_id), map_store, self.now, outbox);
                 }
