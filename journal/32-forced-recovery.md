@@ -1,6 +1,6 @@
 # Reviving a group that has lost its majority
 
-**Status:** in use since b75b8af. Only black-box tests cover it: it is in neither [the simulator](15-simulator.md) nor [the model](checks/recovery-model.md).
+**Status:** in use since b75b8af, and redesigned for [bugs 4 to 10](bugs/04-destroyed-disk-returns.md). [The simulator](15-simulator.md) runs it.
 
 `quillmark cluster recover` makes the survivor with the best log its group's only voter, and ordinary repair does the rest. It is the one step outside
 Raft. It can lose acknowledged writes, so it says that, and asks first.
@@ -18,25 +18,43 @@ Only the last was built, and nothing was measured.
 |---|---|
 | Restore from a backup | It loses everything since the backup, and needs an empty cluster. It remains the answer for a group with no copy left. |
 | Revive a group by itself after a timeout | A disk that is only away would come back with writes that the group had gone on without. |
-| **On an operator's word, and only past disks that were declared destroyed** | A destroyed disk is never let in again, so the old majority cannot return. |
+| **On an operator's word, and only past disks that were declared destroyed** | Every note names its sender's disk, and one from a destroyed disk is ignored, so the old majority cannot return. |
 
 ## How it works
 
-1. The command asks every node for its replicas of groups with two destroyed disks. It refuses while any other disk is away, since that one may have a better copy.
-2. For each group it picks the best log, lists the groups, and asks for confirmation.
-3. That replica moves to a new term, commits its whole log, and appends a membership of itself alone. It does nothing if its log has changed since it was
-   compared. Its node checks for itself that the group has no majority.
-4. Repair adds the missing copies by ordinary moves. Meanwhile the group answers reads, and refuses writes, so that no write is acknowledged on one disk.
+The crate `revival` decides, from rounds of answers. `wiring/revival.rs` is a node's part, and checks each order against the node's own map and logs. An order is for one boot.
 
-The metadata group is revived in the same way, but only once all nodes hold the same version of the map. Otherwise it could make a second map of a version
-that some node already has.
+1. **Agree.** Every disk that the newest map lists must answer, know of every destroyed disk, and have the version that was newest at the start. If the metadata group is lost,
+   so must every node, and all must have the same version.
+2. **Record.** No group is revived until every node's map records the destroyed disks. From then on no move is finished whose new voters are mostly destroyed.
+   If the metadata group is lost, one node records them by a *leap*: it gives the agreed map a version at least 2^30 later, which spreads like any other.
+3. **Confirm.** A restarted replica whose group may have been revived waits to hear that its map is current. If the metadata group cannot say so, the command does.
+4. **Revive.** A group is lost if no survivor could win an election, in two rounds that show the same logs. One that can still elect, and would then lose its majority, is waited for.
+   The best log moves to a new term, commits all its entries, and appends a membership of itself alone.
+5. Repair adds the missing copies by ordinary moves. Meanwhile the group answers reads, and its leader proposes no write.
+
+The revived metadata group finds itself behind the map, and is written over. So whatever edits its log held beyond the agreed map are never read.
+
+The leap could instead have been that group's first write. Its driver would then have had to remember that a leap was due, and the group could have gained voters, or another leader, before it.
+Made beforehand and outside the group, it needs no state. A leap also starts every unfinished move anew, since a log may know of a later move than the survivors' map does.
 
 ## The price
 
-A write that only the two destroyed disks held is gone. An entry that the survivor held, and that was never committed, now takes effect. Its client was never
+A write that only the destroyed disks held is gone. An entry that the survivor held, and that was never committed, now takes effect. Its client was never
 told that it had failed. The accounts of a revived group must therefore be reconciled.
+
+A disk cannot tell itself from its copy, so a sole voter of the metadata group that restarts needs the command again. Given to an old copy by mistake, the command makes a second leap.
+A node whose disk that map does not know then exits, and does not delete its replicas.
+
+Destroyed disks that run together, and reach no other node, cannot be stopped.
 
 ## Evidence
 
-`groups_are_revived_on_the_nodes_that_are_left` destroys two of five disks. A second test beside it destroys two of three, so that the metadata group is lost too, and
-restarts the survivor before and after the command. Neither runs under load or under further faults, so this is the least tested of the recovery paths.
+The seeds from 9,000,000,000 on lose two or three disks amid moves, cuts and crashes, give the command, start the destroyed disks again, and put old copies in a survivor's place.
+The oracle lets a revival take back only those committed entries that no surviving copy holds. They found three faults in drafts of this design:
+
+- A sole voter leads before its term is durable, and could send entries meanwhile.
+- A late order to leap reached an old copy that had been started since, and was at that very version. So orders name a boot.
+- The command ended while members of a metadata group that had its majority still waited to be confirmed.
+
+`staged/revivals.rs` has the orders of events of the bugs themselves.

@@ -428,3 +428,13 @@ The verifier's nodes now have four workers, where they had two, because with two
 |---|---|---|
 | The samples of protocol 5 end each frame with a stamp, and each note with a roll. The tests' stand-ins for a node send and decode those. | No longer true, since [bug 3](../bugs/03-clone-forms-a-majority.md). | Yes. No assertion changed. |
 | The simulator judges health while a superseded twin runs, leaving out only that twin's own report. No twin may serve a request that came after its replica's removal. Each process must itself have synced what it acknowledges. | They had been excused. | Stricter. |
+
+## Reviving groups
+
+| Change | Why the old one was wrong | As strict? |
+|---|---|---|
+| `the_metadata_group_is_revived_too_and_the_survivor_may_restart_at_any_point` gives `recover` again after the second restart. | It demanded that a restarted sole voter answer unasked, which is [bug 5](../bugs/05-old-copy-of-the-survivor.md). | Stricter. The read must first be refused, and the node must say what it needs. The rest is unchanged. |
+| `the_best_log_goes_on_in_a_new_term_unless_it_still_has_a_majority` became `the_best_log_goes_on_unless_it_still_has_a_majority`, in the crate `revival`. | The function that it tested has moved there, and now goes by memberships. | It has the same three cases. A replica refuses any order that is not for a new term, so every test of `recover` checks that part. |
+| The simulator excuses a fifth wait: a restarted replica of a data group that lists two destroyed disks. | Such a replica must not speak without a current map and every member's answer, or it is bug 5. Seed 2927 met it before the excuse was added. | It demands less service in exactly that case, which is the fix's cost. No check of safety has changed. |
+| The simulator's oracle ignores a sole voter's term until that is durable, and follows no process that runs on a destroyed disk after a disaster. | Neither could happen before the seeds with disasters. | Yes. No other seed has either. |
+| The tests of notes add the sender's disk, and the coordinator's harness fills in two new fields of a log's summary. | The formats in memory and of protocol 5 have grown. | Yes. No assertion changed. |

@@ -1,0 +1,24 @@
+# 05. An old copy of the survivor's disk voted and answered without asking anyone
+
+**Status:** fixed.
+
+## How it showed
+
+The last disk was copied for safety, before or after `recover`. Started long after the repair, the copy served old balances alone, or helped to elect a member that lagged.
+
+## Cause
+
+By its map both other members were destroyed, so both were excused. A restarted replica learns of newer members only from an older one, and there was none.
+
+## Fix
+
+A restarted replica whose group lists two destroyed disks is silent until its map is known to be current, and then until every other living member has answered, newcomers included. In the metadata group its own log decides whether that applies.
+Only the metadata group can call a map current, or `recover`, once it has asked every node. A sole voter does not campaign below its floor, and sends nothing before its term is durable.
+
+## Test
+
+`a_copy_of_the_survivor_from_before_or_after_its_revival_is_silent_until_the_new_members_answer`, `a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted`, and the seeds with disasters.
+
+## Cost
+
+[A fifth wait](../../docs/guarantees.md#the-waits). It also meets a group that never lost its majority, if two of its disks were destroyed in the course of one unfinished move. A sole voter of the metadata group that restarts needs `recover` again, and `status` says so.

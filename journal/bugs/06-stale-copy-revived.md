@@ -1,0 +1,24 @@
+# 06. `recover` revived a stale copy of a group that still had its majority
+
+**Status:** fixed.
+
+## How it showed
+
+A node was cut off while its groups moved and took writes. By its old map they had lost two disks, so its copies were revived, and the writes were lost.
+
+## Cause
+
+Each node chose the groups to list by its own map, and by what it had heard of destroyed disks.
+
+## Fix
+
+Every node must know of every destroyed disk, and have the map that was newest when the command began. A group is revived only once each living member has been heard about it ([the design](../32-forced-recovery.md)).
+Logs are compared by their ends. A learner used to report only its commit index, and so could be passed over though it held the last acknowledged write.
+
+## Test
+
+`recover_waits_for_a_node_whose_map_is_old`, `nothing_is_revived_until_every_living_member_has_been_heard`, and the seeds with disasters.
+
+## Cost
+
+`recover` fails after 20 s, and revives nothing, while a node is cut off from the newest map. `Admin.ListSurvivors` and `Admin.Revive` have new fields, and an order must name the node's boot.
