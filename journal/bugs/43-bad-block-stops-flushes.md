@@ -19,7 +19,7 @@ Beginning the flush at another key was the other choice. No key would do for a b
 
 ## Test
 
-`a_flush_that_begins_in_a_bad_block_goes_above_it` and `a_bad_first_block_of_balances_stops_neither_incoming_copies_nor_their_snapshots`. Without the fix each ends the process.
+`a_flush_that_begins_in_a_bad_block_goes_above_it` and `a_bad_first_block_of_balances_stops_neither_incoming_copies_nor_their_snapshots`. Without the fix the first ends the process. The second needs the fix of [bug 44](44-bad-block-costs-too-much.md) as well, and fails without the two.
 
 ## Cost
 

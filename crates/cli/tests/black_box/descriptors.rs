@@ -1,9 +1,13 @@
 //! Nodes with a low limit on open files.
 
-use crate::harness::{Cluster, Filling, QUILLMARK, TIMEOUT, UNTHROTTLED, run};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use std::{fs, path::Path};
-use tokio::{io::AsyncReadExt, net::TcpStream, process::Command, time::timeout};
+use crate::harness::{Cluster, Filling, QUILLMARK, TIMEOUT, UNTHROTTLED, find, run};
+use std::path::Path;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    process::Command,
+    time::timeout,
+};
 
 const LIMIT: usize = 1024;
 
@@ -18,8 +22,6 @@ fn write_wrapper(path: &Path, limit: usize) {
 
 #[tokio::test]
 async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
-    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    setrlimit(Resource::RLIMIT_NOFILE, most, most).unwrap();
     let cluster = Cluster::launch(3, |options| {
         options.binary = options.directory.join("limited");
         options.node_arguments = vec![UNTHROTTLED.into()];
@@ -30,17 +32,23 @@ async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
     Filling::write(&cluster, group, 1).await;
 
     let mut idle = Vec::new();
-    while idle.len() < LIMIT {
+    while idle.len() < LIMIT / 4 {
         idle.push(TcpStream::connect(cluster.address(3)).await.unwrap());
-        // Most are closed at once. Waiting for that keeps the port's queue from overflowing.
-        if idle.len() % 64 == 0 && idle.len() >= LIMIT / 4 {
-            let closed = timeout(TIMEOUT, idle.last_mut().unwrap().read(&mut [0])).await;
-            assert!(closed.is_ok(), "connection {} was let in", idle.len());
-        }
     }
-    let open = fs::read_dir(format!("/proc/{}/fd", cluster.nodes.pid(3).unwrap())).unwrap().count();
-    assert!(open < LIMIT / 2, "{open} descriptors are open");
+    let closed = timeout(TIMEOUT, idle.last_mut().unwrap().read(&mut [0])).await;
+    assert!(closed.is_ok(), "a quarter of the descriptors went to idle connections");
     Filling::write(&cluster, group, 10).await.verify(&cluster).await;
+    // A silent connection is closed in the end anyway, but that does not count as a refusal.
+    drop(idle);
+    let refused = async || {
+        let mut socket = TcpStream::connect(cluster.address(3)).await.ok()?;
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.ok()?;
+        let mut page = String::new();
+        socket.read_to_string(&mut page).await.ok()?;
+        let name = "quillmark_client_connections_refused_total ";
+        page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
+    };
+    assert!(find("the port has room again", refused).await > 0);
 
     let too_low = cluster.path("too-low");
     write_wrapper(&too_low, 256);
