@@ -410,6 +410,7 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Two tests of the coordinator expect `--disk` in the command that `status` offers. | Without it the advice could hit a replacement. | Stricter. |
 | `cluster_add_lists_the_node_and_keeps_the_comments` passes `--id`, and expects a refusal without it. | It had no cluster, and expected an id from the file alone, which is [bug 34](../bugs/34-add-reuses-an-id.md). | Yes. The choice of an id, and its repeat, are now tested on a running cluster. |
 | `reads_and_writes` and `up_serves_until_a_signal_and_keeps_its_data` expect code 5, not 1, of a `get` that reaches no node. | Code 1 also meant a missing key, which is [bug 30](../bugs/30-exit-codes.md). | Yes. The words are the same. |
+| `the_rules_hold_under_any_commands` also makes disks full, and empties them before it demands that all work ends. | It could not reach the code for [bug 50](../bugs/50-repair-to-a-full-disk.md). | Stricter. Its saved cases now decode to other events. |
 ## The map without pages
 
 | Change | Was it wrong? | As strict? |

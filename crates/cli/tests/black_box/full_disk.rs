@@ -15,13 +15,17 @@ const VALUE_BYTES: usize = 64 << 10;
 
 /// Three nodes, of which only the third has a small disk, so most groups learn of it from a follower.
 async fn start(disk_mib: usize) -> Option<Cluster> {
+    start_with(3, disk_mib).await
+}
+
+async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
     if let Err(error) = unshare(CloneFlags::CLONE_NEWNS) {
         eprintln!("skipped, for lack of the right to mount: {error}");
         return None;
     }
     let nothing = None::<&str>;
     mount(nothing, "/", nothing, MsFlags::MS_REC | MsFlags::MS_PRIVATE, nothing).unwrap();
-    let cluster = Cluster::launch(3, |options| {
+    let cluster = Cluster::launch(nodes, |options| {
         options.node_arguments = vec![UNTHROTTLED.into(), "--memory=1GiB".into()];
         let (small, size) = (options.directory.join("node-3"), format!("size={disk_mib}m"));
         fs::create_dir(&small).unwrap();
@@ -60,6 +64,25 @@ async fn fill_and_overwrite(disk_mib: usize, data_mib: usize) {
         }
         println!("pass {pass} took {:.0?}, with {} refusals", began.elapsed(), refusals.get());
     }
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
+#[tokio::test]
+async fn repair_does_not_wait_for_a_full_disk() {
+    let Some(mut cluster) = start_with(5, 320).await else { return };
+    let free = cluster.status(3, &[]).await.disk_free_bytes as usize;
+    fs::write(cluster.path("node-3").join(".other-program"), vec![1; free - (60 << 20)]).unwrap();
+    until("the disk is full", async || cluster.status(3, &[]).await.disk_full).await;
+    let held = cluster.status(3, &[]).await.replicas;
+
+    cluster.kill(5).await;
+    let destroyed = async || cluster.shell("cluster destroyed 5 --yes").await.is_success();
+    until("its disk is missed", destroyed).await;
+    until("every group has left node 5, and none waits for node 3", async || {
+        let views = cluster.inspect(1).await.nodes;
+        views[4].replicas + views[4].replicas_leaving == 0 && views[2].replicas <= held
+    })
+    .await;
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
 }
 

@@ -106,6 +106,8 @@ pub(crate) enum MetadataRequest {
     /// Asks which version is current.
     Confirm,
     Absent(Absent),
+    /// The sender's disk is too full to take a replica. It is repeated for as long as that lasts.
+    Full,
 }
 
 /// A node's report on its missing neighbours.

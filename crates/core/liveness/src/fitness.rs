@@ -7,6 +7,11 @@ use std::time::Duration;
 
 /// A write that has waited this long means that the log has stalled.
 const STALL: Duration = Duration::from_millis(700);
+/// Unless it has waited for fewer syncs than this, at the pace of the recent ones. A disk that is
+/// merely slow must keep its vote: elections would only write more, and make others look stalled too.
+const STALL_SYNCS: u32 = 3;
+/// However slow they have been.
+const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Syncs faster than this are never slow, however fast the peers' are.
 const SLOW_SYNC: Duration = Duration::from_millis(8);
 /// How many times the peers' median a slow sync takes. If all disks are slow, none gives way.
@@ -100,7 +105,7 @@ impl Condition {
         let lagging = disk.recent_sync > SLOW_SYNC
             && peers.is_some_and(|median| disk.recent_sync > median.saturating_mul(SLOW_FACTOR));
         self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
-        if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR) {
+        if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR || self.stall() > STALL) {
             self.slow_until = now + GOOD_FOR;
         }
     }
@@ -112,12 +117,17 @@ impl Condition {
 
     /// Whether to keep syncing, so that an idle disk is not judged by its last bad sync.
     pub(crate) fn needs_probing(&self, now: Moment) -> bool {
-        self.lagging_since.is_some() || now < self.slow_until
+        self.lagging_since.is_some() || now < self.slow_until || self.stall() > STALL
+    }
+
+    /// How long a write may wait before the log counts as stalled.
+    fn stall(&self) -> Duration {
+        self.disk.recent_sync.saturating_mul(STALL_SYNCS).clamp(STALL, LONGEST_STALL)
     }
 
     pub(crate) fn fitness(&self, now: Moment) -> Fitness {
         match self.duty {
-            _ if self.disk.oldest_unsynced > STALL => Fitness::Stalled,
+            _ if self.disk.oldest_unsynced > self.stall() => Fitness::Stalled,
             Duty::Leaving => Fitness::Leaving,
             _ if now < self.slow_until => Fitness::Slow,
             Duty::Drained => Fitness::Drained,
@@ -158,6 +168,21 @@ mod tests {
         condition.observe(strained, None, Moment(0));
         assert_eq!(condition.fitness(Moment(1)).willingness(), Some(Willingness::Unwilling));
         assert_eq!(condition.fitness(Moment(0) + RELIEVED_FOR), Fitness::Fit);
+    }
+
+    #[test]
+    fn a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has() {
+        let judge = |recent_sync, waited, peers| {
+            let [recent_sync, oldest_unsynced, peers] =
+                [recent_sync, waited, peers].map(Duration::from_millis);
+            let mut condition = Condition::new();
+            let disk = DiskReport { recent_sync, oldest_unsynced, ..condition.disk };
+            condition.observe(disk, Some(peers), Moment(1));
+            condition.fitness(Moment(1))
+        };
+        assert_eq!([judge(800, 1600, 800), judge(800, 1600, 1)], [Fitness::Fit, Fitness::Slow]);
+        let hung = [judge(1, 701, 800), judge(800, 2401, 800), judge(60_000, 10_001, 60_000)];
+        assert_eq!(hung, [Fitness::Stalled; 3]);
     }
 
     #[test]

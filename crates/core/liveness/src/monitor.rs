@@ -148,6 +148,11 @@ impl Monitor {
         self.condition.observe(disk, peers.get(peers.len() / 2).copied(), self.now);
     }
 
+    /// Whether the local disk is too full to take more data.
+    pub fn is_disk_full(&self) -> bool {
+        self.condition.disk.is_full
+    }
+
     /// Takes in a heartbeat.
     pub fn receive(&mut self, from: NodeId, mut heartbeat: Heartbeat) {
         heartbeat.echo.take_if(|echo| echo.boot != self.boot);

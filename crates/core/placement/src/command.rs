@@ -15,6 +15,8 @@ pub struct Conditions {
     pub down: BTreeSet<NodeId>,
     /// The nodes believed to be shutting down, or otherwise unwilling to lead.
     pub unwilling: BTreeSet<NodeId>,
+    /// The nodes whose disks are believed to be too full to take a replica.
+    pub full: BTreeSet<NodeId>,
     /// The wall time, since the Unix epoch.
     pub now: Duration,
 }

@@ -15,7 +15,7 @@ use quillmark_model::{Assignment, DiskId, MapVersion, NodeId, ReplicaId};
 /// Counting the retired, whose records stay.
 const MAX_NODES: usize = 1 << 16;
 /// Every node applies an edit on the thread that sends its heartbeats. This many take about 30 ms.
-const MAX_SPANS_PER_EDIT: usize = 2_000;
+pub(crate) const MAX_SPANS_PER_EDIT: usize = 2_000;
 
 impl Draft<'_> {
     pub(crate) fn join(

@@ -80,7 +80,11 @@ impl<'a> Draft<'a> {
 
     /// Whether `node` can be given replicas or leaderships now.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
-        self.standing(node) == Ok(NodeState::Active) && !self.is_down(node)
+        self.standing(node) == Ok(NodeState::Active) && !self.is_down(node) && !self.is_full(node)
+    }
+
+    pub(crate) fn is_full(&self, node: NodeId) -> bool {
+        self.conditions.full.contains(&node)
     }
 
     /// Whether `replica` can be expected to vote now.

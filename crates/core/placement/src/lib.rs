@@ -19,6 +19,7 @@ mod command;
 mod delta;
 mod disks;
 mod draft;
+mod full_disks;
 mod invalid;
 mod layout;
 mod leap;

@@ -81,6 +81,12 @@ impl Draft<'_> {
     }
 
     fn may_keep_metadata(&self, node: NodeId) -> bool {
-        self.map.nodes[&node].stays() && !self.map.nodes[&node].is_missing()
+        // A full disk keeps the replica that it has, but cannot take one.
+        let metadata = &self.map.metadata;
+        let is_new =
+            wanted_on(metadata, node).is_some_and(|id| Some(id.version()) == metadata.moving);
+        !(is_new && self.is_full(node))
+            && self.map.nodes[&node].stays()
+            && !self.map.nodes[&node].is_missing()
     }
 }

@@ -20,7 +20,10 @@ impl Draft<'_> {
                 return Err(Refused::WrongNodeState { node, standing });
             }
             NodeState::Active => {}
-            _ => self.set_state(node, NodeState::Active),
+            _ => {
+                self.set_state(node, NodeState::Active);
+                self.mend_metadata();
+            }
         }
         Ok(())
     }

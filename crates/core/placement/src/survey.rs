@@ -100,7 +100,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// The best node to replace `from`. It is down or drained only if all of them are.
+    /// The best node to replace `from`. It is down, drained or full only if all of them are.
     pub(crate) fn successor(&self, span: &Span, from: NodeId) -> Option<NodeId> {
         let others = others(trio(&span.assignment), from);
         // The node that is left has to talk to its successors too, until the moves are done.

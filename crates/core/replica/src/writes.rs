@@ -12,6 +12,8 @@ enum OnPersisted {
     AppendAccepted(ReplicaId, Option<Position>),
     Restored(Box<Applied>),
     Tombstone,
+    /// A write with no entry, term or vote, which only keeps messages behind the earlier ones.
+    Barrier,
     /// No write: it only waits for those before it.
     Enforced(MapVersion),
 }
@@ -19,6 +21,17 @@ enum OnPersisted {
 impl Writes {
     pub(crate) fn is_idle(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Whether every entry, term and vote is durable. On a slow disk the replies to another's
+    /// pre-votes follow each other without a gap, and must not keep this member from campaigning.
+    pub(crate) fn are_only_barriers(&self) -> bool {
+        self.0.iter().all(|it| matches!(it, OnPersisted::Barrier))
+    }
+
+    /// Notes that the write which was just started is a barrier.
+    pub(crate) fn mark_as_barrier(&mut self) {
+        *self.0.back_mut().expect("a write was started") = OnPersisted::Barrier;
     }
 
     pub(crate) fn start<T>(
@@ -61,6 +74,7 @@ impl Writes {
             }
             Some(OnPersisted::Restored(applied)) => turn.hand_to_applier(Task::Install(applied)),
             Some(OnPersisted::Tombstone) => turn.hand_to_applier(Task::Destroy),
+            Some(OnPersisted::Barrier) => {}
             Some(OnPersisted::Enforced(_)) | None => panic!("no write was outstanding"),
         }
         while let Some(&OnPersisted::Enforced(version)) = self.0.front() {

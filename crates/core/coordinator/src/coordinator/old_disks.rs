@@ -16,11 +16,6 @@ impl Coordinator {
         self.on_old_disks(map).all(|assignment| has_majority(assignment, is_running))
     }
 
-    /// Whether this node has had other disks, and no group lists one of them any more.
-    pub(super) fn has_replaced_other_disks(&self, map: &Map) -> bool {
-        self.has_old_disks(map) && self.on_old_disks(map).next().is_none()
-    }
-
     fn has_old_disks(&self, map: &Map) -> bool {
         let own = map.node(self.disk.node);
         own.is_some_and(|own| own.disk() == self.disk.id && own.disks().count() > 1)

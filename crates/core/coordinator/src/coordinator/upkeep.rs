@@ -70,7 +70,7 @@ impl Coordinator {
             Some(NodeState::Drained | NodeState::Retiring) => Duty::Drained,
             _ => Duty::Serving,
         });
-        if !self.rebuilt && self.has_replaced_other_disks(&map) {
+        if !self.rebuilt && map.has_replaced_other_disks(self.disk) {
             self.rebuilt = true;
             self.outbox.push(Action::Rebuilt);
         }

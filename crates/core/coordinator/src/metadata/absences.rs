@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// A report counts until this many of its successors have failed to arrive.
 const MISSED_REPORTS: u32 = 3;
-const REPORT_LIFE: Duration = ABSENCE_INTERVAL.saturating_mul(MISSED_REPORTS);
+pub(crate) const REPORT_LIFE: Duration = ABSENCE_INTERVAL.saturating_mul(MISSED_REPORTS);
 
 /// The latest report of each node that misses a neighbour.
 #[derive(Debug, Default)]

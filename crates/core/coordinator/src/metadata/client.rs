@@ -43,6 +43,7 @@ pub(crate) struct MetadataClient {
     next_depart: Moment,
     next_done: Moment,
     next_absent: Moment,
+    next_full: Moment,
     next_destroy: Moment,
     /// The last report on missing neighbours.
     reported: Absent,
@@ -68,6 +69,7 @@ impl MetadataClient {
             next_depart: Moment(0),
             next_done: Moment(0),
             next_absent: Moment(0),
+            next_full: Moment(0),
             next_destroy: Moment(0),
             reported: Absent::default(),
         }
@@ -116,7 +118,14 @@ impl MetadataClient {
             }
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
-            Some(Purpose::Done | Purpose::Absent | Purpose::Depart | Purpose::Destroy) | None => {}
+            Some(
+                Purpose::Done
+                | Purpose::Absent
+                | Purpose::Full
+                | Purpose::Depart
+                | Purpose::Destroy,
+            )
+            | None => {}
         }
     }
 
@@ -149,6 +158,7 @@ impl MetadataClient {
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Done, self.done(map, now).map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Absent, absent.map(MetadataRequest::Absent), REPEAT),
+            (Purpose::Full, self.full(monitor, now), REPEAT),
             (Purpose::Destroy, self.destroy(destroyed, now).map(MetadataRequest::Command), TIMEOUT),
         ];
         for (purpose, metadata_request, timeout) in metadata_requests {
@@ -241,6 +251,14 @@ impl MetadataClient {
             reports.push((group, *epoch));
         }
         (!reports.is_empty()).then_some(Command::Done(reports))
+    }
+
+    /// The metadata group's leader hears only its own neighbours, so a full node tells it.
+    fn full(&mut self, monitor: &Monitor, now: Moment) -> Option<MetadataRequest> {
+        (monitor.is_disk_full() && now >= self.next_full).then(|| {
+            self.next_full = now + ABSENCE_INTERVAL;
+            MetadataRequest::Full
+        })
     }
 
     /// A report goes out as soon as it changes, and is repeated while it names anyone.

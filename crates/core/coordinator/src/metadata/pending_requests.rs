@@ -25,6 +25,7 @@ pub(crate) enum Purpose {
     Confirm,
     Done,
     Absent,
+    Full,
     Destroy,
 }
 

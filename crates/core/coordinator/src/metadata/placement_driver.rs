@@ -8,7 +8,7 @@ use crate::{
     Action, Committed, Computed, Job,
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
-    metadata::absences::{Absences, Findings},
+    metadata::absences::{Absences, Findings, REPORT_LIFE},
     metadata::job::{Output, Work},
     metadata::layout::{self, Reading, Rewrite},
     outbox::Actions,
@@ -17,7 +17,7 @@ use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId};
 use quillmark_placement::{Command, Conditions, Delta, Location, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, refusal::Reason, reply};
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 /// The least time between rounds that answer metadata requests or edit the map.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +38,8 @@ pub(crate) struct PlacementDriver {
     is_computing: bool,
     absences: Absences,
     findings: Findings,
+    /// When each node last said that its disk is full.
+    full: BTreeMap<NodeId, Moment>,
     next_round: Moment,
     next_routine: Moment,
     next_rebalance: Moment,
@@ -102,6 +104,10 @@ impl PlacementDriver {
                 let noted = Committed { outcome: Outcome::Recorded, version };
                 desk.outbox.send(from, Body::Verdict(pending_id, Ok(noted)));
                 return;
+            }
+            MetadataRequest::Full => {
+                self.full.insert(from, desk.now);
+                None
             }
             // It is answered like a confirmation, so that the reporter finds the leader.
             MetadataRequest::Absent(_) | MetadataRequest::Confirm => None,
@@ -186,7 +192,9 @@ impl PlacementDriver {
     /// What to plan: the rebalancer's step if it is due, or else the first `metadata_requests`.
     fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &Desk) -> Work {
         let missed_here = desk.monitor.absent_for(Duration::ZERO);
+        self.full.retain(|_, at| desk.now - *at <= REPORT_LIFE);
         let conditions = Conditions {
+            full: self.full.keys().copied().collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             unwilling: desk.monitor.unwilling(),
             now: Duration::from_micros(desk.unix_micros),

@@ -216,21 +216,6 @@ fn a_slow_or_leaving_node_is_unwilling() {
 }
 
 #[test]
-fn a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_that() {
-    let mut cluster = Cluster::bootstrapped(5);
-    let groups_listing =
-        |cluster: &Cluster, disk| Some(cluster.view(2)?.map().groups_listing(disk));
-    for node in [1, 2] {
-        let old = cluster.disk_of(node);
-        cluster.start_on(node, Disk::default());
-        // The groups that node 2 shares with node 1 are not rebuilt in place, but repaired later.
-        cluster.run_until(30 * SECOND, |it| it.process(node).unwrap().rebuilt);
-        assert_eq!(groups_listing(&cluster, old), Some(0));
-        cluster.settle();
-    }
-}
-
-#[test]
 fn a_disk_that_a_recovered_map_does_not_know_stops_and_keeps_its_own() {
     let mut cluster = Cluster::bootstrapped(3);
     let (copy, version) = (cluster.host(3).disk.clone(), cluster.view(3).unwrap().map().version());

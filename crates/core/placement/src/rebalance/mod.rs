@@ -8,7 +8,7 @@ mod evict;
 mod pool;
 mod step;
 
-use crate::{Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, NodeState, Span, draft::Draft};
+use crate::{Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, Span, draft::Draft};
 use even::Measure;
 use evict::Reason;
 use quillmark_model::NodeId;
@@ -16,11 +16,12 @@ use step::Step;
 
 /// The next step, if there is one now. Call it again whenever the map or the conditions change.
 pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
-    if !map.rebalancer.has_work {
-        return None;
-    }
     let mut draft = Draft::new(map, conditions);
+    // These two depend on the conditions, which change without any edit to set `has_work`.
     draft.mend_metadata();
+    if draft.avoid_full_disks() || !map.rebalancer.has_work {
+        return draft.into_delta();
+    }
     let mut swapped =
         map.nodes.iter().filter(|(_, it)| it.stays() && !it.is_missing() && it.disks().count() > 1);
     let room = |node| MAX_ARRIVING.saturating_sub(map.loads()[node].arriving);
@@ -41,9 +42,7 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
 
 /// Whether nothing that is under way or out of action could yet give the rebalancer more to do.
 fn is_at_rest(draft: &Draft) -> bool {
-    let present = |(&node, record): (&NodeId, &NodeRecord)| {
-        record.is_gone() || record.standing == NodeState::Active && !draft.is_down(node)
-    };
+    let present = |(&node, record): (&NodeId, &NodeRecord)| record.is_gone() || draft.is_open(node);
     draft.map.nodes.iter().all(present)
         && draft.map.assignments().all(|(_, assignment)| {
             assignment.moving.is_none() && assignment.wanted.iter().all(|&id| draft.is_sound(id))

@@ -30,6 +30,7 @@ enum Event {
     Batch(Vec<Request>),
     Rebalance,
     Down(BTreeSet<NodeId>),
+    Full(BTreeSet<NodeId>),
 }
 
 fn request() -> impl Strategy<Value = Request> {
@@ -56,6 +57,7 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
         6 => prop::collection::vec(request(), 1..5).prop_map(Event::Batch),
         3 => Just(Event::Rebalance),
         1 => prop::collection::btree_set(1..12 as NodeId, 0..3).prop_map(Event::Down),
+        1 => prop::collection::btree_set(1..12 as NodeId, 0..3).prop_map(Event::Full),
     ];
     prop::collection::vec(event, 1..40)
 }
@@ -100,6 +102,10 @@ fn propose(cluster: &mut Cluster, event: &Event) -> (Option<Delta>, Vec<Command>
             (plan(&cluster.map, &commands, &cluster.conditions).0, commands)
         }
         Event::Rebalance => (rebalance(&cluster.map, &cluster.conditions), Vec::new()),
+        Event::Full(nodes) => {
+            cluster.conditions.full = nodes.clone();
+            (None, Vec::new())
+        }
         Event::Down(nodes) => {
             cluster.conditions.down = nodes.clone();
             (None, Vec::new())
@@ -164,6 +170,7 @@ fn check_version(old: &Map, new: &Map, commands: &[Command]) {
 /// With every node back, all work must finish.
 fn check_recovery(mut cluster: Cluster) {
     cluster.conditions.down.clear();
+    cluster.conditions.full.clear();
     let missing = cluster
         .map
         .nodes()

@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod cluster;
+mod full_disks;
 mod invariants;
 mod moves;
 mod nodes;

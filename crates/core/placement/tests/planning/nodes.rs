@@ -4,6 +4,7 @@ use crate::{
 };
 use quillmark_model::{Disk, DiskId, METADATA_GROUP, ReplicaId};
 use quillmark_placement::{Change, Command, DiskState, Map, NodeState, Refused};
+use std::collections::BTreeSet;
 
 fn costs_majority(cluster: &mut Cluster, command: Command) -> bool {
     matches!(cluster.run(command), Err(Refused::CostsMajority { .. }))
@@ -188,4 +189,26 @@ fn a_move_whose_target_is_gone_goes_back_once_its_source_is_there_to_take_it() {
     cluster.run(cluster.joining_on(3, DiskId(1))).unwrap();
     assert!(cluster.step());
     assert!(cluster.map.assignment(0).unwrap().wanted.contains(&ReplicaId::new(3, 1)));
+}
+
+#[test]
+fn the_metadata_group_returns_to_a_node_that_was_drained_restarted_and_resumed() {
+    // The planner may still believe the node to be down when it is resumed.
+    for (nodes, zones, seems_down) in [(4, 3, false), (4, 3, true), (5, 0, false), (5, 0, true)] {
+        let mut cluster = Cluster::new(nodes, 12, zones);
+        let members = |cluster: &Cluster| BTreeSet::from_iter(nodes_of(cluster.map.metadata()));
+        let before = members(&cluster);
+        for command in [Change::Drain(3).into(), Command::Suspect(3)] {
+            cluster.run(command).unwrap();
+            cluster.settle();
+        }
+        cluster.run(cluster.joining_on(3, DiskId(1))).unwrap();
+        cluster.settle();
+        cluster.conditions.down.extend(seems_down.then_some(3));
+        cluster.run(Change::Resume(3).into()).unwrap();
+        assert_eq!(members(&cluster).contains(&3), !seems_down);
+        cluster.conditions.down.clear();
+        cluster.settle();
+        assert!(members(&cluster).contains(&3) && members(&cluster).len() == before.len());
+    }
 }

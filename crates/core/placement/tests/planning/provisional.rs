@@ -123,3 +123,16 @@ fn replacing_every_disk_in_turn_does_not_heap_the_groups_on_the_last() {
         assert!(most <= 2 * 600 + 60, "{most} after node {node}");
     }
 }
+
+#[test]
+fn a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_that() {
+    let mut cluster = five_nodes();
+    cluster.join(1);
+    cluster.settle();
+    cluster.join(2);
+    cluster.complete_moves();
+    let new = Disk { node: 2, id: cluster.map.node(2).unwrap().disk() };
+    assert!(cluster.moves().is_empty() && !cluster.map.has_replaced_other_disks(new));
+    cluster.settle();
+    assert!(cluster.map.has_replaced_other_disks(new));
+}

@@ -16,6 +16,11 @@ const IDLE_STAGGER: Duration = Duration::from_secs(20);
 /// The same while the members change, when the first in line may not know that it has a vote.
 const UNSEALED_STAGGER: Duration = Duration::from_secs(2);
 const FIRST_BACKOFF: Duration = Duration::from_millis(150);
+/// A real vote takes two syncs or more, and starting again discards it. So each candidate that
+/// gets no result waits twice as long as the last time, up to this often, even with a client waiting.
+const CANDIDATE_DOUBLINGS: u8 = 7;
+/// A candidate whose disk took longer than this was stalled, which says nothing of the voters'.
+const LONGEST_VOTE_SYNC: Duration = Duration::from_secs(5);
 /// How often a waiting client makes a member look again for a majority that has lost the leader.
 const URGENT_POLL: Duration = Duration::from_millis(10);
 /// How long requests wait here for an election.
@@ -40,6 +45,10 @@ pub(super) struct Election {
     slot: Option<Moment>,
     attempted_at: Moment,
     attempts: u8,
+    /// How many of them got past the pre-vote.
+    candidacies: u8,
+    /// How long its vote for itself in this term took to become durable, once it has.
+    vote_sync_millis: Option<u16>,
     holding_since: Option<Moment>,
     doubt_at: Option<Moment>,
 }
@@ -77,6 +86,8 @@ impl Election {
 
     pub(super) fn new_term(&mut self, as_candidate: bool, now: Moment) {
         (self.leader, self.campaign_at) = (None, None);
+        self.candidacies = self.candidacies.saturating_add(u8::from(as_candidate));
+        self.vote_sync_millis = None;
         // Give the election that raised the term time to finish.
         (self.attempted_at, self.attempts) =
             (now, if as_candidate { self.attempts.max(1) } else { 1 });
@@ -112,6 +123,11 @@ impl Election {
             }
             (self.campaign_at, self.slot) = (None, None);
             return self.watch_departure(consensus, turn);
+        }
+        let is_vote_synced = consensus.is_candidate() && disk_idle && !consensus.has_unwritten();
+        if is_vote_synced && self.vote_sync_millis.is_none() {
+            let waited = (turn.now - self.attempted_at).min(LONGEST_VOTE_SYNC);
+            (self.vote_sync_millis, self.campaign_at) = (Some(waited.as_millis() as u16), None);
         }
         let planned = self.plan(consensus, demand, turn);
         let mut at = self.campaign_at.map_or(planned, |at| at.min(planned));
@@ -211,7 +227,13 @@ impl Election {
             });
         }
         let Some(earlier_attempts) = self.attempts.checked_sub(1) else { return own_turn };
-        let backoff = FIRST_BACKOFF * (1 << earlier_attempts.min(doublings));
+        let mut backoff = FIRST_BACKOFF * (1 << earlier_attempts.min(doublings));
+        if consensus.is_candidate() {
+            let doublings = self.candidacies.saturating_sub(1).min(CANDIDATE_DOUBLINGS);
+            // Its own sync, and for each voter the one under way and the next, if their disks are alike.
+            let syncs = Duration::from_millis(self.vote_sync_millis.unwrap_or(0).into()) * 3;
+            backoff = backoff.max(syncs).max(FIRST_BACKOFF * (1 << doublings));
+        }
         own_turn.max(self.attempted_at + jittered(backoff, consensus, turn))
     }
 

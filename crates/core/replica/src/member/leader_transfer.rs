@@ -9,6 +9,9 @@ use std::{mem, time::Duration};
 
 /// Requests wait this long at most for a successor that does not take over.
 const TIMEOUT: Duration = Duration::from_millis(400);
+/// But on slow disks what is in flight needs longer. So the wait doubles, up to this often, each time
+/// that it has not sufficed for that, or for a transfer that a move or a repair cannot do without.
+const MAX_DOUBLINGS: u8 = 5;
 const BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Default, Clone, Copy)]
@@ -17,16 +20,20 @@ pub(super) enum LeaderTransfer {
     None,
     Booked {
         at: Moment,
+        doublings: u8,
     },
     Draining {
         to: ReplicaId,
+        doublings: u8,
         until: Moment,
     },
     Asked {
         to: ReplicaId,
+        doublings: u8,
         until: Moment,
     },
     Failed {
+        doublings: u8,
         until: Moment,
     },
 }
@@ -57,7 +64,7 @@ impl LeaderTransfer {
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         match *self {
-            LeaderTransfer::Failed { until } | LeaderTransfer::Asked { until, .. }
+            LeaderTransfer::Failed { until, .. } | LeaderTransfer::Asked { until, .. }
                 if turn.now < until =>
             {
                 Some(until)
@@ -65,10 +72,10 @@ impl LeaderTransfer {
             LeaderTransfer::None
             | LeaderTransfer::Failed { .. }
             | LeaderTransfer::Booked { .. } => {
-                let booked = if let LeaderTransfer::Booked { at } = mem::take(self) {
-                    Some(at)
-                } else {
-                    None
+                let (booked, doublings) = match mem::take(self) {
+                    LeaderTransfer::Booked { at, doublings } => (Some(at), doublings),
+                    LeaderTransfer::Failed { doublings, .. } => (None, doublings),
+                    _ => (None, 0),
                 };
                 let to = successor(consensus, followers, is_condemned, turn);
                 let at = match to
@@ -82,13 +89,14 @@ impl LeaderTransfer {
                     None => booked?,
                 };
                 if turn.now < at {
-                    *self = LeaderTransfer::Booked { at };
+                    *self = LeaderTransfer::Booked { at, doublings };
                     return Some(at);
                 }
-                *self = LeaderTransfer::Draining { to: to?, until: turn.now + TIMEOUT };
+                let until = turn.now + TIMEOUT * (1 << doublings);
+                *self = LeaderTransfer::Draining { to: to?, doublings, until };
                 self.tend(consensus, followers, is_condemned, requests_in_flight, urgency, turn)
             }
-            LeaderTransfer::Draining { to, until }
+            LeaderTransfer::Draining { to, doublings, until }
                 if turn.now < until && may_succeed(to, consensus, is_condemned) =>
             {
                 let last = consensus.last_index();
@@ -100,12 +108,17 @@ impl LeaderTransfer {
                     for body in [consensus.notice(to, 0), Body::TimeoutNow] {
                         turn.send(consensus.id(), to, consensus.term(), body, Urgency::Quiet);
                     }
-                    *self = LeaderTransfer::Asked { to, until };
+                    *self = LeaderTransfer::Asked { to, doublings, until };
                 }
                 Some(until)
             }
-            LeaderTransfer::Draining { .. } | LeaderTransfer::Asked { .. } => {
-                *self = LeaderTransfer::Failed { until: turn.now + BACKOFF };
+            LeaderTransfer::Draining { doublings, .. }
+            | LeaderTransfer::Asked { doublings, .. } => {
+                let must_go =
+                    is_condemned || !consensus.membership().voters.contains(&consensus.id());
+                let doublings =
+                    MAX_DOUBLINGS.min(doublings + u8::from(requests_in_flight || must_go));
+                *self = LeaderTransfer::Failed { doublings, until: turn.now + BACKOFF };
                 // Another turn at once, for the requests that were held.
                 Some(turn.now)
             }

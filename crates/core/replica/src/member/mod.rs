@@ -238,6 +238,9 @@ impl<T> Member<T> {
         }
         if unwritten || !held.is_empty() {
             writes.start(LogRecord::Tail(self.consensus.take_unwritten()), held, urgency, turn);
+            if !unwritten {
+                writes.mark_as_barrier();
+            }
         }
     }
 

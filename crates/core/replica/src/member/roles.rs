@@ -55,7 +55,7 @@ impl<T> Member<T> {
         self.lasting.sweep_at = None;
         let election = &mut self.lasting.election;
         let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
-        let timer = election.tend(&mut self.consensus, demand, writes.is_idle(), turn);
+        let timer = election.tend(&mut self.consensus, demand, writes.are_only_barriers(), turn);
         if demand == Demand::Waiting {
             match election.redirect(&self.consensus, turn) {
                 Some(leader) => self.requests.abandon(leader, turn),

@@ -6,6 +6,7 @@ mod forgetting;
 mod moves;
 mod revivals;
 mod service;
+mod slow_disks;
 mod twins;
 
 use crate::{

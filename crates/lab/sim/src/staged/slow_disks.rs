@@ -1,0 +1,84 @@
+//! Disks whose every sync takes about as long as a timeout, as on a saturated volume.
+
+use super::SEEDS;
+use crate::{
+    event_queue::{MILLISECOND, Micros, SECOND},
+    simulation::Simulation,
+    world::Absence,
+};
+use quillmark_model::NodeId;
+use quillmark_placement::Command;
+
+impl Simulation {
+    fn slow_down(&mut self, nodes: impl IntoIterator<Item = NodeId>, sync: Micros) {
+        nodes.into_iter().for_each(|node| self.machine(node).slowness = (sync, Micros::MAX));
+    }
+
+    fn demand_slow_writes(&mut self) {
+        for group in 0..self.scenario.groups {
+            assert!(self.takes_write(group, 0, 50 * SECOND), "group {group} takes no write");
+        }
+    }
+}
+
+#[test]
+fn a_move_ends_though_every_sync_takes_longer_than_a_stall() {
+    for (seed, sync) in (0..SEEDS).zip([800 * MILLISECOND, 1500 * MILLISECOND].into_iter().cycle())
+    {
+        let mut simulation = Simulation::calm(seed, 4, 12);
+        simulation.demand_writes(0);
+        simulation.slow_down(1..=4, sync);
+        let groups: Vec<_> = (0..12).filter(|&it| simulation.nodes_of(it).contains(&1)).collect();
+        // A command can run out of time, and is then given again, as `quillmark move` does.
+        let command =
+            Command::Move { groups: groups.clone(), from: 1, to: 0, move_id: Some([1; 16]) };
+        for _ in 0..20 {
+            simulation.command_at(2, command.clone());
+            simulation.run_for(10 * sync);
+        }
+        let map = simulation.latest_map();
+        assert!(groups.iter().all(|&group| map.replica_on(group, 1).is_none()), "seed {seed}");
+        simulation.demand_slow_writes();
+    }
+}
+
+#[test]
+fn groups_elect_on_slow_disks_while_clients_wait() {
+    let syncs = [500, 600, 900, 1500].map(|it| it * MILLISECOND);
+    for (seed, sync) in (0..SEEDS).zip(syncs.into_iter().cycle()) {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.slow_down(1..=3, sync);
+        simulation.demand_slow_writes();
+        simulation.begin_absence(Absence::Down(3));
+        simulation.demand_slow_writes();
+    }
+}
+
+#[test]
+fn a_group_serves_though_its_majority_is_slow_and_the_rest_of_the_cluster_is_not() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        simulation.slow_down([1, 2], 900 * MILLISECOND);
+        simulation.demand_slow_writes();
+        simulation.demand_slow_writes();
+    }
+}
+
+#[test]
+fn a_leader_on_slow_disks_is_moved_though_it_always_has_a_write_in_flight() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 1);
+        let leader = simulation.nodes_of(0)[0];
+        simulation.slow_down(1..=4, 600 * MILLISECOND);
+        let command =
+            Command::Move { groups: vec![0], from: leader, to: 0, move_id: Some([1; 16]) };
+        for _ in 0..12 {
+            simulation.command_at(2, command.clone());
+            for _ in 0..50 {
+                simulation.begin_write(0, leader);
+                simulation.run_for(200 * MILLISECOND);
+            }
+        }
+        assert!(simulation.latest_map().replica_on(0, leader).is_none(), "seed {seed}");
+    }
+}

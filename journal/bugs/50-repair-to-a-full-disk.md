@@ -1,0 +1,24 @@
+# 50. Repair sent a dead node's groups to a full disk, and nothing could call that off
+
+**Status:** fixed.
+
+## How it showed
+
+One disk of 20 was full, and its groups had been moved away. Another node died, and 30 of its 32 groups waited for the full disk. `move`, `drain` and `retire` changed nothing.
+
+## Cause
+
+Placement did not know of full disks, and preferred the node with the fewest replicas. A move was redirected only when its target was given up on.
+
+## Fix
+
+A full node tells the metadata group's leader so every second, and is then given no replicas. Moves that are under way to it, the metadata group's too, go to another node or are called off, and its replica stays listed as leaving (`placement/full_disks.rs`).
+A move whose target an operator chose waits for room while the group has three copies, until that node is drained or retired.
+
+## Test
+
+`repair_does_not_wait_for_a_full_disk`, and `planning/full_disks.rs` in `placement`. `the_rules_hold_under_any_commands` now has full disks too.
+
+## Cost
+
+One new request between peers, once a second from each full node. No stored format changed.
