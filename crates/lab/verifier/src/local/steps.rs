@@ -104,6 +104,12 @@ impl Cluster {
     async fn disks_to_name(&self, line: &str) -> Vec<String> {
         let question = line.strip_suffix(" --yes").filter(|it| it.starts_with("cluster destroyed"));
         let Some(question) = question else { return Vec::new() };
+        // A node that is still starting would have its own disk counted among the absent ones.
+        let id = question.rsplit(' ').next().and_then(|id| id.parse::<u32>().ok()).unwrap_or(0);
+        let node = (1..).zip(&self.nodes).find(|&(number, _)| number == id).map(|(_, node)| node);
+        if node.is_some_and(|node| node.process.is_some() && node.paused_since.is_none()) {
+            self.recorder.await_map(id).await;
+        }
         let (_, answer) =
             self.recorder.run(&format!("{question} --timeout 1s"), COMMAND_TIMEOUT).await;
         let names = answer.split_once("with --disk:").map_or("", |(_, names)| names);

@@ -25,6 +25,22 @@ impl Recorder {
         }
     }
 
+    /// Waits until a node has a map that admits its disk, or has been answering for a while without
+    /// one, as on an empty directory that cannot be admitted yet.
+    pub(crate) async fn await_map(&self, node: u32) {
+        let Some(link) = self.links.iter().find(|link| link.id == node) else { return };
+        let mut answers = 0;
+        for _ in 0..600 {
+            if let Ok(status) = link.cluster().get_status(api::GetStatusRequest::default()).await {
+                answers += 1;
+                if status.into_inner().map_version > 0 || answers > 100 {
+                    return;
+                }
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    }
+
     async fn ask_roles(&self, link: &Link) -> Option<()> {
         let sent = now();
         let request = api::GetStatusRequest { groups: self.groups.clone() };
