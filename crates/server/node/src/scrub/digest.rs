@@ -14,9 +14,9 @@ use tokio::{
 use tonic::Status;
 use xxhash_rust::xxh3::Xxh3;
 
-/// How long a copy is given to reach the position, and a condemned one to be replaced.
+/// How long a copy is given to reach the position, and one that is withheld to be replaced or back in touch.
 const TIMEOUT: Duration = Duration::from_millis(500);
-const REPAIR_POLL: Duration = Duration::from_millis(10);
+const POLL: Duration = Duration::from_millis(10);
 const STEP_BYTES: usize = 256 << 10;
 
 /// How fast a copy is read.
@@ -84,8 +84,12 @@ fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
 
 async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -> Digest {
     let until = Instant::now() + TIMEOUT;
-    while Instant::now() < until && block_in_place(|| describe_current(&node, group).is_condemned) {
-        sleep(REPAIR_POLL).await;
+    let is_withheld_for_now = || {
+        let reason = node.state.applied(group).and_then(|it| node.may_show(group, &it).err());
+        reason.is_some_and(|it| it != Withheld::Removed)
+    };
+    while Instant::now() < until && block_in_place(is_withheld_for_now) {
+        sleep(POLL).await;
     }
     let copy = match index {
         Some(index) => freeze_at(&node, group, index).await,
