@@ -13,7 +13,7 @@ By reading: what was in flight was bounded by memory alone, and room was checked
 ## Fix
 
 Ten times a second the node learns its *headroom*: the free space above 3/8 of the reserve, less the write buffer. The entries that were unapplied then, and all that it has taken since, count against that.
-A leader proposes new data up to an eighth of it, and deletes or a lone small write up to a quarter. A follower takes entries up to half.
+A leader proposes new data up to an eighth of it, and deletes or a lone small write up to a quarter. A follower takes entries up to a third.
 Whether a voter's disk is full is asked again as a write is proposed.
 
 ## Test

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// Who wants room. Each may fill only one part in so many of it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Claim {
-    /// Another leader's entries. They take room in the log, and again in the state store.
-    Follow = 2,
+    /// Another leader's entries. Each may take room in the log, in a checkpoint and in a table.
+    Follow = 3,
     /// A write that frees space, or a small one on its own. Leaders get less than followers, or
     /// nodes that were full of their own entries would wait for each other for ever.
     Modest = 4,
