@@ -22,6 +22,8 @@ A write with an id stores its whole reply, up to 1 MiB. Every guard on memory an
 
 Counting each write's worst case was rejected: any `Add` or `Expect` may return 64 KiB, so every posting would have counted as that.
 
+A burst of 1,200 such writes now takes nodes with `--memory 256MiB` to between 228 and 253 MiB, which is a thin margin.
+
 ## Test
 
 `small_writes_with_large_replies_stop_no_node`, `a_write_beyond_its_allowance_has_no_effect_until_it_is_given_more`,

@@ -16,6 +16,9 @@ Ten times a second the node learns its *headroom*: the free space above 3/8 of t
 A leader proposes new data up to an eighth of it, and deletes or a lone small write up to a quarter. A follower takes entries up to a third.
 Whether a voter's disk is full is asked again as a write is proposed.
 
+The load then stopped no node in six runs, which proves little. In two of them, on a crowded machine, a disk still fell to about 15 MiB for a moment. The
+suspect is compaction, whose steps take a share of whatever is free and are not counted here.
+
 ## Test
 
 `a_write_that_has_waited_is_refused_if_a_disk_has_filled_meanwhile`, `large_replies_are_stored_only_as_far_as_the_leader_has_room`,
