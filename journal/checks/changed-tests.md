@@ -411,6 +411,7 @@ The verifier's nodes now have four workers, where they had two, because with two
 | `cluster_add_lists_the_node_and_keeps_the_comments` passes `--id`, and expects a refusal without it. | It had no cluster, and expected an id from the file alone, which is [bug 34](../bugs/34-add-reuses-an-id.md). | Yes. The choice of an id, and its repeat, are now tested on a running cluster. |
 | `reads_and_writes` and `up_serves_until_a_signal_and_keeps_its_data` expect code 5, not 1, of a `get` that reaches no node. | Code 1 also meant a missing key, which is [bug 30](../bugs/30-exit-codes.md). | Yes. The words are the same. |
 | `the_rules_hold_under_any_commands` also makes disks full, and empties them before it demands that all work ends. | It could not reach the code for [bug 50](../bugs/50-repair-to-a-full-disk.md). | Stricter. Its saved cases now decode to other events. |
+| The tests of `up` choose ports that are apart, and look at them without listening. | One found its port taken. Another test can have drawn it, or have started a process that inherited the listener. | Yes. Only the choice of ports changed. |
 ## The map without pages
 
 | Change | Was it wrong? | As strict? |

@@ -5,9 +5,14 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use quillmark_config::ClusterFile;
 use serde_json::Value;
-use std::net::{TcpListener, TcpStream};
+use std::net::{Ipv4Addr, TcpStream};
+use std::sync::{
+    LazyLock,
+    atomic::{AtomicU16, Ordering::Relaxed},
+};
 use std::{fs, path::Path, process::Stdio};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::net::TcpSocket;
 use tokio::process::{Child, ChildStdout};
 
 #[tokio::test]
@@ -166,10 +171,17 @@ async fn up_starts_a_directory_again_after_a_node_has_retired() {
     interrupt(running).await;
 }
 
-/// Below the ports that the launcher gives to the other tests.
+/// Below the ports that the launcher gives to the other tests, and apart from each other's.
 fn free_base_port() -> u16 {
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(2000..7000));
+    static NEXT: LazyLock<AtomicU16> =
+        LazyLock::new(|| AtomicU16::new(rand::random_range(2000..4000)));
+    // It must not listen, or a process that another test is starting could inherit the port.
+    let is_free = |port: u16| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind((Ipv4Addr::LOCALHOST, port).into()).is_ok()
+    };
+    let mut candidates = std::iter::repeat_with(|| NEXT.fetch_add(200, Relaxed));
     candidates
         .find(|base| [0, 1, 2, 3, 100, 101, 102, 103].iter().all(|it| is_free(base + it)))
         .unwrap()

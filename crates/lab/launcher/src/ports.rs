@@ -9,12 +9,16 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{self, UnixDatagram},
     },
+    thread,
+    time::{Duration, Instant},
 };
 use tokio::net::TcpSocket;
 
 /// Holds the first and last port that the kernel hands to outgoing connections.
 const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 const USUAL_CANDIDATES: Range<u16> = 10_000..32_768;
+/// How long a port that was chosen by the caller is waited for.
+const RELEASE_TIME: Duration = Duration::from_secs(3);
 const MIN_CANDIDATES: u16 = 2_000;
 /// From a node's client port to its peer port, unless the cluster is too large for that.
 const PEER_OFFSET: u32 = 100;
@@ -51,7 +55,14 @@ impl Ports {
     pub(crate) fn claim(&mut self, port: u16) -> io::Result<()> {
         let name = net::SocketAddr::from_abstract_name(format!("quillmark-port-{port}"))?;
         self.claims.push(UnixDatagram::bind_addr(&name)?);
-        can_bind((Ipv4Addr::LOCALHOST, port).into())
+        // The nodes of a launcher that was killed outlive it for a moment.
+        let began = Instant::now();
+        loop {
+            match can_bind((Ipv4Addr::LOCALHOST, port).into()) {
+                Err(_) if began.elapsed() < RELEASE_TIME => thread::sleep(RELEASE_TIME / 100),
+                bound => return bound,
+            }
+        }
     }
 
     pub(crate) fn free(&mut self) -> Result<u16, Error> {
