@@ -1,6 +1,6 @@
 # Reviving a group that has lost its majority
 
-**Status:** in use since b75b8af, and redesigned for [bugs 4 to 10](bugs/04-destroyed-disk-returns.md). [The simulator](15-simulator.md) runs it.
+**Status:** in use since b75b8af, and redesigned for [bugs 4 to 10](bugs/04-destroyed-disk-returns.md). [The simulator](15-simulator.md) runs it, and [the model](checks/recovery-model.md#a-group-that-is-revived) checks what follows a revival.
 
 `quillmark cluster recover` makes the survivor with the best log its group's only voter, and ordinary repair does the rest. It is the one step outside
 Raft. It can lose acknowledged writes, so it says that, and asks first.

@@ -17,7 +17,7 @@ A node whose disk a later map does not know exits too, and keeps its data.
 
 ## Test
 
-`destroyed_disks_that_return_with_a_later_map_stop_and_change_nothing`, `a_disk_that_a_recovered_map_does_not_know_stops_and_keeps_its_own`, and the seeds with disasters.
+`destroyed_disks_that_return_with_a_later_map_stop_and_change_nothing`, `a_disk_that_a_recovered_map_does_not_know_stops_and_keeps_its_own`, and the seeds with disasters. The model finds both forms without the fix, and holds with it.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Only the metadata group can call a map current, or `recover`, once it has asked 
 
 ## Test
 
-`a_copy_of_the_survivor_from_before_or_after_its_revival_is_silent_until_the_new_members_answer`, `a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted`, and the seeds with disasters.
+`a_copy_of_the_survivor_from_before_or_after_its_revival_is_silent_until_the_new_members_answer`, `a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted`, and the seeds with disasters. The model finds the loss without the fix, and holds with it.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Logs are compared by their ends. A learner used to report only its commit index,
 
 ## Test
 
-`recover_waits_for_a_node_whose_map_is_old`, `nothing_is_revived_until_every_living_member_has_been_heard`, and the seeds with disasters.
+`recover_waits_for_a_node_whose_map_is_old`, `a_learner_that_alone_holds_the_last_write_is_not_passed_over`, `nothing_is_revived_until_every_living_member_has_been_heard`, and the seeds with disasters.
 
 ## Cost
 

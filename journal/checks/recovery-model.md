@@ -91,6 +91,24 @@ A boot becomes known only through an answer, a Raft message, the map, or a heart
 
 It leaves out frames that reach the one process and were meant for the other, which the simulator has. The searches with a move have one term and one more election. Two terms were too many to search.
 
+## A group that is revived
+
+`revival/` has a state and steps of its own, since the map has two histories there. B and C are lost, perhaps after edits that A never saw. The group is revived on A, and repaired onto D and E.
+The lost disks may start again, a node that was away may bring their map back, and A's disk may go back to any earlier state. `scripts/check-model revival` runs its four searches, which hold in 12 million states, and their nine controls.
+
+| Control | The sequence |
+|---|---|
+| `NoLeap and HearsDestroyed` | B returns with a later version than the revived map has, and a newcomer deletes its replica. Or B and C never learn that they are destroyed, and serve. That is [bug 4](../bugs/04-destroyed-disk-returns.md). |
+| `NoLeap` | A node that is not destroyed brings the same map. |
+| `LoneSurvivorSpeaks` | A copy of A from just after the revival has nobody to ask, and elects itself. That is [bug 5](../bugs/05-old-copy-of-the-survivor.md). |
+| `SoleVoterConfirms` | The same, once the copy's own metadata group has called its map current. |
+| `NewcomersUnasked` | The map is current, but does not show that A has promoted D and E. |
+| `SoleVoterIgnoresFloor` | D's answer shows the copy what it lacks, but a sole voter needs nobody's vote. |
+| `SoleVoterWrites` | A acknowledges a write alone, and forgets it. That is [bug 10](../bugs/10-write-on-one-disk.md). |
+
+With the leap, hearing destroyed disks fails no search, since here a ghost always gets the whole map from the node that it reaches. The simulator shows why that clause is needed too.
+There is one survivor, one write after the revival, and at most two elections. The revival is one step, so the command's rounds and its choice between survivors are left to the simulator.
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search
@@ -111,5 +129,4 @@ It leaves out frames that reach the one process and were meant for the other, wh
 - A request and its reply are one step. Appends may outlive their leader, but a request for a vote does not outlive its sender's boot.
 - A member takes the terms of its answers when its silence ends. A parked replica takes them when it next wakes.
 - A disk goes back as a whole. A log that loses an entry and keeps a later mark is the store's to detect ([the entry on overlapping syncs](../14-overlapping-syncs.md)).
-- A group that has lost most of its disks is beyond it.
-- The operator is right: a disk that is declared destroyed never speaks again.
+- Outside `revival/`, no group loses most of its disks, and a disk that is declared destroyed never speaks again.

@@ -24,6 +24,7 @@
 //! # Where to read
 //!
 //! `state.rs` is what there is, `steps/` is what can happen, and [`Failure`] is what must not.
+//! `revival/` follows a group that has lost its majority.
 //! `checks/` sets the bounds. `journal/checks/recovery-model.md` has the results, and what is left out.
 
 mod checks;
@@ -33,6 +34,7 @@ mod membership;
 mod metadata;
 mod model;
 mod progress;
+mod revival;
 mod search;
 mod state;
 mod steps;

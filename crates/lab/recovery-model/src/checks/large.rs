@@ -35,7 +35,7 @@ const NEWCOMER_LEADS: &[Step] = &[
 
 /// The large checks and their controls.
 pub fn large_checks() -> Vec<Check> {
-    [floors(), moves(), second_moves(), fences(), twins::large(), walks()]
+    [floors(), moves(), second_moves(), fences(), twins::large(), revival::large(), walks()]
         .into_iter()
         .flatten()
         .flatten()

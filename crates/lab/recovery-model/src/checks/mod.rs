@@ -4,6 +4,7 @@
 //! both that the clause is needed, and that those bounds are wide enough to see the difference.
 
 mod large;
+mod revival;
 mod small;
 mod twins;
 
@@ -63,6 +64,8 @@ pub struct Check {
     /// `None` unless it is a control.
     pub expected: Option<Failure>,
     model: Model,
+    /// If this is present, it is explored in place of all the rest.
+    revival: Option<crate::revival::Model>,
     /// Steps that are taken before the search begins, so that it reaches further. The leader syncs
     /// after each.
     opening: &'static [Step],
@@ -73,6 +76,9 @@ pub struct Check {
 impl Check {
     /// Explores the model on all threads of the current `rayon` pool.
     pub fn run(&self) -> Outcome {
+        if let Some(revival) = &self.revival {
+            return revival.search(self.expected);
+        }
         match self.walks {
             None => search(&self.model, self.start(), self.expected),
             Some(walks) => walk(&self.model, self.start(), self.expected, walks),
@@ -101,9 +107,17 @@ fn check(name: &str, model: Model, controls: &[(Variant, Failure)]) -> Vec<Check
         name: format!("{name}: {variant:?}"),
         expected: Some(failure),
         model: Model { checks_progress: failure == Failure::Stranded, ..model.with(variant) },
+        revival: None,
         opening: &[],
         walks: None,
     };
-    let check = Check { name: name.into(), expected: None, model, opening: &[], walks: None };
+    let check = Check {
+        name: name.into(),
+        expected: None,
+        model,
+        revival: None,
+        opening: &[],
+        walks: None,
+    };
     [check].into_iter().chain(controls.iter().map(control)).collect()
 }

@@ -8,7 +8,11 @@ use crate::{
 
 /// The small checks and their controls.
 pub fn small_checks() -> Vec<Check> {
-    [floors(), moves(), fences(), twins::small()].into_iter().flatten().flatten().collect()
+    [floors(), moves(), fences(), twins::small(), revival::small()]
+        .into_iter()
+        .flatten()
+        .flatten()
+        .collect()
 }
 
 fn floors() -> Vec<Vec<Check>> {

@@ -48,6 +48,11 @@ fn destroyed_disks_that_return_with_a_later_map_stop_and_change_nothing() {
             simulation.run_for(200 * MILLISECOND);
         }
         simulation.lose(&[1, 2]);
+        simulation.declare_graves();
+        let version = |it: &Simulation| Some(it.running(3)?.view.as_ref()?.map().version());
+        let before = version(&simulation);
+        simulation.haunt();
+        assert_eq!(version(&simulation), before, "it took the map of a destroyed disk");
         simulation.recover_once();
         simulation.haunt();
         simulation.replace_and_repair();
@@ -187,9 +192,45 @@ fn one_recover_revives_a_group_that_loses_its_majority_only_by_its_next_election
         simulation.lose(&[2, 4]);
         [1, 3].into_iter().for_each(|node| simulation.crash(node));
         simulation.network.filters.clear();
+        simulation.withhold(group, |it| matches!(it.body, Body::RequestVote { .. }));
         simulation.run_for(100 * MILLISECOND);
+        simulation.declare_graves();
+        let mut recovery = Recovery::default();
+        for _ in 0..30 {
+            let step = simulation.take_step(&mut recovery);
+            assert!(!matches!(step, Step::Done { .. }), "it did not wait for the election");
+            simulation.run_for(200 * MILLISECOND);
+        }
+        simulation.network.filters.clear();
         simulation.recover_once();
         simulation.replace_and_repair();
+    }
+}
+
+/// The learner knows of no commit that the laggard lacks. The oracle fails the loss of what it holds.
+#[test]
+fn a_learner_that_alone_holds_the_last_write_is_not_passed_over() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        let group = simulation.group_where(|nodes| nodes[0] > 5 && !nodes.contains(&1));
+        let [leader, holder, laggard] = simulation.nodes_of(group)[..] else { unreachable!() };
+        simulation.withhold(group, move |it| it.from.node() == holder);
+        simulation.stop_before(group, laggard, |it| !it.outgoing.is_empty());
+        simulation.order_move(group, laggard, 1);
+        simulation.await_state("the learner has the joint membership", |it| {
+            it.latest_membership(1, group).is_some_and(|it| !it.outgoing.is_empty())
+        });
+        let write = simulation.begin_write(group, leader);
+        simulation.run_for(20 * MILLISECOND);
+        simulation.network.filters.clear();
+        simulation.withhold(group, move |it| [1, laggard].contains(&it.to.node()));
+        simulation.await_state("it is acknowledged", |it| it.oracle.history.is_complete(write));
+        simulation.lose(&[leader, holder]);
+        simulation.run_for(SECOND);
+        simulation.network.filters.clear();
+        simulation.recover_once();
+        simulation.replace_and_repair();
+        assert_eq!(simulation.counts.get("recover: groups that lost committed entries"), 0);
     }
 }
 
