@@ -25,3 +25,7 @@ These fail at 7c70588: `what_comes_before_a_full_backup_can_be_deleted_though_an
 
 A backup beside a full one copies what that has yet to copy. Each backup reads the plans back to the latest full one twice, and looks up each part once more.
 A full backup that takes a new id leaves a folder with only a plan. Plans have one more field, `floor`, and the format is still 1.
+
+## Review
+
+Four commands at a time, full, incremental and resumed, were paused, woken and killed at random for 100 s, with pruning after each full one. Over 500 completed, and each that was to be kept verified. It held.

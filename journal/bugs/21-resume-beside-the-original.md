@@ -26,3 +26,8 @@ These fail at 7c70588: `a_backup_that_was_resumed_is_not_spoilt_when_its_first_c
 
 A directory without hard links, or a bucket that rejects conditional writes, can no longer take backups. One that ignores the condition can, but not `--resume`.
 A damaged index is no longer redone by `--resume`: begin a new backup. A resumed backup has an empty file, `probe`.
+
+## Review
+
+`--resume` ran among the racing commands of [bug 19](19-pruning-breaks-backups.md). Against S3, 15% of requests were picked for a fault: 503, 403, 409, a cut body, or an error or no answer after the write had been made.
+Every backup that was reported complete verified. It held.

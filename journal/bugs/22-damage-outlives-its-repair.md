@@ -23,3 +23,7 @@ From any other, the node reads its copy, and sends it unless the checksum is the
 
 After a move, a repair or a restart, the next backup has the node read those groups, though it stores nothing if they are equal. The first backup after the upgrade copies everything.
 `Revision` has two more fields, also in indexes. The format is still 1, and older backups are read as before.
+
+## Review
+
+Its reproduction was run again, and held. The code was read, and no other damage was staged.

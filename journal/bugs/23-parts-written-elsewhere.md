@@ -22,3 +22,7 @@ These fail at 7c70588: `the_share_of_a_node_whose_parts_do_not_reach_the_locatio
 ## Cost
 
 Two more look-ups for each new part.
+
+## Review
+
+The command's own mount was covered by an empty one at its plan, at its first index and at its manifest. It failed each time, and reported no backup that was not there. It held.

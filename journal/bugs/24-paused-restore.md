@@ -27,3 +27,11 @@ These fail at 7c70588: `a_paused_restore_does_not_put_back_keys_that_were_delete
 ## Cost
 
 A restore that takes over lasts at least until 15 s after the earlier one last wrote. A new one looks twice more whether the cluster is empty. The bookmark has two more keys.
+
+## Review
+
+A restore was paused before each of its 15 sends in turn, while another finished and clients deleted keys. So were chains of three and four restores, in nine ways. None wrote afterwards.
+Nor did one when one node or all were 20 s behind, when either command was 25 s ahead, or when the cluster was replaced at the same addresses.
+A clock that goes back, or is far behind on a node that cannot be asked, was not staged: that limit stands, as the guarantees say.
+
+Four tests had to pause the command within about 3 s. It now stops itself just before it sends the write, which is also the worst moment.

@@ -22,3 +22,7 @@ These fail at 7c70588: `a_restore_does_not_skip_keys_because_a_client_has_writte
 ## Cost
 
 A restore takes longer by one reading of the cluster, as for an export. That was not measured.
+
+## Review
+
+Its reproduction held again, and each restore that took over in the pauses of [bug 24](24-paused-restore.md) left just the backup's keys. Its tests no longer depend on timing.

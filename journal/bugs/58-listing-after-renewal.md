@@ -21,3 +21,7 @@ The first listing after each reload makes the client anew.
 ## Cost
 
 That listing waits for a new connection.
+
+## Review
+
+Its three reproductions were run again, and held. Nothing else was staged.

@@ -22,3 +22,7 @@ At most eight such operations can be left hanging on a node.
 ## Cost
 
 A node that needs over 20 s for a part of 8 MiB has its share relayed.
+
+## Review
+
+Its reproduction was run again, and held. An S3 endpoint that failed at random, as for [bug 21](21-resume-beside-the-original.md), hung no backup.

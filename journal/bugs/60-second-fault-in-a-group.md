@@ -22,3 +22,7 @@ Finding that a node's share must be relayed starts it again too.
 ## Cost
 
 A group that breaks off midway in every copy is read up to eight more times before the command gives up.
+
+## Review
+
+Its reproduction was run again, and held. Backups whose folders were deleted under them ended with an error, and did not try for ever.

@@ -25,3 +25,8 @@ These fail at 7c70588: `a_destination_gets_no_secret_of_the_nodes_and_its_pages_
 ## Cost
 
 If the command has no keys and names an endpoint that a node's environment does not, that node's share is relayed. The command reads no file of over 2 GiB, which is the index of a slice of about 2.5 TB.
+
+## Review
+
+A node was given about 70 hostile destinations: malformed endpoints, keys, regions, buckets and ids, an endpoint that hides another behind `@`, redirects in a loop, and false lengths and ranges.
+None ended it, was sent its credentials, or had its page passed on. It held.

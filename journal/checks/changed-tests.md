@@ -422,7 +422,9 @@ The verifier's nodes now have four workers, where they had two, because with two
 
 | Test | Why it changed | Why it is as strict |
 |---|---|---|
-| `nodes_back_up_straight_to_s3_and_log_no_secret` | It demanded that two backups leave exactly two lines with their location in the audit log. Since bug 74 the order to write there is audited too. | It demands exactly the same two lines, and exactly two more. Its check for secrets is unchanged, and now covers those. |
+| `nodes_back_up_straight_to_s3_and_log_no_secret` | It demanded that two backups leave exactly two lines with their location in the audit log. Since bug 74 the order to write there is audited too. | It demands exactly the same two lines, and exactly two more. Its check for secrets is unchanged, and now covers those. Second reader: agreed on both counts. |
+| `paused_restore`, which stages four tests of `restore_faults.rs` | It had to pause the command within about 3 s, which a slow machine could miss. | The command now stops itself when its write has a deadline and is about to be sent. No test's assertions changed, and all four fail at 7c70588. |
+| `the_first_format_can_still_be_restored`, `the_example_finishes_transfers_that_have_only_one_leg` | Since bug 20 a restore leaves a file beside its backup. | They restore a copy of the same sample. No assertion changed. |
 
 ## Clones
 

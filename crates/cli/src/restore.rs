@@ -33,6 +33,9 @@ pub(crate) async fn run(Arguments { location, id, no_wait, target }: Arguments) 
     }
     let (verified, _) = check(backup).await.context("nothing was written")?;
     let (restored, done) = follow("Restoring", &tally, restore(&reader, &verified, &tally)).await?;
+    if let Some(warning) = &restored.warning {
+        eprintln!("{warning}");
+    }
     let window = restored.resend_window();
     if !no_wait && !window.is_zero() {
         let seconds = window.as_secs_f64();

@@ -356,12 +356,19 @@ async fn only_an_admin_may_back_up_but_any_client_may_list() {
     assert_eq!(cluster.client.list_accounts("", 0).await.unwrap().accounts.len() as u64, GROUPS);
 }
 
+/// From a copy, since a restore leaves a file beside its backup.
+async fn restore_sample(cluster: &Cluster) {
+    let copy = cluster.path("sample");
+    run(Command::new("cp").args(["-R", SAMPLE]).arg(&copy)).await.succeeds();
+    cluster.shell(&format!("restore --no-wait {}", copy.display())).await.succeeds();
+}
+
 /// The sample is a full backup and a later one that shares its parts. Never make it anew: a new
 /// format gets a sample of its own.
 #[tokio::test]
 async fn the_first_format_can_still_be_restored() {
     let cluster = Cluster::start(3).await;
-    cluster.shell(&format!("restore --no-wait {SAMPLE}")).await.succeeds();
+    restore_sample(&cluster).await;
     assert_eq!(export(&cluster).await, fs::read_to_string(format!("{SAMPLE}.jsonl")).unwrap());
 }
 
@@ -369,7 +376,7 @@ async fn the_first_format_can_still_be_restored() {
 #[tokio::test]
 async fn the_example_finishes_transfers_that_have_only_one_leg() {
     let cluster = Cluster::start(3).await;
-    cluster.shell(&format!("restore --no-wait {SAMPLE}")).await.succeeds();
+    restore_sample(&cluster).await;
     let mut example = python("examples/finish_transfers.py");
     let commands = run(example.stdin(fs::File::open(format!("{SAMPLE}.jsonl")).unwrap())).await;
     let script = format!("quillmark() {{ {QUILLMARK} \"$@\"; }}\n{}", commands.succeeds());

@@ -24,14 +24,24 @@ impl Running {
     }
 
     /// Starts it, and waits until it has stopped at its first sync of a path that has `words` in it.
-    async fn until_sync(command: &mut Command, words: &str) -> Running {
-        let fault = FsyncFault::new("stop-once", words).await;
+    pub(crate) async fn until_sync(command: &mut Command, words: &str) -> Running {
+        Running::until_fault(command, "stop-once", words).await
+    }
+
+    /// Starts it, and waits until that [`FsyncFault`] has stopped it.
+    pub(crate) async fn until_fault(command: &mut Command, fault: &str, words: &str) -> Running {
+        let fault = FsyncFault::new(fault, words).await;
         let running = Running::start(command.envs(fault.environment.clone()));
         running.await_stop().await;
         running
     }
 
-    pub(crate) async fn pause(&self) {
+    pub(crate) async fn until_next_stop(&self) {
+        self.signal(Signal::SIGCONT);
+        self.await_stop().await;
+    }
+
+    async fn pause(&self) {
         self.signal(Signal::SIGSTOP);
         self.await_stop().await;
     }
@@ -57,11 +67,11 @@ impl Running {
     }
 }
 
-fn id_in(said: &str) -> &str {
+pub(crate) fn id_in(said: &str) -> &str {
     said.split(' ').nth(1).unwrap()
 }
 
-async fn verify(path: &Path) -> String {
+pub(crate) async fn verify(path: &Path) -> String {
     run(quillmark("backup --verify").arg(path)).await.succeeds()
 }
 

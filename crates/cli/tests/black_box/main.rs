@@ -6,6 +6,7 @@ mod addresses;
 mod backup;
 mod backup_faults;
 mod backup_security;
+mod backup_series;
 mod changes;
 mod commands;
 mod custody;

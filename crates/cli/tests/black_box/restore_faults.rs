@@ -1,34 +1,21 @@
 //! A restore that succeeds has left just the backup's keys, and nothing of it writes afterwards.
 
-use crate::backup::export;
+use crate::backup::{export, replace};
 use crate::backup_faults::Running;
-use crate::harness::{Cluster, Filling, account_in, scratch, until};
+use crate::harness::{Cluster, GROUPS, scratch};
 use quillmark_client::Op;
-use quillmark_proto::account_hash;
 use std::{fs, path::Path};
 
-/// Backs up a group in which the account that this returns comes after megabytes of another. Then
-/// pauses a restore among those.
-async fn paused_restore(path: &Path) -> (Cluster, Running, String) {
-    // One slice and one part, so that the order of the writes is known.
-    let cluster = Cluster::launch(3, |options| options.groups = 1).await;
-    Filling::write(&cluster, 1, 7).await;
-    let filling = cluster.shell("accounts").await.succeeds();
-    let mut names = (0..).map(|number| account_in(1, &format!("shop{number}")));
-    let is_later =
-        |it: &String| account_hash(it.as_bytes()) > account_hash(filling.trim().as_ref());
-    let shop = names.find(is_later).unwrap();
-    let ops = [Op::put("active", "yes"), Op::put("owed", "30")];
-    cluster.client.execute(shop.clone(), ops).await.unwrap();
+/// Backs up the account that this returns. Then pauses a restore at the worst moment: the write of
+/// that account has its deadline, and is about to be sent.
+async fn paused_restore(path: &Path) -> (Cluster, Running, &'static str) {
+    let (cluster, shop) = (Cluster::start(3).await, "shop");
+    cluster.client.execute(shop, [Op::put("active", "yes"), Op::put("owed", "30")]).await.unwrap();
     cluster.shell(&format!("backup {}", path.display())).await.succeeds();
-    drop(cluster);
-
-    let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
-    let restore = Running::start(cluster.command("restore --no-wait").arg(path));
-    let first = async || cluster.client.get(filling.trim().to_owned(), "entry/00000000").await;
-    until("some of the filling is in", async || first().await.unwrap().is_some()).await;
-    restore.pause().await;
-    assert_eq!(cluster.client.get(shop.clone(), "owed").await.unwrap(), None, "it was too quick");
+    let cluster = replace(cluster, 3, GROUPS).await;
+    let mut restore = cluster.command("restore --no-wait");
+    let restore = Running::until_fault(restore.arg(path), "stop-at-send", "active").await;
+    assert_eq!(cluster.client.get(shop, "owed").await.unwrap(), None);
     (cluster, restore, shop)
 }
 

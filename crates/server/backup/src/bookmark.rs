@@ -5,7 +5,7 @@
 //! two for its [`Claim`](crate::claim::Claim). It is deleted at the end.
 
 use crate::{Reader, list_accounts};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use quillmark_client::{Op, Page};
 use std::collections::BTreeMap;
@@ -93,10 +93,10 @@ pub(crate) async fn ensure_empty(reader: &Reader) -> Result<()> {
 }
 
 pub(crate) async fn ensure_no_restore(reader: &Reader) -> Result<()> {
-    ensure!(
-        read_keys(reader).await?.is_empty(),
+    let Some((key, _)) = read_keys(reader).await?.pop_first() else { return Ok(()) };
+    bail!(
         "the cluster is being restored, as its account `{ACCOUNT}` shows, so it holds only part of \
-         the ledger. Finish that restore first"
-    );
-    Ok(())
+         the ledger. Finish that restore first. If a client has written the key `{}` there, delete it",
+        key.escape_ascii()
+    )
 }

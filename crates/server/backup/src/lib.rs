@@ -8,6 +8,7 @@
 //! ```text
 //! listing, export, save -> walk -> reader (barriers) -> any replica's server -> pack -> repository
 //! save -> series -> repository
+//! save, restore -> succession -> repository
 //! bookmark <- claim <- restore <- verify <- repository
 //! ```
 //!
@@ -30,6 +31,7 @@ mod restore;
 mod save;
 mod series;
 mod server;
+mod succession;
 mod tally;
 mod verify;
 mod walk;

@@ -123,7 +123,7 @@ impl Repository {
     }
 
     /// False if the file exists.
-    async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
+    pub(crate) async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
         match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
             Err(Error::AlreadyExists { .. }) => Ok(false),
             written => written.map(|_| true).with_context(|| {
@@ -139,6 +139,15 @@ impl Repository {
         let path = std::path::Path::new(root).join(folder);
         let synced = spawn_blocking(move || local::sync_path(&path)).await?;
         synced.with_context(|| format!("cannot sync {}", self.path_of(folder)))
+    }
+
+    pub(crate) async fn has(&self, name: &str) -> Result<bool> {
+        match self.store.head(&name.into()).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => {
+                found.map(|_| true).with_context(|| format!("cannot read {}", self.path_of(name)))
+            }
+        }
     }
 
     /// Reads a message and its checksum, or `None` if there is no such file.
@@ -233,6 +242,10 @@ pub(crate) fn index_name(backup: &str, first_hash: u64) -> String {
 
 pub(crate) fn manifest_name(backup: &str) -> String {
     format!("{backup}/manifest")
+}
+
+pub(crate) fn heir_name(backup: &str, cluster: &str) -> String {
+    format!("{backup}/heirs/{cluster}")
 }
 
 /// Random, so that a node that was given up on and wakes can overwrite nothing.

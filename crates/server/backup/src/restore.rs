@@ -1,7 +1,10 @@
 //! Loading a backup, by ordinary writes. So the cluster may have any number of nodes and groups,
 //! and paces the work as it would any other.
 
-use crate::{Reader, Tally, Verified, block::Record, claim::Claim, contents::Contents};
+use crate::{
+    Reader, Tally, Verified, block::Record, claim::Claim, contents::Contents,
+    repository::heir_name, succession::record_heir,
+};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use quillmark_client::{Error, Op};
@@ -28,6 +31,8 @@ const MIN_WRITE_BYTES: usize = 512;
 #[must_use]
 pub struct Restored {
     resendable_until_unix_micros: u64,
+    /// Why the cluster cannot yet add to the backup's series, if so, and what to do about it.
+    pub warning: Option<String>,
 }
 
 impl Restored {
@@ -45,7 +50,7 @@ pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Res
     let Verified { ref backup, resendable_until_unix_micros, .. } = *verified;
     let claim = Claim::take(reader, &backup.id).await?;
     match load(reader, &claim, verified, tally).await {
-        Ok(()) => Ok(Restored { resendable_until_unix_micros }),
+        Ok(warning) => Ok(Restored { resendable_until_unix_micros, warning }),
         Err(_) if claim.is_lost().await => {
             bail!("another command has taken this restore over, so this one has stopped")
         }
@@ -61,12 +66,13 @@ pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Res
 #[error("something else has written to it, so start again with a new cluster")]
 struct Disturbed;
 
+/// Returns [`Restored::warning`].
 async fn load(
     reader: &Reader,
     claim: &Claim<'_>,
     verified: &Verified,
     tally: &Tally,
-) -> Result<()> {
+) -> Result<Option<String>> {
     let Verified { backup, contents, .. } = verified;
     let mut slices = backup.slices.clone();
     slices.retain(|&(first_hash, _)| !claim.bookmark.has(first_hash));
@@ -88,7 +94,18 @@ async fn load(
         let how = format!("the cluster's {found} keys are not the backup's {saved}");
         return Err(Disturbed).context(how);
     }
-    claim.release().await
+    // Before the bookmark goes, since until then an interrupted command is run again.
+    let map = reader.client.map();
+    let recorded = record_heir(&backup.repository, &backup.id, map.cluster()).await;
+    claim.release().await?;
+    // The ledger matters more, and the location may well be read-only from here.
+    Ok(recorded.err().map(|error| {
+        let path = backup.repository.path_of(&heir_name(&backup.id, map.cluster()));
+        format!(
+            "Backups of this cluster to that location will be refused until you make the empty \
+             file {path}, which this command could not: {error:#}"
+        )
+    }))
 }
 
 async fn write(reader: &Reader, claim: &Claim<'_>, records: Vec<Record>) -> Result<()> {

@@ -3,7 +3,8 @@
 use crate::{
     Reader, Repository, Tally, bookmark,
     repository::{index_name, manifest_name, plan_name},
-    series::{self, Place},
+    series::Place,
+    succession::{Candidate, ensure_may_add},
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -47,30 +48,30 @@ pub async fn back_up(
     // In this order, since a restore makes its bookmark before it writes any account.
     let was_empty = bookmark::other_account(reader).await?.is_none();
     bookmark::ensure_no_restore(reader).await?;
-    ensure!(
-        !was_empty || !series::is_of_another(repository, &cluster).await?,
-        "this cluster is empty, and the backups at {} are of another. A backup of it would hide \
-         them from `restore`, so restore first, or back up to another location",
-        repository.path_of("")
-    );
+    let map = reader.client.map();
+    let candidate = Candidate { id: &cluster, name: map.cluster(), is_empty: was_empty };
+    ensure_may_add(repository, &candidate).await?;
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
-        _ => Place::begin(repository, plan(reader, cluster, mode)).await?,
+        _ => Place::begin(repository, plan(reader, cluster.clone(), mode, was_empty)).await?,
     };
     tally.update(|counts| counts.slices = place.plan.slices.len() as u64);
+    let was_empty = was_empty || place.plan.was_empty();
     let saver = Saver { reader, repository, place, mode, was_empty, tally };
     let index_checksums = saver.save_all(&place.plan.slices).await?;
     bookmark::ensure_no_restore(reader).await?;
+    ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
     finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
     Ok(place.id.clone())
 }
 
-fn plan(reader: &Reader, cluster: Bytes, mode: Mode) -> BackupPlan {
+fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> BackupPlan {
     let size = reader.groups().div_ceil(USUAL_SLICES).min(MAX_SLICE_GROUPS);
     let slices = (0..).map_while(|slice| reader.first_hash(slice * size)).collect();
     let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
-    BackupPlan { cluster, began_unix_micros, slices, full, floor: String::new() }
+    let (floor, was_empty) = (String::new(), Some(was_empty));
+    BackupPlan { cluster, began_unix_micros, slices, full, floor, was_empty }
 }
 
 /// Tells the first node that answers, and returns the cluster's id.
@@ -191,7 +192,7 @@ impl Saver<'_> {
         }
         ensure!(
             !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),
-            "the cluster was empty a moment ago, so a restore may be filling it. Back up again"
+            "the cluster was empty when this backup began, so a restore may be filling it. Back up again"
         );
         repository.write_once(&name, &BackupIndex { ranges }).await
     }

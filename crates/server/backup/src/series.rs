@@ -111,21 +111,6 @@ async fn have_seen(repository: &Repository, later: &[String], full: &str) -> boo
     true
 }
 
-/// Whether the latest complete backup, or any after it, is of another cluster, or might be.
-pub(crate) async fn is_of_another(repository: &Repository, cluster: &[u8]) -> Result<bool> {
-    for id in repository.backups().await?.iter().rev() {
-        let plan = repository.read::<BackupPlan>(&plan_name(id)).await;
-        let is_complete = is_complete(repository, id).await;
-        match plan {
-            Ok(Some((plan, _))) if plan.cluster == cluster && is_complete => break,
-            Ok(Some((plan, _))) if plan.cluster == cluster => {}
-            Ok(None) if !is_complete => {}
-            _ => return Ok(true),
-        }
-    }
-    Ok(false)
-}
-
 /// False if that cannot be told.
 async fn is_complete(repository: &Repository, id: &str) -> bool {
     matches!(repository.read::<BackupManifest>(&manifest_name(id)).await, Ok(Some(_)))

@@ -20,7 +20,9 @@ pub struct Backup {
     pub id: String,
     /// It holds every write that was acknowledged before this.
     pub began_unix_micros: u64,
-    repository: Repository,
+    pub(crate) repository: Repository,
+    /// Whether the command that made it saw to it that no restore was filling the cluster.
+    is_whole: bool,
     /// Each one's first hash, and the checksum of its index.
     pub(crate) slices: Vec<(u64, u64)>,
 }
@@ -57,9 +59,10 @@ impl Backup {
                 && manifest.index_checksums.len() == plan.slices.len(),
             repository.damage(&manifest_name, "it does not belong with the plan beside it")
         );
+        let is_whole = plan.was_empty.is_some();
         let slices = plan.slices.into_iter().zip(manifest.index_checksums).collect();
         let (began_unix_micros, repository) = (plan.began_unix_micros, repository.clone());
-        Ok(Backup { id, began_unix_micros, repository, slices })
+        Ok(Backup { id, began_unix_micros, repository, is_whole, slices })
     }
 
     /// Reads all of it, including what it shares with earlier backups.
@@ -111,12 +114,14 @@ impl Backup {
             let blocks = repository.blocks(&extents).await?;
             for ((block, extent), hashes) in blocks.iter().zip(extents).zip(hashes) {
                 let wrong = || repository.damage(part, "a block is not as its index describes it");
-                let records = block::decode(block).with_context(wrong)?;
+                let mut records = block::decode(block).with_context(wrong)?;
                 let belongs = |record: &Record| hashes.contains(&account_hash(&record.account));
                 ensure!(
                     records.len() == extent.records as usize && records.iter().all(belongs),
                     wrong()
                 );
+                // A restore that claims a live cluster too late has a bookmark there for a moment.
+                records.retain(|record| !self.is_whole || record.account != ACCOUNT);
                 take(records).await?;
                 tally.add_extent(extent);
             }

@@ -1,10 +1,12 @@
 // Preloaded into a process, this does $FSYNC_FAULT at each fsync of a path that has $FSYNC_PATH in it.
+// Only `stop-at-send` strikes elsewhere: just before the first bytes that have those words in them are sent.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 int fsync(int fd) {
@@ -16,7 +18,18 @@ int fsync(int fd) {
         if (!strcmp(fault, "print")) dprintf(1, "synced %s\n", path);
         if (!strcmp(fault, "vanish")) unlink(path);
         if (!strcmp(fault, "stop-once") && !__sync_fetch_and_add(&calls, 1)) raise(SIGSTOP);
+        if (!strcmp(fault, "stop-twice") && __sync_fetch_and_add(&calls, 1) < 2) raise(SIGSTOP);
         while (!strcmp(fault, "hang")) pause();
     }
     return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(fd);
+}
+
+ssize_t writev(int fd, const struct iovec *pieces, int count) {
+    static int calls;
+    const char *words = getenv("FSYNC_PATH");
+    for (int i = 0; i < count && !strcmp(getenv("FSYNC_FAULT"), "stop-at-send"); i++) {
+        void *found = memmem(pieces[i].iov_base, pieces[i].iov_len, words, strlen(words));
+        if (found && !__sync_fetch_and_add(&calls, 1)) raise(SIGSTOP);
+    }
+    return ((ssize_t (*)(int, const struct iovec *, int))dlsym(RTLD_NEXT, "writev"))(fd, pieces, count);
 }

@@ -1,0 +1,100 @@
+//! The latest backup of a series is of the real ledger, and of all of it.
+
+use crate::backup::{export, files, populate, replace};
+use crate::backup_faults::{Running, id_in, verify};
+use crate::harness::{Cluster, GROUPS, scratch};
+use quillmark_client::Op;
+use std::fs;
+
+const BOOKMARK: &str = "quillmark/unfinished-restore";
+
+#[tokio::test]
+async fn a_new_cluster_that_a_client_has_written_to_does_not_take_over_a_series() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
+    populate(&cluster).await;
+    cluster.shell(&backup).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.client.put("early", "balance", "5").await.unwrap();
+    cluster.shell(&backup).await.fails_with("was not restored from them");
+    cluster.shell(&format!("{backup} --full")).await.fails_with("was not restored from them");
+    assert_eq!(fs::read_dir(path).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_replaced_does_not_hide_the_backups_of_its_heir() {
+    let (mut cluster, directory) = (Cluster::start(3).await, scratch());
+    let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
+    populate(&cluster).await;
+    cluster.shell(&backup).await.succeeds();
+    cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {}", path.display())).await.succeeds();
+    let own = cluster.shell(&backup).await.succeeds();
+
+    // As a later heir's backup would be: the same files, with a plan that names another cluster.
+    let (first, own) = (files(path, "/000001-"), path.join(id_in(&own)));
+    for file in first.iter().filter(|it| it.ends_with("plan") || it.ends_with("manifest")) {
+        let heir = own.with_file_name("000003-00000000");
+        fs::create_dir_all(&heir).unwrap();
+        fs::copy(file, heir.join(file.file_name().unwrap())).unwrap();
+    }
+    cluster.shell(&backup).await.fails_with("was not restored from them");
+}
+
+#[tokio::test]
+async fn a_restore_that_cannot_record_its_cluster_succeeds_and_names_the_file_to_make() {
+    let (cluster, directory, copy) = (Cluster::start(3).await, scratch(), scratch());
+    let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
+    populate(&cluster).await;
+    let id = id_in(&cluster.shell(&backup).await.succeeds()).to_owned();
+    let (expected, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
+    // Root may write anywhere, but not into a file.
+    fs::write(path.join(&id).join("heirs"), "").unwrap();
+    let output = cluster.shell(&format!("restore --no-wait {}", path.display())).await;
+    let name = format!("{id}/heirs/{}", cluster.client.map().cluster());
+    assert!(format!("{output:?}").contains(&name), "{output:?}");
+    output.succeeds();
+    assert_eq!(export(&cluster).await, expected);
+
+    fs::remove_file(path.join(&id).join("heirs")).unwrap();
+    cluster.shell(&backup).await.fails_with(&name);
+    cluster.shell(&format!("backup {}", copy.path().display())).await.succeeds();
+    fs::create_dir(path.join(&id).join("heirs")).unwrap();
+    fs::write(path.join(name), "").unwrap();
+    cluster.shell(&backup).await.succeeds();
+}
+
+#[tokio::test]
+async fn a_backup_of_an_empty_cluster_is_not_resumed_once_a_restore_has_filled_it() {
+    let (cluster, series, elsewhere) = (Cluster::start(3).await, scratch(), scratch());
+    populate(&cluster).await;
+    cluster.shell(&format!("backup {}", series.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    let backup = format!("backup {}", elsewhere.path().display());
+    cluster.shell(&backup).await.succeeds();
+    // As an interruption leaves it.
+    let path = elsewhere.path();
+    for file in files(path, "/index/").iter().take(10).chain(&files(path, "/manifest")) {
+        fs::remove_file(file).unwrap();
+    }
+    cluster.shell(&format!("restore --no-wait {}", series.path().display())).await.succeeds();
+    cluster.shell(&format!("{backup} --resume")).await.fails_with("a restore may be filling it");
+}
+
+/// A restore makes such a bookmark if it was paused just after it had found the cluster empty.
+#[tokio::test]
+async fn a_bookmark_that_comes_and_goes_during_a_backup_does_not_spoil_it() {
+    let (cluster, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
+    cluster.client.put("shop", "owed", "30").await.unwrap();
+    // At its plan, and then at its only index.
+    let mut backup = cluster.command("backup");
+    let backup = Running::until_fault(backup.arg(directory.path()), "stop-twice", "#").await;
+    cluster.client.put(BOOKMARK, "owner", "late").await.unwrap();
+    backup.until_next_stop().await;
+    cluster.client.execute(BOOKMARK, [Op::delete("owner")]).await.unwrap();
+    backup.finish().await.succeeds();
+    verify(directory.path()).await;
+    let (expected, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    assert_eq!(export(&cluster).await, expected);
+}

@@ -1,0 +1,70 @@
+//! Which cluster may add to a series. A backup of any other would hide the ledger from `restore`.
+//!
+//! A series belongs to the cluster of its latest complete backup. It passes to an *heir*: a cluster
+//! into which one of its backups has been restored. The cluster holds nothing but the backup's keys,
+//! so the record of that is an empty file in the backup's folder.
+
+use crate::{
+    Repository,
+    repository::{heir_name, manifest_name, plan_name},
+};
+use anyhow::{Result, bail};
+use quillmark_proto::BackupPlan;
+
+/// A cluster that is to be backed up.
+pub(crate) struct Candidate<'a> {
+    /// As plans have it.
+    pub(crate) id: &'a [u8],
+    /// As its map has it.
+    pub(crate) name: &'a str,
+    pub(crate) is_empty: bool,
+}
+
+/// Notes that all of `backup` is in the cluster of that name.
+pub(crate) async fn record_heir(repository: &Repository, backup: &str, name: &str) -> Result<()> {
+    repository.put_new(&heir_name(backup, name), Vec::new()).await?;
+    repository.sync(&format!("{backup}/heirs")).await
+}
+
+pub(crate) async fn ensure_may_add(repository: &Repository, cluster: &Candidate<'_>) -> Result<()> {
+    let Some(backup) = obstacle(repository, cluster).await? else { return Ok(()) };
+    let location = repository.path_of("");
+    if cluster.is_empty {
+        bail!(
+            "this cluster is empty, and the backups at {location} are of another. A backup of it \
+             would hide them from `restore`, so restore first, or back up to another location"
+        );
+    }
+    bail!(
+        "the backups at {location} are of another cluster, and this one was not restored from them, \
+         or has been replaced since. A backup of it would hide them from `restore`, so back up to \
+         another location. If it does hold their ledger, say so by making the empty file {}",
+        repository.path_of(&heir_name(&backup, cluster.name))
+    )
+}
+
+/// The backup of another cluster that stands in the way, if any.
+async fn obstacle(repository: &Repository, cluster: &Candidate<'_>) -> Result<Option<String>> {
+    // An unfinished backup counts only in a series that has no other.
+    let (mut complete, mut unfinished) = (None, None);
+    for backup in repository.backups().await?.into_iter().rev() {
+        if repository.has(&heir_name(&backup, cluster.name)).await? {
+            return Ok(None);
+        }
+        let is_own = match repository.read::<BackupPlan>(&plan_name(&backup)).await {
+            Ok(Some((plan, _))) => Some(plan.cluster == cluster.id),
+            Ok(None) => None,
+            Err(error) if error.is::<object_store::Error>() => return Err(error),
+            // Damage calls for a new backup, but not for an empty one.
+            Err(_) => cluster.is_empty.then_some(false),
+        };
+        match (is_own, repository.has(&manifest_name(&backup)).await?) {
+            (Some(true), true) => return Ok(complete),
+            (Some(false), true) => drop(complete.get_or_insert(backup)),
+            (None, true) if cluster.is_empty => drop(complete.get_or_insert(backup)),
+            (Some(false), false) => drop(unfinished.get_or_insert(backup)),
+            _ => {}
+        }
+    }
+    Ok(complete.or(unfinished))
+}
