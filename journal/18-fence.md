@@ -28,6 +28,8 @@ Only the last was built. The others fell to an argument, or to an earlier model.
 4. After a restart the mark stands for the fenced disk's answer, provided that the metadata group says, in this boot, that the same fence still stands.
 5. The disk gets back in only by an edit, after which every old mark is worthless.
 
+A replica that is newer than the fence [needs no mark](bugs/53-new-peer-of-a-dead-node.md). A node that some neighbour still hears is [not fenced while a group may need it](bugs/41-fence-stops-a-majority.md).
+
 A node that is asked to stop waits for its marks, for up to 7 s, so one mechanism serves both clean stops and crashes.
 
 The mark carries the floors that the fenced disk had set. Without them a node would first have to write its term in every group that it shares, and wait for each to catch up.
@@ -38,7 +40,12 @@ The first version lacked this refinement, so a node that went away with two of i
 
 One simulator seed in 300,000, number 230970, found a node that stopped without its mark. It had itself just restarted, and while it was stopping it was given a metadata replica, which had to wait for the dead node.
 That made it think that staying would gain nothing. Staying did not help either, since the metadata group had chosen that silent replica when it shrank to three. Now it stays, and the group prefers
-members that are willing. Where there is no other node to choose, the wait remains, until the dead node returns or is repaired.
+members that are willing. A silent replica that it chooses all the same [holds it up for only 2 s](bugs/52-silent-metadata-newcomer.md).
+
+## Why the other waits stay
+
+Let A restart, B be running, and C be away with no fence. In one history A's disk is intact. In another, A and C committed a write that B never saw, and A's disk is a copy from just before.
+A and B have the same state and get the same messages in both, so if they serve in the first they lose the write in the second. Only something outside A's disk can tell the two apart, and the fence is that.
 
 ## Evidence and price
 

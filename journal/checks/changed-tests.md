@@ -442,3 +442,10 @@ The verifier's nodes now have four workers, where they had two, because with two
 | The simulator excuses a fifth wait: a restarted replica of a data group that lists two destroyed disks. | Such a replica must not speak without a current map and every member's answer, or it is bug 5. Seed 2927 met it before the excuse was added. | It demands less service in exactly that case, which is the fix's cost. No check of safety has changed. |
 | The simulator's oracle ignores a sole voter's term until that is durable, and follows no process that runs on a destroyed disk after a disaster. | Neither could happen before the seeds with disasters. | Yes. No other seed has either. |
 | The tests of notes add the sender's disk, and the coordinator's harness fills in two new fields of a log's summary. | The formats in memory and of protocol 5 have grown. | Yes. No assertion changed. |
+
+## Fences
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The simulator's oracle lets a restarted replica speak without the answer of a disk whose standing fence is older than that replica. | No longer true: that is a new clause of the rule ([bug 53](../bugs/53-new-peer-of-a-dead-node.md)), which the model checks. | Yes. It goes by the true map at the start of the boot, and votes and logs are still held to what was committed. |
+| The simulator excuses a fence during a partial cut only if no other member of the group can reach the metadata group. | It excused every one, and so hid [bug 41](../bugs/41-fence-stops-a-majority.md). | Stricter. |

@@ -109,6 +109,11 @@ The lost disks may start again, a node that was away may bring their map back, a
 With the leap, hearing destroyed disks fails no search, since here a ghost always gets the whole map from the node that it reaches. The simulator shows why that clause is needed too.
 There is one survivor, one write after the revival, and at most two elections. The revival is one step, so the command's rounds and its choice between survivors are left to the simulator.
 
+## Newcomers
+
+`checks/newcomers.rs` has two later clauses. A replica that is newer than a standing fence does without that disk's answer, and its controls skip any fence (`NewcomerSkipsAnyFence`) or do not confirm it.
+And a learner may be made a voter before it has its snapshot, as the metadata group's leader does with one that is stuck.
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search

@@ -108,6 +108,7 @@ pub(crate) enum MetadataRequest {
     Absent(Absent),
     /// The sender's disk is too full to take a replica. It is repeated for as long as that lasts.
     Full,
+    Needs(Needs),
 }
 
 /// A node's report on its missing neighbours.
@@ -119,6 +120,15 @@ pub(crate) struct Absent {
     pub(crate) down: Vec<NodeId>,
     /// Those that have been down long enough to be given up on.
     pub(crate) overdue: Vec<NodeId>,
+}
+
+/// What a node can tell of whether some group needs a disk that most of its neighbours miss.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Needs {
+    /// The disks that it has working links to, though its map has them as fenced.
+    pub(crate) heard: Vec<Disk>,
+    /// The absent disks whose answers its silent replicas wait for.
+    pub(crate) awaited: Vec<Disk>,
 }
 
 #[cfg(test)]

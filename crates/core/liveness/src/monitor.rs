@@ -102,6 +102,11 @@ impl Monitor {
         self.peers.contains_key(&node)
     }
 
+    /// How many neighbours there are.
+    pub fn neighbours(&self) -> usize {
+        self.peers.len()
+    }
+
     /// Moves time on. Time in which this node did not run is not held against its peers.
     pub fn advance(&mut self, now: Moment) {
         let gap = now - self.now;

@@ -6,7 +6,7 @@
 //! every other member that may be a voter has *answered* this boot, with its term and the end of its
 //! log, a *floor*. It then votes in none of those terms, and helps elect no log below a floor. An
 //! answer is dispensed with only if the map has dropped that member, or an operator has declared its
-//! disk destroyed, or it is behind a *fence* that the restarted member had *marked*.
+//! disk destroyed, or it is behind a *fence* that the restarted member had *marked*, or that is older than it.
 //!
 //! A disk may also have two processes. Each node stores the latest boot that it knows of, and deals
 //! with no earlier one. Whatever it sends, the map included, brings that knowledge along.

@@ -40,6 +40,8 @@ pub(crate) struct Model {
     pub(crate) is_metadata: bool,
     /// Whether a leader leaves it to another to propose its removal, as the real one does.
     pub(crate) leaver_hands_over: bool,
+    /// Whether a learner may be made a voter before it has its snapshot, as the metadata group's may.
+    pub(crate) promotes_empty: bool,
     /// Whether votes are cast one at a time. Otherwise an election is one step, and never fails.
     pub(crate) separate_votes: bool,
     /// Whether a leader may send entries before it has synced them.
@@ -105,6 +107,8 @@ pub(crate) enum Variant {
     MarkUnconfirmed,
     /// Any fence of that disk confirms a mark, not only the same one.
     AnyFence,
+    /// A newcomer does without a fenced disk's answer, though it came before the fence.
+    NewcomerSkipsAnyFence,
     /// A fenced disk is let back in by contact, without an edit of the metadata group.
     LiftByContact,
     /// A map does not bring the boots that the metadata group knew of.

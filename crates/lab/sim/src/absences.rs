@@ -34,7 +34,14 @@ impl Simulation {
         if self.is_absent(node) || self.absences.len() >= self.scenario.max_absences {
             return;
         }
-        let absence = match self.rng.within(0..10) {
+        let zones = self.scenario.zones.filter(|_| self.scenario.is_large());
+        let absence = match self.rng.within(0..if zones.is_some() { 13 } else { 10 }) {
+            10.. => {
+                self.counts.note("absences: a link between zones");
+                let zones = zones.expect("there are zones");
+                let zone = |of: NodeId| self.nodes().filter(move |it| it % zones == of % zones);
+                Absence::partition(&zone(node).collect::<Vec<_>>(), zone(node + 1))
+            }
             0..4 => Absence::Down(node),
             4..6 => Absence::Paused(node),
             6..8 => Absence::partition(&[node], self.nodes()),

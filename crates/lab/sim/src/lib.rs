@@ -51,4 +51,6 @@ mod world;
 
 pub use counts::Counts;
 pub use runner::{Failure, Report, replay, run, run_all};
-pub use scenario::{FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS};
+pub use scenario::{
+    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
+};

@@ -42,10 +42,15 @@ impl Simulation {
             self.run_for(self.scenario.repair_after.min(10 * SECOND) + 2 * SECOND);
             self.demand_service(SERVICE_TIMEOUT);
         }
-        while self.rng.percent(40) {
+        while self.rng.percent(if self.scenario.is_large() { 70 } else { 40 }) {
             let (node, stop) = (self.any_node(), self.rng.pick(&[Stop::Clean, Stop::Kill]));
             if self.is_owed_marks(node) {
                 self.run_for(if stop == Stop::Kill { MARK_TIMEOUT } else { 0 });
+            }
+            if self.scenario.is_large() && self.is_owed_marks(node) && self.rng.percent(70) {
+                self.move_groups_to(node);
+                let delay = self.rng.within(0..2 * SECOND);
+                self.run_for(delay);
             }
             if self.is_owed_marks(node) {
                 self.counts.note("lulls: restarts with a member away");

@@ -2,7 +2,6 @@
 
 use crate::{
     event_queue::SECOND,
-    scenario::MAX_NODES,
     simulation::Simulation,
     world::{Event, Ticket, Waiter},
 };
@@ -39,7 +38,7 @@ impl Simulation {
             70..77 => self.command("commands: drain", Change::Drain(node).into()),
             77..87 => self.command("commands: resume", Change::Resume(node).into()),
             87..92 => self.command("commands: retire", Change::Retire(node).into()),
-            _ if self.machines.len() < MAX_NODES as usize => {
+            _ if self.machines.len() < self.scenario.most_nodes as usize => {
                 self.counts.note("commands: add");
                 self.add_machine();
             }
@@ -74,7 +73,7 @@ impl Simulation {
             return;
         }
         self.counts.note("removals: probed");
-        let from = ReplicaId::new(node % MAX_NODES + 1, 1);
+        let from = ReplicaId::new(node % self.scenario.most_nodes + 1, 1);
         let (term, last) = (FAR_AHEAD.term, FAR_AHEAD);
         let bodies = [
             Body::RequestVote {
@@ -127,6 +126,21 @@ impl Simulation {
             .collect();
         if !groups.is_empty() {
             self.call_move(groups, from, to);
+        }
+    }
+
+    /// Gives `to` a few groups, and so perhaps new neighbours.
+    pub(crate) fn move_groups_to(&mut self, to: NodeId) {
+        for _ in 0..4 {
+            let from = self.any_node();
+            let Some(map) = self.oracle.maps.latest() else { return };
+            let fits = |&group: &GroupId| {
+                map.replica_on(group, from).is_some() && map.replica_on(group, to).is_none()
+            };
+            let groups: Vec<_> = (0..self.scenario.groups).filter(fits).collect();
+            if !groups.is_empty() {
+                self.call_move(groups, from, to);
+            }
         }
     }
 

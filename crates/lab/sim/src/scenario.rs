@@ -11,12 +11,15 @@ use crate::{
 use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_replica::Limits;
+use std::ops::Range;
 
-pub(crate) const MAX_NODES: NodeId = 7;
+pub(crate) const MAX_NODES: NodeId = 21;
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
     pub(crate) initial_nodes: NodeId,
+    /// How far the operator lets the cluster grow.
+    pub(crate) most_nodes: NodeId,
     pub(crate) groups: u64,
     pub(crate) zones: Option<NodeId>,
     pub(crate) limits: Limits,
@@ -47,6 +50,8 @@ pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 /// The one node whose copies do.
 pub(crate) const VICTIM: NodeId = 1;
+/// These seeds have clusters in which a node is not every other's neighbour.
+pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 
 impl Scenario {
     /// A bad copy is its group's one fault, so no disk is lost or stays away as well. Some entries
@@ -87,6 +92,7 @@ impl Scenario {
         }
         Scenario {
             initial_nodes: rng.pick(&[3, 3, 4, 4, 4, 5, 5, 6, 7]),
+            most_nodes: 7,
             groups: rng.within(1..7),
             zones: rng.pick(&[None, None, None, Some(2), Some(3)]),
             limits: draw_limits(rng),
@@ -104,6 +110,18 @@ impl Scenario {
             sync: rng.pick(&[500, 5 * MILLISECOND, 30 * MILLISECOND]),
             spool_bytes: rng.pick(&[0, 1 << 10, 16 << 10, 1 << 20]),
         }
+    }
+
+    pub(crate) fn enlarge(&mut self, rng: &mut Rng) {
+        self.initial_nodes = rng.pick(&[8, 8, 9, 10, 10, 12, 12, 14, 16]);
+        self.most_nodes = self.initial_nodes + 2;
+        self.groups = rng.within(3..20);
+        self.zones = rng.pick(&[None, Some(2), Some(3), Some(3)]);
+        self.max_absences = rng.pick(&[1, 2, 3, 5]);
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.most_nodes > 7
     }
 
     /// The data groups, and then the metadata group.

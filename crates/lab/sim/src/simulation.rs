@@ -5,7 +5,9 @@ use crate::{
     event_queue::{EventQueue, Micros},
     oracle::Oracle,
     rng::Rng,
-    scenario::{FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, Scenario},
+    scenario::{
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS, Scenario,
+    },
     world::{
         Absence, Accidents, Call, Clients, Disaster, Event, Machine, Network, Process, Rescue,
         Surveys, Twin,
@@ -54,6 +56,9 @@ impl Simulation {
             scenario.add_disaster();
         } else if seed >= FIRST_SEED_WITH_BAD_COPIES {
             scenario.add_bad_copies();
+        }
+        if SEEDS_WITH_LARGE_CLUSTERS.contains(&seed) {
+            scenario.enlarge(&mut rng);
         }
         Simulation {
             scenario,

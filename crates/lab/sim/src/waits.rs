@@ -5,7 +5,8 @@
 //! 1. It restarted, and has not yet spoken, while another member is away. (`lulls` checks that a mark
 //!    spares it this wait whenever one is owed.)
 //! 2. Another member set it a floor that no present log reaches.
-//! 3. It is fenced, and the metadata group has no majority with which to let it in.
+//! 3. It is fenced, and the metadata group has no majority with which to let it in, or is out of the
+//!    reach of the members that need it.
 //! 4. It has no copy, as its disk went back to before its snapshot.
 //! 5. It restarted, and has not yet spoken, while its group lists two destroyed disks, and so may have
 //!    been revived. It then waits for newcomers too, and for a majority of the metadata group.
@@ -167,17 +168,29 @@ impl Simulation {
     }
 
     fn stays_shut_out(&self, group: GroupId, id: ReplicaId, clique: &Clique) -> bool {
-        // A node that is cut off from some is fenced anew whenever it has been let in.
         let is_side =
             |node| clique.iter().all(|&it| self.reaches(node, it) == clique.contains(&node));
+        let has_metadata = |nodes: &Clique| {
+            self.has_majority(METADATA_GROUP, nodes, &self.oracle.memberships(METADATA_GROUP))
+        };
+        // Whichever member leads the metadata group, another member of this group can tell it of the need.
+        let has_advocate = || {
+            let keepers = self.members(METADATA_GROUP).into_iter().map(ReplicaId::node);
+            let keepers: Clique = keepers.filter(|&it| self.is_awake(it)).collect();
+            let reaches_all = |node| keepers.iter().all(|&it| self.reaches(node, it));
+            let is_advocate = |other: ReplicaId| {
+                other.node() != id.node()
+                    && clique.contains(&other.node())
+                    && self.view_of(other).is_some()
+                    && reaches_all(other.node())
+            };
+            self.members(group).into_iter().any(is_advocate)
+                && keepers.iter().all(|&it| reaches_all(it))
+                && has_metadata(&keepers)
+        };
         let can_join = || {
             group != METADATA_GROUP
-                && self.nodes().all(is_side)
-                && self.has_majority(
-                    METADATA_GROUP,
-                    clique,
-                    &self.oracle.memberships(METADATA_GROUP),
-                )
+                && (self.nodes().all(is_side) && has_metadata(clique) || has_advocate())
         };
         self.views(clique).any(|view| view.is_out_of_bounds(id)) && !can_join()
     }

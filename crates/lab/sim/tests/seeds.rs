@@ -84,6 +84,17 @@ fn a_thousand_seeds_recover_from_disasters_and_lose_only_what_no_survivor_held()
     assert!(excused <= 120, "{excused} seeds ended early");
 }
 
+#[test]
+fn three_hundred_seeds_keep_every_promise_on_eight_to_sixteen_nodes() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_LARGE_CLUSTERS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["absences: a link between zones", "lulls: restarts with a member away"] {
+        assert!(report.counts.get(name) > 0, "no seed reached `{name}`");
+    }
+}
+
 /// A node that is stopping gets a metadata replica, which must wait for a member that has just died.
 #[test]
 fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group() {

@@ -114,6 +114,7 @@ impl Coordinator {
             return;
         };
         let verdict = self.recovery.judge(map, self.metadata_client.confirmed);
+        self.metadata_client.awaited.clone_from(&verdict.awaited);
         if verdict.silent > 0 {
             // A leader that handed over to a silent replica would wait for it in vain.
             self.monitor.unsettle();

@@ -1,69 +1,171 @@
 //! Which nodes are down, by the word of their neighbours.
 
-use crate::{message::Absent, metadata::client::ABSENCE_INTERVAL};
-use quillmark_model::{Moment, NodeId};
-use quillmark_placement::{Command, DiskState, Map};
+use crate::{
+    message::{Absent, Needs, PendingId},
+    metadata::client::{ABSENCE_INTERVAL, SUSPECT_AFTER},
+};
+use quillmark_liveness::Monitor;
+use quillmark_model::{Disk, Moment, NodeId};
+use quillmark_placement::{Command, DiskState, Map, NodeRecord};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A report counts until this many of its successors have failed to arrive.
 const MISSED_REPORTS: u32 = 3;
 pub(crate) const REPORT_LIFE: Duration = ABSENCE_INTERVAL.saturating_mul(MISSED_REPORTS);
+/// How long links and reports are given to settle when most of this node's neighbours were away, and
+/// begin to return.
+const REUNION: Duration = Duration::from_secs(2);
 
 /// The latest report of each node that misses a neighbour.
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
-    reports: BTreeMap<NodeId, (Absent, Moment)>,
+    reports: BTreeMap<NodeId, (Absent, Moment, PendingId)>,
+    needs: BTreeMap<NodeId, (Needs, Moment)>,
+    /// Since when each node has been found down without a break, and when it last was.
+    down: BTreeMap<NodeId, (Moment, Moment)>,
+    /// How many neighbours this node itself missed at the last look.
+    missed: usize,
+    reunited_at: Moment,
 }
 
 /// What most of a node's live neighbours agree on. One node with a bad link condemns nobody.
 #[derive(Debug, Default)]
 pub(crate) struct Findings {
     pub(crate) down: BTreeSet<NodeId>,
+    /// The nodes that must not be shut out, as a group may have no majority without them.
+    pub(crate) needed: BTreeSet<NodeId>,
     /// What should be done about those, until a round takes it.
     pub(crate) commands: Vec<Command>,
 }
 
 impl Absences {
-    pub(crate) fn record(&mut self, map: &Map, reporter: NodeId, report: Absent, now: Moment) {
-        if map.node(reporter).is_some() {
-            self.reports.insert(reporter, (report, now));
+    /// Takes a report, unless a later one has overtaken it.
+    pub(crate) fn record(
+        &mut self,
+        map: &Map,
+        (reporter, id): (NodeId, PendingId),
+        report: Absent,
+        now: Moment,
+    ) {
+        let is_latest = self.reports.get(&reporter).is_none_or(|&(_, _, known)| known <= id);
+        if is_latest && map.node(reporter).is_some() {
+            self.reports.insert(reporter, (report, now, id));
         }
+    }
+
+    pub(crate) fn hear(&mut self, map: &Map, reporter: NodeId, needs: Needs, now: Moment) {
+        if map.node(reporter).is_some() {
+            self.needs.insert(reporter, (needs, now));
+        }
+    }
+
+    /// Notices the end of an outage. Its links return one by one, and until the last has, nodes that
+    /// are running truly miss each other. Returns whether earlier findings are void.
+    pub(crate) fn watch(&mut self, monitor: &Monitor, now: Moment) -> bool {
+        let missed = monitor.absent_for(SUSPECT_AFTER).count();
+        if missed < self.missed && self.missed > 1 && self.missed * 2 > monitor.neighbours() {
+            self.reunited_at = now + REUNION;
+        }
+        self.missed = missed;
+        now < self.reunited_at
     }
 
     /// Whether any report says that `node` is down.
     pub(crate) fn mentions(&self, node: NodeId) -> bool {
-        self.reports.values().any(|(report, _)| report.down.contains(&node))
+        self.reports.keys().any(|&reporter| self.misses(reporter, node))
     }
 
     pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Findings {
-        self.reports.retain(|_, (_, at)| now - *at <= REPORT_LIFE);
-        let reports = || self.reports.values().map(|(report, _)| report);
-        let suspects: BTreeSet<_> = reports().flat_map(|report| &report.down).copied().collect();
-        // A neighbour is live if it reports, or if nobody misses it.
-        let is_live = |node: &&NodeId| self.reports.contains_key(node) || !suspects.contains(node);
+        self.reports.retain(|_, (_, at, _)| now - *at <= REPORT_LIFE);
+        self.needs.retain(|_, (_, at)| now - *at <= REPORT_LIFE);
+        let earlier = std::mem::take(&mut self.down);
         let mut findings = Findings::default();
+        if now < self.reunited_at {
+            return findings;
+        }
+        let reports = self.reports.values();
+        let suspects: BTreeSet<_> = reports.flat_map(|(it, ..)| &it.down).copied().collect();
+        // A neighbour is live if it reports, or if nobody misses it.
+        let is_live = |node: NodeId| self.reports.contains_key(&node) || !suspects.contains(&node);
+        let mut overdue = BTreeSet::new();
         for (node, neighbours) in neighbours_of(&suspects, map) {
             let Some(record) = map.node(node) else { continue };
             let most_say = |list: fn(&Absent) -> &[NodeId]| {
                 let reports = neighbours.iter().filter_map(|neighbour| self.reports.get(neighbour));
-                let about_this_disk =
-                    reports.filter(|(report, _)| report.version >= record.since());
-                let agreeing = about_this_disk.filter(|(report, _)| list(report).contains(&node));
-                agreeing.count() * 2 > neighbours.iter().filter(is_live).count()
+                let about_this_disk = reports.filter(|(it, ..)| it.version >= record.since());
+                let agreeing = about_this_disk.filter(|(it, ..)| list(it).contains(&node));
+                agreeing.count() * 2 > neighbours.iter().filter(|&&it| is_live(it)).count()
             };
-            if most_say(|report| &report.down) {
-                findings.down.insert(node);
-                if !record.state(record.disk()).is_some_and(DiskState::is_shut_out) {
-                    findings.commands.push(Command::Suspect(node));
-                }
-            }
-            if most_say(|report| &report.overdue) && !record.is_gone() {
+            findings.down.extend(most_say(|report| &report.down).then_some(node));
+            overdue.extend(most_say(|report| &report.overdue).then_some(node));
+        }
+        // A fenced node may be cut off from this one, and so unable to ask, though few miss it.
+        let heard = self.needs.values().flat_map(|(it, _)| &it.heard).map(|disk| disk.node);
+        let fenced = heard.filter(|&node| map.node(node).is_some_and(is_shut_out));
+        let mut needed: BTreeSet<_> = fenced.chain(findings.down.iter().copied()).collect();
+        needed.retain(|&node| self.is_needed(node, map, &findings, is_live));
+        findings.needed = needed;
+        for &node in &findings.needed {
+            let record = &map.nodes()[&node];
+            let (location, disk) = (record.location.clone(), record.disk());
+            let join = Command::Join { node, location, disk, replaces: None };
+            findings.commands.extend(is_shut_out(record).then_some(join));
+        }
+        for &node in findings.down.difference(&findings.needed) {
+            let record = &map.nodes()[&node];
+            findings.commands.extend((!is_shut_out(record)).then_some(Command::Suspect(node)));
+            let unbroken = earlier.get(&node).filter(|(_, last)| now - *last <= REPORT_LIFE);
+            let since = unbroken.map_or(now, |&(since, _)| since);
+            self.down.insert(node, (since, now));
+            // By then every report that counts was made after the first that did.
+            if now - since > REPORT_LIFE && overdue.contains(&node) && !record.is_gone() {
                 findings.commands.push(Command::GiveUp(node));
             }
         }
         findings
     }
+
+    /// Whether `node` has a link to a neighbour that cannot count on some third node which both have
+    /// groups with. Those two may then be a group's only majority.
+    fn is_needed(
+        &self,
+        node: NodeId,
+        map: &Map,
+        findings: &Findings,
+        is_live: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let (record, metadata) = (&map.nodes()[&node], map.metadata());
+        // A move of the metadata group would wait for it in vain, and hold up every other fence.
+        if metadata.moving.is_some() && metadata.replicas().any(|id| id.node() == node) {
+            return false;
+        }
+        let disk = Disk { node, id: record.disk() };
+        let is_linked = |&&other: &&NodeId| {
+            let hears_it = self.needs.get(&other).is_some_and(|(it, _)| it.heard.contains(&disk));
+            // A new neighbour misses nobody at first, which is no reason to lift a fence.
+            let may_hear_it =
+                is_live(other) || self.reports.contains_key(&node) && !self.misses(node, other);
+            !self.misses(other, node) && if is_shut_out(record) { hears_it } else { may_hear_it }
+        };
+        let neighbours = map.neighbours(node);
+        neighbours.iter().filter(is_linked).any(|&other| {
+            map.neighbours(other).intersection(&neighbours).any(|&third| {
+                self.misses(other, third)
+                    || self.needs.get(&third).is_some_and(|(it, _)| !it.awaited.is_empty())
+                    || findings.down.contains(&third)
+                    || map.node(third).is_some_and(NodeRecord::is_missing)
+            })
+        })
+    }
+
+    fn misses(&self, reporter: NodeId, node: NodeId) -> bool {
+        self.reports.get(&reporter).is_some_and(|(report, ..)| report.down.contains(&node))
+    }
+}
+
+fn is_shut_out(record: &NodeRecord) -> bool {
+    record.state(record.disk()).is_some_and(DiskState::is_shut_out)
 }
 
 /// For each of `suspects`, the other nodes in the cluster that exchange heartbeats with it.

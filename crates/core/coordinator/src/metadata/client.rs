@@ -2,14 +2,17 @@
 
 use crate::{
     Action, CommandError, Committed,
-    message::{Absent, MetadataRequest, PendingId},
+    message::{Absent, MetadataRequest, Needs, PendingId},
     metadata::pending_requests::{PendingRequests, Purpose},
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId};
-use quillmark_placement::{Command, Location, Map, Refused};
-use std::{collections::BTreeMap, time::Duration};
+use quillmark_placement::{Command, DiskState, Location, Map, Refused};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING: usize = 1024;
@@ -24,7 +27,7 @@ const MAX_DONE_PER_REPORT: usize = 20_000;
 pub(crate) const ABSENCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long they must have been missing. Fencing a disk is safe at any time, but costs its node a
 /// moment on its return.
-const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+pub(crate) const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct MetadataClient {
@@ -35,6 +38,8 @@ pub(crate) struct MetadataClient {
     pub(crate) pending_requests: PendingRequests,
     /// A version that the metadata group called current during this boot.
     pub(crate) confirmed: Option<MapVersion>,
+    /// The disks whose answers keep replicas here silent.
+    pub(crate) awaited: BTreeSet<Disk>,
     /// Why the last join failed.
     pub(crate) refusal: Option<Refused>,
     /// Completed moves that the map does not show yet, and when to report each.
@@ -45,8 +50,11 @@ pub(crate) struct MetadataClient {
     next_absent: Moment,
     next_full: Moment,
     next_destroy: Moment,
+    next_needs: Moment,
     /// The last report on missing neighbours.
     reported: Absent,
+    /// Whether the metadata group's leader has yet to answer that.
+    is_unanswered: bool,
 }
 
 impl MetadataClient {
@@ -63,6 +71,7 @@ impl MetadataClient {
             repair_after,
             pending_requests,
             confirmed: None,
+            awaited: BTreeSet::new(),
             refusal: None,
             sealed: BTreeMap::new(),
             next_join: Moment(0),
@@ -71,7 +80,9 @@ impl MetadataClient {
             next_absent: Moment(0),
             next_full: Moment(0),
             next_destroy: Moment(0),
+            next_needs: Moment(0),
             reported: Absent::default(),
+            is_unanswered: false,
         }
     }
 
@@ -116,14 +127,11 @@ impl MetadataClient {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
+            Some(Purpose::Absent) => self.is_unanswered = false,
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
             Some(
-                Purpose::Done
-                | Purpose::Absent
-                | Purpose::Full
-                | Purpose::Depart
-                | Purpose::Destroy,
+                Purpose::Done | Purpose::Needs | Purpose::Full | Purpose::Depart | Purpose::Destroy,
             )
             | None => {}
         }
@@ -155,6 +163,7 @@ impl MetadataClient {
         let absent = self.absent(map, monitor, now);
         let metadata_requests = [
             (Purpose::Confirm, confirm.then_some(MetadataRequest::Confirm), TIMEOUT),
+            (Purpose::Needs, self.needs(map, monitor, now), REPEAT),
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Done, self.done(map, now).map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Absent, absent.map(MetadataRequest::Absent), REPEAT),
@@ -261,15 +270,32 @@ impl MetadataClient {
         })
     }
 
-    /// A report goes out as soon as it changes, and is repeated while it names anyone.
+    /// A fenced disk may be cut off from the metadata group, and yet be needed here.
+    fn needs(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<MetadataRequest> {
+        if now < self.next_needs {
+            return None;
+        }
+        self.next_needs = now + ABSENCE_INTERVAL;
+        let fenced = map.inactive_disks().filter(|(_, it)| matches!(it, DiskState::Fenced(_)));
+        let heard: Vec<_> = fenced.map(|it| it.0).filter(|&it| monitor.is_present(it)).collect();
+        let awaited: Vec<_> =
+            self.awaited.iter().copied().filter(|&it| !monitor.is_present(it)).collect();
+        (heard.len() + awaited.len() > 0)
+            .then_some(MetadataRequest::Needs(Needs { heard, awaited }))
+    }
+
+    /// A report goes out as soon as it changes. It is repeated until it is answered, and for as long
+    /// as it names anyone.
     fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
         let down: Vec<_> = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).collect();
         let overdue: Vec<_> = monitor.absent_for(self.repair_after).collect();
         let is_news = (&down, &overdue) != (&self.reported.down, &self.reported.overdue);
-        if !is_news && (down.is_empty() || now < self.next_absent) {
+        if !is_news && (down.is_empty() && !self.is_unanswered || now < self.next_absent) {
             return None;
         }
         self.next_absent = now + ABSENCE_INTERVAL;
+        self.pending_requests.cancel(Purpose::Absent);
+        self.is_unanswered = true;
         self.reported = Absent { version: map.version(), down, overdue };
         Some(self.reported.clone())
     }

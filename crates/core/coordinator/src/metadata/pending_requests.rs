@@ -26,6 +26,7 @@ pub(crate) enum Purpose {
     Done,
     Absent,
     Full,
+    Needs,
     Destroy,
 }
 
@@ -84,6 +85,11 @@ impl PendingRequests {
             redirections: 0,
         };
         self.open.insert(pending_id, pending_request);
+    }
+
+    /// Forgets the pending requests for `purpose`.
+    pub(crate) fn cancel(&mut self, purpose: Purpose) {
+        self.open.retain(|_, pending_request| pending_request.purpose != purpose);
     }
 
     /// Closes a pending request that `leader` has answered.

@@ -97,9 +97,18 @@ impl PlacementDriver {
         metadata_request: MetadataRequest,
         desk: Desk,
     ) {
+        // Even by a member that has yet to find out that it leads.
+        match &metadata_request {
+            MetadataRequest::Absent(report) => {
+                self.absences.record(&desk.map(), (from, pending_id), report.clone(), desk.now);
+            }
+            MetadataRequest::Needs(needs) => {
+                self.absences.hear(&desk.map(), from, needs.clone(), desk.now);
+            }
+            _ => {}
+        }
         let command = match metadata_request {
-            MetadataRequest::Absent(report) if self.leads => {
-                self.absences.record(&desk.map(), from, report, desk.now);
+            MetadataRequest::Absent(_) | MetadataRequest::Needs(_) if self.leads => {
                 let version = desk.map_store.version();
                 let noted = Committed { outcome: Outcome::Recorded, version };
                 desk.outbox.send(from, Body::Verdict(pending_id, Ok(noted)));
@@ -110,7 +119,9 @@ impl PlacementDriver {
                 None
             }
             // It is answered like a confirmation, so that the reporter finds the leader.
-            MetadataRequest::Absent(_) | MetadataRequest::Confirm => None,
+            MetadataRequest::Absent(_) | MetadataRequest::Needs(_) | MetadataRequest::Confirm => {
+                None
+            }
             MetadataRequest::Command(Command::Join { node, location, disk, .. })
                 if self.is_still_missing(Disk { node, id: disk }, &location, &desk) =>
             {
@@ -134,6 +145,7 @@ impl PlacementDriver {
             self.findings = self.absences.judge(&map, desk.now);
         }
         self.findings.down.contains(&disk.node)
+            && !self.findings.needed.contains(&disk.node)
             && map
                 .node(disk.node)
                 .is_some_and(|it| it.disk() == disk.id && it.location == *location)
@@ -162,6 +174,9 @@ impl PlacementDriver {
     /// Begins a round, if there is reason to.
     pub(crate) fn pursue(&mut self, mut desk: Desk) {
         let now = desk.now;
+        if self.absences.watch(desk.monitor, now) {
+            self.findings = Findings::default();
+        }
         if self.is_busy() || now < self.next_round {
             return;
         }

@@ -29,10 +29,10 @@ use quillmark_liveness::Monitor;
 use quillmark_model::{
     BootId, Disk, GroupId, LogSummary, METADATA_GROUP, MapVersion, Moment, NodeId,
 };
-use quillmark_placement::Map;
+use quillmark_placement::{DiskState, Map};
 use requester::Requester;
 use rule::Evidence;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 /// Longer than an idle group leaves between its attempts to elect a leader.
 const OBSTRUCTION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -46,6 +46,7 @@ pub(crate) struct Recovery {
     evidence: Arc<Evidence>,
     /// What the evidence came to, on the map that it was last weighed against.
     verdict: Option<Arc<Verdict>>,
+    has_current_map: bool,
     pub(crate) requester: Requester,
     pub(crate) marks: Marks,
     pub(crate) destroyed: Destroyed,
@@ -62,6 +63,7 @@ impl Recovery {
         Ok(Recovery {
             evidence: Arc::new(Evidence::new(disk, has_past)),
             verdict: None,
+            has_current_map: false,
             requester: Requester::new(boot),
             marks: Marks::recover(recovered)?,
             destroyed: Destroyed::recover(recovered, disk)?,
@@ -105,6 +107,13 @@ impl Recovery {
             }
         }
         if self.evidence.is_map_current(map) {
+            if !mem::replace(&mut self.has_current_map, true) && self.evidence.has_past {
+                for (disk, state) in map.inactive_disks() {
+                    if let DiskState::Fenced(fence) = state {
+                        Arc::make_mut(&mut self.evidence).fences.insert(disk, fence);
+                    }
+                }
+            }
             for mark in self.marks.take_valid(map) {
                 Arc::make_mut(&mut self.evidence).marks.insert(mark.answer.disk, mark);
             }

@@ -28,6 +28,8 @@ pub(super) struct Evidence {
     pub(super) answers: BTreeMap<Disk, Arc<Answer>>,
     /// Those of earlier boots whose fences were found to be still standing.
     pub(super) marks: BTreeMap<Disk, Mark>,
+    /// The fences that stood once the map was current, and the versions that raised them.
+    pub(super) fences: BTreeMap<Disk, MapVersion>,
     /// The operator's word, which the map may not have yet.
     pub(super) destroyed: BTreeSet<Disk>,
     /// The last membership that this disk's replica of the metadata group knows to be committed.
@@ -50,8 +52,17 @@ pub(super) struct Subject<'a> {
 
 impl Evidence {
     pub(super) fn new(disk: Disk, has_past: bool) -> Evidence {
-        let (answers, marks, destroyed, metadata_voters) = Default::default();
-        Evidence { disk, has_past, confirmed: None, answers, marks, destroyed, metadata_voters }
+        let (answers, marks, fences, destroyed, metadata_voters) = Default::default();
+        Evidence {
+            disk,
+            has_past,
+            confirmed: None,
+            answers,
+            marks,
+            fences,
+            destroyed,
+            metadata_voters,
+        }
     }
 
     /// Whether `map` shows every edit that was made before this boot.
@@ -158,7 +169,13 @@ impl Evidence {
         let applies = |mark: &Mark| {
             !self.members(map, assignment).any(|(_, member)| mark.exceptions.contains(&member))
         };
-        self.is_destroyed(map, disk) || self.marks.get(&disk).is_some_and(applies)
+        // Every map that has listed such a replica had the fence, so it never dealt with that disk.
+        let came_after = |&fence: &MapVersion| {
+            self.own_in(map, assignment).is_some_and(|own| fence <= own.version())
+        };
+        self.is_destroyed(map, disk)
+            || self.marks.get(&disk).is_some_and(applies)
+            || self.fences.get(&disk).is_some_and(came_after)
     }
 
     fn has_past(&self, replica: ReplicaId) -> bool {

@@ -51,6 +51,8 @@ pub(super) struct Election {
     vote_sync_millis: Option<u16>,
     holding_since: Option<Moment>,
     doubt_at: Option<Moment>,
+    /// Whether another member has asked for votes. Those who see the old leader may then have left it too.
+    is_contested: bool,
 }
 
 impl Election {
@@ -85,7 +87,7 @@ impl Election {
     }
 
     pub(super) fn new_term(&mut self, as_candidate: bool, now: Moment) {
-        (self.leader, self.campaign_at) = (None, None);
+        (self.leader, self.campaign_at, self.is_contested) = (None, None, false);
         self.candidacies = self.candidacies.saturating_add(u8::from(as_candidate));
         self.vote_sync_millis = None;
         // Give the election that raised the term time to finish.
@@ -101,6 +103,7 @@ impl Election {
         consensus: &Consensus,
         turn: &Turn<'_, T>,
     ) {
+        self.is_contested = true;
         if self.attempts == 0 || turn.now - self.attempted_at > FIRST_BACKOFF {
             let others = candidates(consensus, turn).into_iter().filter(|&id| id != laggard);
             let rank = others.take_while(|&id| id != consensus.id()).count();
@@ -240,6 +243,7 @@ impl Election {
     /// Those who still see the old leader would refuse, so there is no point in asking yet.
     fn could_win<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> bool {
         let leader = self.leader.filter(|&(leader, _)| !turn.world.shuts_out(turn.group, leader));
+        let leader = leader.filter(|_| !self.is_contested);
         let loyal = |voter: ReplicaId| {
             leader.is_some_and(|(leader, boot)| turn.world.sees(voter.node(), leader.node(), boot))
         };

@@ -11,6 +11,9 @@ use quillmark_model::{MapVersion, Membership, ReplicaId, Replicas};
 pub(super) enum Readiness {
     Absent,
     Present,
+    /// Present, but it does not catch up, and the group can wait no longer. It may have restarted, and
+    /// be silent until an absent voter has answered or is gone.
+    Stuck,
     /// Present, and lacking only a few entries.
     CaughtUp,
 }
@@ -53,6 +56,7 @@ pub(super) fn next_step(
     let may_vote = |id: &ReplicaId| match readiness(*id) {
         Readiness::CaughtUp => true,
         Readiness::Present => drops_absent && id.version() <= current.newest_voter,
+        Readiness::Stuck => drops_absent,
         Readiness::Absent => false,
     };
     let has_quorum = joint.has_quorum(|id| readiness(id) == Readiness::CaughtUp);

@@ -9,6 +9,11 @@ use super::{
 };
 use crate::{Turn, budget::BackgroundTask, writes::Writes};
 use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency};
+use std::time::Duration;
+
+/// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
+/// the same. That voter cannot be fenced until then.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 impl<T> Member<T> {
     pub(super) fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
@@ -106,14 +111,24 @@ impl<T> Member<T> {
         } else if self.consensus.may_reconfigure() {
             let ready =
                 |id| id == self.id() || (turn.is_present(id) && self.consensus.is_nearby(id));
-            let progress = |id| match ready(id) {
-                true => Readiness::CaughtUp,
-                false if turn.is_present(id) => Readiness::Present,
-                false => Readiness::Absent,
-            };
-            if let Some(next) =
+            let step = |behind| {
+                let progress = |id| match ready(id) {
+                    true => Readiness::CaughtUp,
+                    false if turn.is_present(id) => behind,
+                    false => Readiness::Absent,
+                };
                 reconfigure::next_step(current, &assignment.wanted, epoch, self.id(), progress)
+            };
+            if let Some(next) = step(Readiness::Present) {
+                self.consensus.propose_membership(&next);
+            } else if turn.group == METADATA_GROUP
+                && let Some(next) = step(Readiness::Stuck)
             {
+                let at = booked.unwrap_or(turn.now + PATIENCE);
+                if turn.now < at {
+                    self.lasting.move_at = Some(at);
+                    return Some(at);
+                }
                 self.consensus.propose_membership(&next);
             }
         }

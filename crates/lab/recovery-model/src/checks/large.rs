@@ -35,11 +35,20 @@ const NEWCOMER_LEADS: &[Step] = &[
 
 /// The large checks and their controls.
 pub fn large_checks() -> Vec<Check> {
-    [floors(), moves(), second_moves(), fences(), twins::large(), revival::large(), walks()]
-        .into_iter()
-        .flatten()
-        .flatten()
-        .collect()
+    [
+        floors(),
+        moves(),
+        second_moves(),
+        fences(),
+        twins::large(),
+        newcomers::large(),
+        revival::large(),
+        walks(),
+    ]
+    .into_iter()
+    .flatten()
+    .flatten()
+    .collect()
 }
 
 fn floors() -> Vec<Vec<Check>> {

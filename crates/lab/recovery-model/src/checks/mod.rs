@@ -4,6 +4,7 @@
 //! both that the clause is needed, and that those bounds are wide enough to see the difference.
 
 mod large;
+mod newcomers;
 mod revival;
 mod small;
 mod twins;
@@ -47,6 +48,7 @@ const LEAST: Model = Model {
     laggards: 0,
     is_metadata: false,
     leaver_hands_over: false,
+    promotes_empty: false,
     separate_votes: false,
     unsynced_leaders: false,
     late_appends: false,

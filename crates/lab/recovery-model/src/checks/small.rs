@@ -8,7 +8,7 @@ use crate::{
 
 /// The small checks and their controls.
 pub fn small_checks() -> Vec<Check> {
-    [floors(), moves(), fences(), twins::small(), revival::small()]
+    [floors(), moves(), fences(), twins::small(), newcomers::small(), revival::small()]
         .into_iter()
         .flatten()
         .flatten()

@@ -6,7 +6,7 @@
 
 use super::{Twins, moves, recovery, twins, verdict};
 use crate::{
-    disks::{ALL, Set, bit, each, has, name, names, pairs},
+    disks::{ALL, INITIAL, Set, bit, each, has, name, names, pairs},
     metadata::Map,
     model::{Model, Variant::*},
     state::{Answer, Mark, State},
@@ -142,6 +142,11 @@ pub(crate) fn valid_mark(
     let fence = Some(s.metadata.fence(version, absent)).filter(|&fence| fence != 0)?;
     let (mark, listed) =
         (s.members[disk].disk.marks[model.mark_slot(absent)], s.metadata.at(version).listed());
+    // A replica that came after the fence has never dealt with that disk, and needs no mark.
+    let came_after = || fence < s.metadata.arrival(disk) || model.is(NewcomerSkipsAnyFence);
+    if !has(INITIAL, disk) && has(listed, disk) && has(listed, absent) && came_after() {
+        return Some(Answer::default());
+    }
     let is_same = mark.fence == fence || model.is(AnyFence) && mark.fence != 0;
     (is_same && has(listed, absent) && mark.exceptions & listed == 0).then_some(mark.answer)
 }

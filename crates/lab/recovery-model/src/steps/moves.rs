@@ -164,7 +164,8 @@ fn next_change(model: &Model, s: &State, leader: usize) -> Option<Kind> {
     };
     membership.next_step(map.wanted, map.epoch).filter(|kind| match kind {
         Kind::Joint => {
-            each(membership.learners).all(|disk| me.matched[disk] > 0 || was_voter(disk))
+            model.promotes_empty
+                || each(membership.learners).all(|disk| me.matched[disk] > 0 || was_voter(disk))
         }
         Kind::Leave => has(membership.voters, leader) || !model.leaver_hands_over,
         _ => true,

@@ -3,7 +3,7 @@
 //! It is held to this whether or not the disk forgot anything, since it cannot know:
 //!
 //! 1. It is silent until every other voter has answered this boot, or is destroyed, or has a mark
-//!    whose fence still stood at the start of the boot.
+//!    whose fence still stood at the start of the boot. A fence that is older than the replica needs no mark.
 //! 2. It casts no new vote in a term that one of those voters had stored.
 //! 3. It helps elect no log that lacks an entry which was committed before the boot.
 //!
@@ -155,7 +155,14 @@ impl Restarts {
         for &other in past.voters.iter().filter(|&&it| it != own && group.membership().votes(it)) {
             let disk = maps.latest().and_then(|map| map.disk_of(other)).expect("it was listed");
             let may_be_unknown = boot.has_company && other.version().max(own.version()) > 1;
-            if !(may_be_unknown || boot.marked.contains(&disk) || self.destroyed.contains(&disk)) {
+            let state = boot.map.as_ref().and_then(|map| map.state_of(disk));
+            let came_after_fence =
+                matches!(state, Some(DiskState::Fenced(it)) if it <= own.version());
+            if !(may_be_unknown
+                || came_after_fence
+                || boot.marked.contains(&disk)
+                || self.destroyed.contains(&disk))
+            {
                 let Some(stored) = past.answers.get(&disk) else {
                     panic!(
                         "{own:?} spoke in group {id} after a restart, before {other:?} answered"

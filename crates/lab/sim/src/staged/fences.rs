@@ -1,0 +1,147 @@
+//! Fences that must come, and fences that must not.
+
+use super::SEEDS;
+use crate::{
+    event_queue::{MILLISECOND, SECOND},
+    lulls::{MARK_TIMEOUT, Stop},
+    simulation::Simulation,
+    world::{Absence, Packet},
+};
+use quillmark_model::{METADATA_GROUP, NodeId};
+use quillmark_placement::{Change, Command};
+use std::collections::BTreeSet;
+
+fn cut_between(one: &[NodeId], other: &[NodeId]) -> Absence {
+    Absence::partition(one, other.iter().copied())
+}
+
+impl Simulation {
+    fn missing_nodes(&self) -> Vec<NodeId> {
+        self.nodes().filter(|&node| self.record(node).is_missing()).collect()
+    }
+
+    fn demand_every_write(&mut self) {
+        for group in 0..self.scenario.groups {
+            assert!(self.takes_write(group, 0, 10 * SECOND), "group {group} takes no write");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_just_become_a_dead_nodes_peer_serves_at_once_after_a_kill() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 20, 20);
+        let dead = 20;
+        let group = simulation.group_where(|nodes| nodes.contains(&dead));
+        let members = simulation.nodes_of(group);
+        let map = simulation.latest_map();
+        let near: BTreeSet<_> = members.iter().flat_map(|&it| map.neighbours(it)).collect();
+        let to = (6..20).find(|node| !near.contains(node)).expect("the layout is sparse");
+        let from = members.into_iter().find(|&node| node != dead).unwrap();
+        simulation.begin_absence(Absence::Down(dead));
+        simulation.run_for(MARK_TIMEOUT);
+        simulation.command_at(1, Command::Move { groups: vec![group], from, to, move_id: None });
+        simulation
+            .await_state("it has moved", |it| it.latest_map().replica_on(group, from).is_none());
+        simulation.restart_alone(to, Stop::Kill);
+        assert!(simulation.takes_write(group, 0, 5 * SECOND));
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_silent_newcomer_to_the_metadata_group_holds_up_no_fence() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        simulation.begin_absence(Absence::Down(5));
+        simulation.run_for(MARK_TIMEOUT);
+        assert_eq!(simulation.nodes_of(METADATA_GROUP), [1, 2, 3]);
+        simulation.starve(METADATA_GROUP, 4);
+        simulation.end_absence(&Absence::Down(5));
+        simulation.await_state("node 4 has heard that the group grows", |it| {
+            let view = it.running(4).and_then(|process| process.view.as_ref());
+            view.is_some_and(|view| view.map().metadata().wanted.len() == 5)
+        });
+        simulation.begin_absence(Absence::Down(3));
+        simulation.crash(4);
+        simulation.network.filters.clear();
+        simulation.run_for(MARK_TIMEOUT);
+        assert!(simulation.latest_map().metadata().moving.is_none(), "it still moves");
+        assert!(simulation.speaks(4, METADATA_GROUP));
+        simulation.restart_alone(1, Stop::Kill);
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_fence_is_lifted_for_the_groups_that_have_no_other_majority() {
+    for (seed, repair_after) in (0..SEEDS).zip([300 * SECOND, 4 * SECOND].into_iter().cycle()) {
+        let mut simulation =
+            Simulation::calm_with(seed, 5, 30, |it| it.repair_after = repair_after);
+        simulation.begin_absence(cut_between(&[5], &[1, 2, 4]));
+        simulation.await_state("node 5 is fenced", |it| it.has_mark(1, 5));
+        simulation.begin_absence(Absence::Down(4));
+        let group = simulation.group_where(|nodes| nodes.iter().all(|&it| it >= 3));
+        assert!(simulation.takes_write(group, 0, 15 * SECOND));
+        for _ in 0..10 {
+            simulation.run_for(SECOND);
+            assert!(simulation.takes_write(group, 0, SECOND), "it is fenced again");
+        }
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn every_group_serves_while_two_zones_have_lost_each_other() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm_with(seed, 9, 36, |it| it.zones = Some(3));
+        // Most of each node's neighbours are then in the zone that it loses.
+        simulation.command_at(1, Change::PauseRebalancer(false).into());
+        for node in [4, 7] {
+            simulation.command_at(1, Change::Retire(node).into());
+            simulation.await_state("it is retired", |it| it.record(node).departed);
+        }
+        simulation.run_for(5 * SECOND);
+        let zone = |zone| simulation.nodes().filter(|node| node % 3 == zone).collect::<Vec<_>>();
+        simulation.begin_absence(cut_between(&zone(0), &zone(2)));
+        simulation.run_for(15 * SECOND);
+        simulation.demand_every_write();
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn members_that_are_cut_off_from_their_leader_campaign_once_the_laggard_between_them_has() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 5);
+        simulation.starve(METADATA_GROUP, 3);
+        simulation.command_at(1, Change::PauseRebalancer(true).into());
+        simulation.run_for(SECOND);
+        simulation.begin_absence(Absence::Down(5));
+        simulation.begin_absence(cut_between(&[1], &[2, 4]));
+        simulation.run_for(2 * SECOND);
+        simulation.network.filters.clear();
+        assert!(simulation.groups_owed_service().contains(&METADATA_GROUP));
+        simulation.demand_service(30 * SECOND);
+    }
+}
+
+#[test]
+fn no_node_is_fenced_or_given_up_on_when_the_network_returns_link_by_link() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm_with(seed, 9, 18, |it| it.repair_after = 6 * SECOND);
+        let version = simulation.latest_map().version();
+        // The links of the metadata group's leader come first.
+        let silence = |from, to, _: &Packet| from != 1 && to != 1;
+        simulation.network.filters.push(Box::new(silence));
+        simulation.network.filters.push(Box::new(|_, _, _| true));
+        simulation.run_for(9 * SECOND + seed * 130 * MILLISECOND);
+        simulation.network.filters.pop();
+        simulation.run_for(1200 * MILLISECOND);
+        simulation.network.filters.clear();
+        simulation.run_for(10 * SECOND);
+        assert_eq!(simulation.missing_nodes(), []);
+        assert_eq!(simulation.latest_map().version(), version, "the map was edited");
+        simulation.recover_unaided();
+    }
+}

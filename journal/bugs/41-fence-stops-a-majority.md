@@ -1,0 +1,33 @@
+# 41. A failed link between zones had running nodes fenced, and stopped groups
+
+**Status:** fixed.
+
+## How it showed
+
+Two of three zones lost each other, and 39 of 480 groups stopped, though each had two connected majorities. Likewise a node that could reach only one neighbour stayed fenced when their groups' third member died.
+
+## Cause
+
+A node was fenced on the word of most of its neighbours, whether or not a group needed it, and its request to be let in was refused for the same reason.
+
+The simulator's larger clusters then found a second cause. Members that had lost their leader did not campaign while a laggard between them still saw it, even though that laggard was asking for votes itself.
+
+## Fix
+
+A node is *needed* if it has a link to a neighbour that cannot count on some third node which both have groups with: one that it misses, or that is down, fenced, or waiting for an answer.
+A needed node is neither fenced nor given up on, though it is given nothing new. If it is fenced already, the placement driver lifts the fence on the word of a neighbour that hears it.
+That is an ordinary edit, so marks and the recovery rule are as they were. No node ignores a fence.
+
+A member that has refused a laggard its vote now campaigns, whoever still sees the old leader.
+
+## Test
+
+`every_group_serves_while_two_zones_have_lost_each_other`, `a_fence_is_lifted_for_the_groups_that_have_no_other_majority` and
+`members_that_are_cut_off_from_their_leader_campaign_once_the_laggard_between_them_has` fail without the fix.
+The simulator no longer excuses every fence during a partial cut, and 300 of its seeds have 8 to 16 nodes, with zones that lose each other.
+
+## Cost
+
+- **Availability.** A needed node is not repaired, and a neighbour that restarts while cut off from it has no mark, and waits. Need is judged by nodes and not by groups, so it errs towards needing.
+  A fence still stands if neither the node nor any neighbour that hears it can reach the metadata group's leader.
+- **Protocol.** One new request to the metadata group, sent once a second by a node that hears a fenced disk or waits for an absent one.

@@ -1,0 +1,25 @@
+# 53. A node that had just become a dead node's peer was killed, and its group stopped for good
+
+**Status:** fixed.
+
+## How it showed
+
+A node had been dead for 12 s. One of its groups was moved to a node that was not its neighbour, which was then killed and started. The group waited for the dead node, and could not be repaired.
+
+## Cause
+
+Only neighbours write marks. The new one wrote its first before it had heard the group's other members, so that mark did not count there, and a better one was put off for 2 s.
+
+## Fix
+
+A new clause in the recovery rule: a replica does without the answer of a disk whose fence is no newer than the replica, and still stands in a map that the metadata group has called current.
+Every map that has listed the replica had that fence, so it never dealt with the disk. No mark is needed, and so no window is left.
+
+## Test
+
+[The model](../checks/recovery-model.md#newcomers) holds with the clause, and loses a write if either condition is left out.
+`a_node_that_has_just_become_a_dead_nodes_peer_serves_at_once_after_a_kill` fails without the fix. `three_hundred_seeds_keep_every_promise_on_eight_to_sixteen_nodes` moves groups onto nodes just before they restart.
+
+## Cost
+
+None.
