@@ -160,7 +160,9 @@ impl<'a> Ledger<'a> {
     /// One sweep is enough for all records, unless a clock that was far ahead left some. Nothing
     /// waits for those.
     fn plan_sweep(&mut self, index: &Index, now: u64) {
-        let is_near = |deadline: &u64| deadline.saturating_sub(now) <= 2 * DEADLINE_AHEAD_MICROS;
+        // No valid deadline is further off, though two leaders' clocks may differ a little.
+        const NEAR_MICROS: u64 = DEADLINE_AHEAD_MICROS + 5_000_000;
+        let is_near = |deadline: &u64| deadline.saturating_sub(now) <= NEAR_MICROS;
         let last = Some(self.summary.resendable_until_unix_micros).filter(is_near);
         let time = |first| if first < now { 0 } else { last.unwrap_or(first) };
         self.sweep_after = index.first_deadline().filter(is_near).map(time);
