@@ -25,6 +25,7 @@ A member that has refused a laggard its vote now campaigns, whoever still sees t
 `every_group_serves_while_two_zones_have_lost_each_other`, `a_fence_is_lifted_for_the_groups_that_have_no_other_majority` and
 `members_that_are_cut_off_from_their_leader_campaign_once_the_laggard_between_them_has` fail without the fix.
 The simulator no longer excuses every fence during a partial cut, and 300 of its seeds have 8 to 16 nodes, with zones that lose each other.
+Both stagings with real processes held in three runs of three. In one of three earlier runs on 27 nodes every group served, but the moves to the new nodes had not ended 90 s after the link returned, on a crowded machine.
 
 ## Cost
 

@@ -19,6 +19,7 @@ The placement driver acted at the first look at which most reports said "overdue
 ## Test
 
 `no_node_is_fenced_or_given_up_on_when_the_network_returns_link_by_link` fails without the fix.
+The staging with 21 real processes held in three runs of three.
 
 ## Cost
 

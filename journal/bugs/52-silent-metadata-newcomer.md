@@ -18,6 +18,7 @@ The map drops the dead member, which ends the newcomer's wait. That also covers 
 ## Test
 
 `a_silent_newcomer_to_the_metadata_group_holds_up_no_fence` fails without the fix. [The model](../checks/recovery-model.md#newcomers) holds when learners are promoted without a snapshot, though it has only three voters.
+Both stagings with real processes held in three runs of three.
 
 ## Cost
 

@@ -19,6 +19,7 @@ Every map that has listed the replica had that fence, so it never dealt with the
 
 [The model](../checks/recovery-model.md#newcomers) holds with the clause, and loses a write if either condition is left out.
 `a_node_that_has_just_become_a_dead_nodes_peer_serves_at_once_after_a_kill` fails without the fix. `three_hundred_seeds_keep_every_promise_on_eight_to_sixteen_nodes` moves groups onto nodes just before they restart.
+The staging with real processes held in three runs of three.
 
 ## Cost
 
