@@ -431,6 +431,7 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The samples of protocol 5 end each frame with a stamp, and each note with a roll. The tests' stand-ins for a node send and decode those. | No longer true, since [bug 3](../bugs/03-clone-forms-a-majority.md). | Yes. No assertion changed. |
+| `a_member_that_restarts_does_not_go_back_to_the_original_of_a_clone` cuts the third node off from both others. | That node's roll now reminded the member of the clone, so the test no longer caught the planted bug `forget-boots`. | Stricter. |
 | The simulator judges health while a superseded twin runs, leaving out only that twin's own report. No twin may serve a request that came after its replica's removal. Each process must itself have synced what it acknowledges. | They had been excused. | Stricter. |
 
 ## Reviving groups

@@ -33,7 +33,7 @@ fn a_member_that_restarts_does_not_go_back_to_the_original_of_a_clone() {
         simulation.starve(0, 2);
         simulation.demand_writes(0);
         // Only node 2 can reach the original, and nobody can remind it of the clone.
-        let cut = Absence::partition(&[1], [3].into_iter());
+        let cut = Absence::partition(&[1, 2], [3].into_iter());
         simulation.begin_absence(cut.clone());
         simulation.halt(2);
         simulation.run_for(SECOND);
