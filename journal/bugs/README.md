@@ -1,0 +1,83 @@
+# Bugs
+
+A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Each file says how the bug showed, what caused it,
+how it was fixed, which tests show that, and what the fix cost. Those that are still open have [an expected failure](../../known-issues/README.md).
+
+| Bug | What happened | Status |
+|---|---|---|
+| 1 | [Stored replies filled every disk, and no node could start again](01-stored-replies.md) | fixed |
+| 2 | [A replica that came as a snapshot could come back empty, and answer](02-lost-ingestion.md) | fixed |
+| 3 | [A node and its clone each formed a majority](03-clone-forms-a-majority.md) | fixed |
+| 4 | [After `recover`, a destroyed disk that returned overwrote the map, or ran on](04-destroyed-disk-returns.md) | fixed |
+| 5 | [An old copy of the survivor's disk voted and answered without asking anyone](05-old-copy-of-the-survivor.md) | fixed |
+| 6 | [`recover` revived a stale copy of a group that still had its majority](06-stale-copy-revived.md) | fixed |
+| 7 | [`recover` revived a group's last copy, and the revived map then deleted it](07-revived-copy-deleted.md) | fixed |
+| 8 | [`recover` succeeded and left groups dead](08-groups-left-out.md) | fixed |
+| 9 | [`recover` could not reach survivors that had moved twice](09-survivors-that-moved.md) | fixed |
+| 10 | [A revived group acknowledged writes on one disk](10-write-on-one-disk.md) | fixed |
+| 11 | [After two failed mounts, majorities ended up on the interim directories](11-provisional-disks.md) | fixed |
+| 12 | [One failed sync of the manifest, or one torn record, cost the whole store](12-manifest-sync-or-tear.md) | fixed |
+| 13 | [`cluster destroyed` destroyed a running disk, or when repeated the replacement](13-destroyed-hits-a-sound-disk.md) | fixed |
+| 14 | [A restart during or just after a repair put the damaged copy back in service](14-damaged-copy-returns.md) | fixed |
+| 15 | [A condemned copy was still sent to new replicas, backups and exports](15-condemned-copy-is-sent.md) | fixed |
+| 16 | [Two moves replaced both sound copies with a damaged one](16-two-moves.md) | fixed |
+| 17 | [`keep-copy` succeeded while the bad copies stayed, or condemned all three](17-keep-copy.md) | fixed |
+| 18 | [A removed replica served its data through `Archive.ReadGroups`](18-removed-replica-is-read.md) | fixed |
+| 19 | [Freeing space as documented made later backups unrestorable](19-pruning-breaks-backups.md) | fixed |
+| 20 | [A backup of the replacement cluster became the latest](20-backup-of-a-replacement.md) | fixed |
+| 21 | [`--resume` beside a slow first command ruined the backup](21-resume-beside-the-original.md) | fixed |
+| 22 | [A damaged value stayed in every later backup](22-damage-outlives-its-repair.md) | fixed |
+| 23 | [A backup was complete though a node's mount had gone](23-parts-written-elsewhere.md) | fixed |
+| 24 | [A paused restore undid acknowledged deletes](24-paused-restore.md) | fixed |
+| 25 | [`restore` succeeded with keys missing](25-restore-skips-keys.md) | fixed |
+| 26 | [Another cluster acknowledged a client's writes](26-another-cluster.md) | fixed |
+| 27 | [The example of a transfer lost money](27-transfer-loses-money.md) | fixed |
+| 28 | [The repair after a restore did not see the example's transfers](28-two-conventions.md) | fixed |
+| 29 | [A write ran after its gRPC deadline, though it had been cancelled](29-late-write.md) | fixed |
+| 30 | [The command line exited alike for a refusal and for an unknown outcome, and changed the values that it printed](30-exit-codes.md) | fixed |
+| 31 | [`quillmark certs` overwrote the authority's only key](31-authority-key-overwritten.md) | fixed |
+| 32 | [Forwarding made valid requests `INVALID`](32-forwarding-invalid.md) | fixed |
+| 33 | [A plain `GetMap` showed groups on nodes that never had them](33-approximate-map.md) | fixed |
+| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed |
+| 35 | [A command that had succeeded took effect twice](35-late-copy-of-a-command.md) | fixed |
+| 36 | [`up` said Ready of another cluster, and could not start some directories again](36-up-and-other-clusters.md) | fixed |
+| 37 | [With one node dead, `Execute` failed on most others](37-execute-follows-a-dead-node.md) | fixed |
+| 38 | [A node whose store had stalled kept its groups, and every health check passed](38-stalled-store.md) | fixed |
+| 39 | [A few seconds of large reads ran up a debt that stopped other groups](39-debt-of-large-reads.md) | fixed |
+| 40 | [Expired outcomes stayed in memory for ever, and every restart loaded them again](40-outcomes-stay.md) | fixed |
+| 41 | [A failed link between zones had running nodes fenced, and stopped groups](41-fence-stops-a-majority.md) | fixed |
+| 42 | [On slow disks, elections and moves never ended](42-slow-disks.md) | fixed |
+| 43 | [One bad block made flushes fatal](43-bad-block-stops-flushes.md) | fixed |
+| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed, within the limits under "Cost" |
+| 45 | [Data that was set aside filled the disk, so the rebuild never ended](45-set-aside-fills-the-disk.md) | fixed |
+| 46 | [Deleting data left the disk full](46-deletes-leave-the-disk-full.md) | fixed |
+| 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed in part |
+| 48 | [A bulk load overran a small disk's reserve](48-burst-overruns-the-reserve.md) | fixed |
+| 49 | [Nodes ran out of file descriptors, and exited together](49-descriptors.md) | fixed |
+| 50 | [Repair sent a dead node's groups to a full disk, and nothing could call that off](50-repair-to-a-full-disk.md) | fixed |
+| 51 | [When the network returned, the cluster gave up on running nodes](51-network-returns.md) | fixed |
+| 52 | [A silent newcomer blocked the metadata group and the fence](52-silent-metadata-newcomer.md) | fixed |
+| 53 | [A node that had just become a dead node's peer was killed, and its group stopped for good](53-new-peer-of-a-dead-node.md) | fixed |
+| 54 | [One wrong clock stops that node's groups, or runs writes late, and nothing reports it](54-wrong-clock.md) | open |
+| 55 | [The Python client stopped serving healthy groups while a node was paused](55-python-and-a-paused-node.md) | fixed |
+| 56 | [The blocking Python client hung after `close` or a fork](56-python-hangs.md) | fixed |
+| 57 | [Both clients kept a node's old address if another node had taken it](57-old-address.md) | fixed |
+| 58 | [`Accounts.List` failed after certificates were renewed](58-listing-after-renewal.md) | fixed |
+| 59 | [A backup hung with one node's mount](59-backup-hangs-with-a-mount.md) | fixed |
+| 60 | [A backup gave up at the second fault within one large group](60-second-fault-in-a-group.md) | fixed |
+| 61 | [One small request of scans over deleted keys stopped its group](61-scans-over-deleted-keys.md) | fixed |
+| 62 | [The scrubber's digest stopped a hot group for the length of a flush](62-digest-pauses-hot-group.md) | fixed |
+| 63 | [After drain, restart and resume, the metadata group's majority stayed in one zone](63-metadata-group-after-drain.md) | fixed |
+| 64 | [Damage to the last commit, with a power cut, left a node that panicked at every start](64-lost-tombstone.md) | fixed |
+| 65 | [An election defeated the protection against a second jump of the clock](65-election-forgets-the-time.md) | fixed |
+| 66 | [A revoked certificate got back in under its other signature](66-revoked-under-another-signature.md) | fixed |
+| 67 | [A revoked node was still dialled and believed, and could crash every other node](67-revoked-node-believed.md) | fixed |
+| 68 | [One read-only connection takes a node far past `--memory`](68-reader-exhausts-memory.md) | open |
+| 69 | [A web page could write to, and administer, a plain cluster on loopback](69-calls-from-web-pages.md) | fixed |
+| 70 | [Refused commands filled the data disk through the audit log](70-audit-flood.md) | fixed |
+| 71 | [`--revoke` silently failed on a list with no final newline](71-revoked-list-without-newline.md) | fixed |
+| 72 | [Silent connections with no certificate locked out all new clients](72-strangers-lock-out.md) | fixed |
+| 73 | [1 MB/s of TLS hellos from a stranger stalled quiet writes](73-handshake-flood.md) | fixed |
+| 74 | [A backup's destination was not audited, was sent the node's token, and could crash it](74-backup-destination.md) | fixed |
+| 75 | [A reader can take every pipeline and every backup slot](75-reader-takes-every-place.md) | open |
+| 76 | [`Revive` with the last term crashed the survivors at every start](76-revival-in-the-last-term.md) | fixed |
