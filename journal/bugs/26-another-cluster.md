@@ -27,3 +27,12 @@ It does not adopt the new cluster, whose versions and request ids are not the ol
 
 The API gains a field and a header. Clients must be restarted after a restore. Connecting takes 250 ms longer while a seed hangs, and fails while a seed belongs to another cluster.
 Nodes of version 0.2 ignore the header, so a stranger of that version is not kept out.
+
+## Review
+
+A second reader broke it for commands that run for a while. When the cluster was replaced at its addresses, a running `cluster wait` said Done of the other cluster, and a `cluster destroyed` that stood at its question
+had the other cluster record the disk. Both had connected again, or called an address without a name, as `cluster recover` did too. A command now keeps the first name that it sees (`cli/target.rs`), and one that follows a change ends with an error
+if only another cluster answers. `a_running_command_does_not_pass_to_another_cluster` fails without that.
+
+The clients held. Three Python clients made 17,570 calls while a blank node took a dead node's address and then joined another cluster, and their own nodes were paused three times for 7 s. No refused write ran, no acknowledged one was missing,
+and the other cluster stayed empty. During a pause calls fail as `OtherCluster`, since only a stranger answers. They were served again 0.2 s after it at most.

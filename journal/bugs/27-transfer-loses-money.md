@@ -22,3 +22,7 @@ A credit that fails all the same stays owed and is reported, and the others go o
 ## Cost
 
 One more request for each transfer, and none begins while the payee's group is away. The keys have changed, so run the old program's `resume` before changing over. Transfers to oneself, and names with a NUL, are refused.
+
+## Review
+
+A second reader made 46 transfers among 23 accounts with names and ids such as `--`, `help`, `%2F`, `$(id)`, control characters and 256 bytes of `é`. Each was credited once. It held.

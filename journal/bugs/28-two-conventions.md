@@ -22,3 +22,8 @@ It names what it cannot mend and exits 1. That includes lone legs of the old pro
 ## Cost
 
 None beyond bug 27's.
+
+## Review
+
+A second reader took one leg out of each of 46 transfers with [awkward names](27-transfer-loses-money.md#review), half of them debits, and ran the script's commands twice. Every balance was right, and a second comparison printed nothing.
+A real backup under load, and its restore, balanced too. It held.

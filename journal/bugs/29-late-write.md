@@ -28,3 +28,15 @@ The five in `gateway/tests/port/cancelled.rs`, and `a_cancelled_write_is_refused
 
 One more round trip to the caller for each `Execute` that writes and names no deadline. Calls on one connection share it. A caller that does not answer PINGs, as HTTP/2 demands, gets `EXPIRED` for those.
 Every client connection's frames are counted, and a read after 10 ms of quiet costs a system call. Neither was measured. The project's clients need no roll call.
+
+## Review
+
+A second reader broke it in two ways, both on a `Pipeline` that was already open.
+
+- A batch that came in one packet with its stream's cancellation ran in 48 tries of 150, when a gateway thread served the connection. The reader had handed it on before the server looked at the cancellation. It now lets the server look first, which costs each batch one turn of its thread's queue.
+- The default deadline of 5 s ran from when the batch was read. After a pause of 7 s, 2 writes of 2 ran. It now runs from the batch's arrival, as for `Execute`.
+
+Now none of either runs. `a_batch_that_arrives_with_its_streams_cancellation_is_not_started` and `the_default_deadline_in_a_pipeline_counts_the_time_that_the_node_stood_still` fail without the changes.
+
+The PINGs held. Over TLS, grpcio with 600 calls open, grpc-js with 200, grpclib, and a strict HTTP/2 parser that read in dribbles through a 4 kB socket buffer made 24,057 writes among 1,217 large reads.
+No call failed, no frame was malformed, and every count was exact. The write of a client that answered no PING did not run. No proxy was tried, nor gRPC for Go or Java.

@@ -21,3 +21,8 @@ A write now fails if its file exists, and only the pairs of nodes and roles are 
 ## Cost
 
 After an interrupted first run, the operator must delete the lone key by hand.
+
+## Review
+
+A second reader ran `certs` in five ways, with names such as `..` and `authority.key`, beside a certificate that was missing, empty or a dangling link. The key never changed.
+Four runs at once on a new folder left a valid chain in 15 tries of 15. It held.

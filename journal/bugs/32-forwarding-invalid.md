@@ -21,3 +21,7 @@ The request is forwarded as it came. The derived deadline goes in the header `qu
 ## Cost
 
 A new header between nodes, as part of protocol 5.
+
+## Review
+
+A second reader forwarded writes with no timeout, and with timeouts from 59.999 s to eleven days. All ran. A client's own `quillmark-deadline` of 0, 1, `x` or 2^64 - 1 only expired its write, or was capped or ignored. It held.

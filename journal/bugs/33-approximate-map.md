@@ -12,7 +12,7 @@ To fit in 4 MiB, spans were joined to their neighbours. The only callers who got
 
 ## Fix
 
-A request without pages gets the exact map. Beyond 64 MiB it gets `RESOURCE_EXHAUSTED`, with a message that names the pages.
+A request without pages gets the exact map. Beyond 4 MiB, which is all that gRPC's clients take by default, it gets `RESOURCE_EXHAUSTED`, with a message that names the pages.
 
 ## Test
 
@@ -20,4 +20,9 @@ A request without pages gets the exact map. Beyond 64 MiB it gets `RESOURCE_EXHA
 
 ## Cost
 
-From about 250,000 spans on, a caller with gRPC's default limit gets that library's own `RESOURCE_EXHAUSTED`, since a node cannot know the limit. It must raise it, ask for pages, or use `Execute`.
+From about 250,000 spans on, a caller must ask for pages, or use `Execute`. Raising its limit is not enough, since a node cannot know of that, but it can then ask for one page as large as it likes.
+
+## Review
+
+The first fix sent the map whole up to 64 MiB. A second reader found that a caller with gRPC's default limit then got that library's own error from 4 MiB on, which does not name the pages.
+The node now refuses at 4 MiB. The test has a map of exactly that size and one of a byte more, and fails with the former bound.

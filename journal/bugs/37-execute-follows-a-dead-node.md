@@ -22,3 +22,7 @@ When an attempt brings no hint, a node that holds no replica tries each of the g
 ## Cost
 
 None. While the first node is paused, such a call still waits 250 ms for its probe.
+
+## Review
+
+A second reader ran the case that showed it again, on 24 nodes, and it held. Nothing else was tried.

@@ -21,3 +21,7 @@ Each link watches itself, as the Rust client's do. After 250 ms with requests wa
 ## Cost
 
 None. Calls that were sent before the silence was noticed still wait up to a second.
+
+## Review
+
+A second reader found that the fix of [bug 67](67-revoked-node-believed.md#review) had brought part of it back, and mended that. With a node paused and a timeout of 0.8 s, a client without a list of revocations lost 1 call of 30. The cases that showed the bug held.

@@ -23,3 +23,7 @@ gRPC itself does not work in a child that was forked after its parent had used i
 ## Cost
 
 None.
+
+## Review
+
+A second reader closed three clients that nine threads were using, after a series of pauses. Each `close` returned at once, and every thread ended. The case that showed it held too.

@@ -21,3 +21,7 @@ A link is closed when the map gives its node another address, and what it had se
 ## Cost
 
 None.
+
+## Review
+
+A second reader ran both cases that showed it as they were first written, for Rust and for Python. They held. Nothing else was tried.

@@ -21,3 +21,7 @@ A presented certificate is looked up under both of its fingerprints (`tls/finger
 ## Cost
 
 Up to two more hashes in a handshake.
+
+## Review
+
+A second reader gave a revoked node its certificate's other signature. The Rust and Python clients both refused it, and the Python client accepted it when it was not revoked. The case that showed the bug held too.

@@ -22,3 +22,10 @@ The details of a status are removed before tonic sees them (`proto/details.rs`).
 ## Cost
 
 The Rust client's `Options::tls` is now a `Credentials`, and `Identity::tonic_client_config` is `Identity::credentials`. A Python client that has a list makes two handshakes for each connection. Clients read the list only when they start.
+
+## Review
+
+A second reader renewed and revoked every node's certificate under a running Python client that had a list, and then restarted the nodes. No call failed. A revoked node's [other signature](66-revoked-under-another-signature.md#review) was refused.
+
+The fix had brought back part of [bug 55](55-python-and-a-paused-node.md). A link did not watch its node while it fetched the certificate, so a paused node got requests for 5 s, and 5 calls of 30 were lost where it had been 1.
+It is now doubted after the usual 250 ms. `it_goes_round_a_node_that_is_paused_while_its_certificate_is_fetched` fails without that.

@@ -21,3 +21,7 @@ Every gRPC path demands HTTP/2 and `application/grpc`, and refuses a request tha
 ## Cost
 
 A proxy in front of a plain loopback port must send `Host: localhost` for the pages, and a gRPC-Web proxy must drop `Origin`. With `--insecure` on another address the node cannot know its own names, so only the calls are guarded there.
+
+## Review
+
+A second reader asked for five pages under four misleading names, such as `127.0.0.1.evil.example` and `localhost@evil.example`, and sent a call over HTTP/1.1 with gRPC's content type by three methods. All were refused. It held.

@@ -21,3 +21,7 @@ Each holder has a quota of 100 refused commands an hour. Beyond it a line is wri
 ## Cost
 
 Beyond its quota, a holder's refused commands are only counted. The file is still never trimmed: a holder can add about 3 MB a day until it is revoked.
+
+## Review
+
+A second reader sent 1,800 administrative calls of nine kinds with a client's certificate, over 40 connections. The audit log grew by 28 kB, and the node's own log stayed under 1 kB. It held.

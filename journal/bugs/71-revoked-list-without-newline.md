@@ -21,3 +21,7 @@ The command ends the last line first, if that is needed.
 ## Cost
 
 None.
+
+## Review
+
+A second reader revoked certificates onto lists that ended in nothing, a carriage return, spaces, and a blank line. Each was then refused. It held.

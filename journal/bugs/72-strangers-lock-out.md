@@ -21,3 +21,7 @@ Until it has proved who it is, a connection is a guest in its port's lobby (`tls
 ## Cost
 
 None while a port has room. On a full port an unfinished handshake can now be cut short, and its client must connect again. A stranger on a client's own host is told from it only by age.
+
+## Review
+
+The case that showed it held for a second reader. But strangers who [send hellos](73-handshake-flood.md#review) could still keep new clients out, which has been mended.

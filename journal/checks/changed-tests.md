@@ -394,11 +394,15 @@ The verifier's nodes now have four workers, where they had two, because with two
 |---|---|---|
 | `a_link_of_protocol_4_is_still_understood` became `a_link_of_protocol_5_is_still_understood`, and `notes_of_the_first_format_are_still_understood` became `notes_of_protocol_5_are_still_understood`. | No longer true. The fixes change what peers must say and do, so nodes of the two protocols refuse each other. Notes are never stored. | Yes. The same frames and notes are read under the new version, and the old link's sample must now be refused unread. |
 
+A second reader agreed. The sample of protocol 4 is kept, the refused ranges still lie on both sides of the version, and no assertion was dropped.
+
 ## Web pages
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The gateway's tests ask for pages as `localhost`, where they said `node`. | No longer true. A plain loopback port refuses other names ([bug 69](../bugs/69-calls-from-web-pages.md)). | Yes. No assertion changed, and the refusal has a test of its own. |
+
+A second reader agreed. Only the one header changed.
 
 ## Provisional disks and operators' commands
 
@@ -417,6 +421,15 @@ The verifier's nodes now have four workers, where they had two, because with two
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_have_moved` became `a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them`. | Yes. It demanded [bug 33](../bugs/33-approximate-map.md): a map that shows groups on nodes which never had them. | Yes. On the same 524,288 spans it demands the exact map with and without pages, and beyond 64 MiB an error that names them. |
+| That test now demands the error from 4 MiB on, of a client with the default limit. Its second reader made this change. | The first change was right, but **not as strict**: it dropped the only client with the default limit, which then got an error that named no pages. | Stricter. It demands the exact map at 4 MiB, and the error at one byte more. The 524,288 spans must still be exact in pages. |
+
+## Clients
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The case that showed [bug 28](../bugs/28-two-conventions.md) counts legs under `transfer/`, where it counted `sent/` and `received/`. | Yes. The example no longer writes those. | Its second reader found the same total demanded, but that it could pass with no transfer cut in two. **Tightened:** such a run does not count, and a wrong total always fails. |
+| The Rust cases that showed bugs [26](../bugs/26-another-cluster.md) and [57](../bugs/57-old-address.md) were rewritten as `addresses.rs`, for both clients. | One was. It demanded that a client pass to a restored cluster, which it now refuses on purpose. | Yes. A second reader ran the other two as first written, and they pass. The third passes, with its real restore, if it expects `OtherCluster` within 2 s. |
+| `obey.py` has 30 s to connect, apart from the timeout of its calls, and never gives up on a handshake. | No. A new test starts it beside a paused node. | Yes. Its calls have the same timeouts, and no test concerned its connecting. |
 
 ## Backups
 

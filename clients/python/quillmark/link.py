@@ -95,10 +95,14 @@ class Link:
         self._release(group)
 
     async def _run(self) -> None:
+        # A node can be silent already while its certificate is fetched.
+        doubt = asyncio.get_running_loop().call_later(TICK_SECONDS * SILENT_TICKS, self._doubt)
         try:
             call = await self.node.pipeline()
         except grpc.RpcError:
             return
+        finally:
+            doubt.cancel()
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read(call))
@@ -127,7 +131,10 @@ class Link:
             await asyncio.sleep(TICK_SECONDS)
             self._silent_ticks += 1
             if self._count and self._silent_ticks >= SILENT_TICKS:
-                self.is_trusted = False
+                self._doubt()
+
+    def _doubt(self) -> None:
+        self.is_trusted = False
 
     def _hear(self) -> None:
         self.is_trusted, self._silent_ticks = self.retry_at is None, 0

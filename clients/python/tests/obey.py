@@ -1,31 +1,37 @@
 """For each line `KEY ACCOUNT...` of its input, puts that key in all those accounts at once.
 
 It prints their outcomes as a line of JSON. Its arguments are its timeout, and then its seeds.
+If `CERTS` names a directory, it uses TLS.
 """
 
 import asyncio
 import json
+import os
 import sys
 
-from quillmark import AsyncClient, Error, link
+from quillmark import AsyncClient, Error, link, ops, tls
 
 # So that a small burst fills a link, however slow the machine is.
 link.MAX_REQUESTS = 100
+# So that a node which is silent in a handshake must be noticed in some other way.
+tls.HANDSHAKE_SECONDS = 3_600
+CONNECTING_SECONDS = 30
 
 
-async def put(client: AsyncClient, account: str, key: str) -> str:
+async def put(client: AsyncClient, account: str, key: str, timeout: float) -> str:
     try:
-        await client.put(account, key, "x")
+        await client.execute(account, [ops.put(key, "x")], timeout)
         return "done"
     except Error as error:
         return type(error).__name__
 
 
 async def main(timeout: str, *addresses: str) -> None:
-    async with AsyncClient(addresses, timeout=float(timeout)) as client:
+    credentials = tls.credentials(os.environ["CERTS"]) if "CERTS" in os.environ else None
+    async with AsyncClient(addresses, credentials, CONNECTING_SECONDS) as client:
         while line := await asyncio.to_thread(sys.stdin.readline):
             key, *accounts = line.split()
-            outcomes = await asyncio.gather(*(put(client, account, key) for account in accounts))
+            outcomes = await asyncio.gather(*(put(client, it, key, float(timeout)) for it in accounts))
             print(json.dumps(outcomes), flush=True)
 
 

@@ -1,7 +1,7 @@
 //! The flags that say which cluster a command talks to.
 
 use crate::{exit, missing_map::explain_missing_map};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
 use quillmark_config::ClusterFile;
@@ -11,6 +11,7 @@ use std::{
     cell::Cell,
     env,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 use tonic::{Code, Response, Status};
@@ -34,7 +35,15 @@ pub(crate) struct Target {
     /// How long to wait for each answer
     #[arg(long, global = true, default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// The name of the cluster that the command first reached. It talks to no other afterwards.
+    #[arg(skip)]
+    reached: Arc<OnceLock<String>>,
 }
+
+/// The command's addresses have passed to another cluster while it ran.
+#[derive(Debug, thiserror::Error)]
+#[error("another cluster now answers at these addresses")]
+pub(crate) struct Supplanted;
 
 impl Target {
     /// The cluster's file. The environment has no say once a flag names a cluster in either way.
@@ -65,7 +74,13 @@ impl Target {
         let tls = self.tls().as_deref().map(credentials).transpose()?;
         let options = Options { timeout: self.timeout, tls, ..Options::default() };
         let error = match Client::connect(&seeds, options.clone()).await {
-            Ok(client) => return Ok(client),
+            Ok(client) => {
+                let map = client.map();
+                let first = self.reached.get_or_init(|| map.cluster().into());
+                // Nodes of version 0.2 give no name.
+                ensure!(first.is_empty() || first == map.cluster(), Supplanted);
+                return Ok(client);
+            }
             Err(error) => error,
         };
         if error.reason.ends_with("different clusters") {
@@ -107,7 +122,7 @@ impl Target {
         Ok(answer.ok().with_context(|| format!("node {node} did not answer"))??.into_inner())
     }
 
-    /// Makes one call to whichever node is at `address`, within the timeout.
+    /// Makes one call to whichever node of the cluster is at `address`, within the timeout.
     pub(crate) async fn ask_at<T>(
         &self,
         address: &str,
@@ -115,7 +130,8 @@ impl Target {
     ) -> Result<T> {
         let tls = self.tls().as_deref().map(credentials).transpose()?;
         let exchange = async {
-            call(NodeConnection::open(address, tls.as_ref()).await?).await.map_err(explain)
+            let node = NodeConnection::open(address, tls.as_ref()).await?;
+            call(node.only_in(self.reached.get().map_or("", String::as_str))).await.map_err(explain)
         };
         let answer = tokio::time::timeout(self.timeout, exchange).await;
         Ok(answer.ok().with_context(|| format!("{address} did not answer"))??.into_inner())

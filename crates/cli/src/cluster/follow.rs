@@ -1,6 +1,10 @@
 //! Following the cluster until it has carried out a change.
 
-use crate::{progress::Progress, survey::survey, target::Target};
+use crate::{
+    progress::Progress,
+    survey::survey,
+    target::{Supplanted, Target},
+};
 use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
 use quillmark_client::{Client, NodeConnection};
@@ -35,6 +39,14 @@ struct Distance {
     description: String,
 }
 
+/// A client with a fresh map, if one can be had.
+async fn reconnect(target: &Target, earlier: Client) -> Result<Client> {
+    match target.connect().await {
+        Err(error) if error.is::<Supplanted>() => Err(error),
+        connected => Ok(connected.unwrap_or(earlier)),
+    }
+}
+
 /// Returns once `goal` is reached, by the word of a node whose map is at least `version`.
 pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<()> {
     let (mut progress, started) = (Progress::new(), Instant::now());
@@ -56,7 +68,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
                 Err(error) if error.is::<Taken>() => return Err(error),
                 Err(error) => {
                     // The map that this client holds may predate the node in question.
-                    client = target.connect().await.unwrap_or(client);
+                    client = reconnect(target, client).await?;
                     Distance { remaining: 1, description: format!("waiting: {error}") }
                 }
             };
@@ -67,7 +79,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
                 break description;
             }
             // A node may have joined since the client last read the map.
-            client = target.connect().await.unwrap_or(client);
+            client = reconnect(target, client).await?;
             let health = survey(target, &client).await.health();
             if Verdict::of(&health) == Verdict::Healthy && health.moving == 0 {
                 break "every group can serve, has three copies that have caught up, and is not moving".into();

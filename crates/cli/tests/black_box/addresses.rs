@@ -9,7 +9,10 @@ use quillmark_client::{Client, Options};
 use quillmark_config::ClusterFile;
 use std::{fs, path::Path, process::Stdio, time::Duration};
 use tempfile::TempDir;
-use tokio::process::{Child, Command};
+use tokio::{
+    io::AsyncWriteExt,
+    process::{Child, Command},
+};
 
 enum AnyClient {
     Rust(Client),
@@ -110,6 +113,37 @@ async fn calls_say_so_when_only_another_cluster_answers() {
         client.await_outcome("after", "OtherCluster").await;
     }
     assert_eq!(lost.shell("export").await.succeeds(), "");
+}
+
+#[tokio::test]
+async fn a_running_command_does_not_pass_to_another_cluster() {
+    let mut lost = Cluster::start(3).await;
+    lost.kill(3).await;
+    let begin = async |line: &str, words: &str| {
+        let path = lost.path(&line.replace(' ', "-"));
+        let said = fs::File::create(&path).unwrap();
+        let mut command = lost.command(line);
+        command.stdin(Stdio::piped()).stdout(said.try_clone().unwrap()).stderr(said);
+        let (child, said) = (command.spawn().unwrap(), move || fs::read_to_string(&path).unwrap());
+        until(words, async || said().contains(words)).await;
+        (child, said)
+    };
+    let is_missed = async || {
+        let nodes = lost.inspect(1).await.nodes.into_iter().chain(lost.inspect(2).await.nodes);
+        nodes.filter(|it| it.id == 3).flat_map(|it| it.disks).all(|disk| !disk.running)
+    };
+    until("node 3 is missed", is_missed).await;
+    let (mut waiting, said_waiting) = begin("cluster wait", "groups").await;
+    let (mut asking, said_asking) = begin("cluster destroyed 3", "Type yes").await;
+    lost.nodes.kill_all().await.unwrap();
+    let _other = found_another(&lost, &[1, 2, 3]).await;
+
+    asking.stdin.as_mut().unwrap().write_all(b"yes\n").await.unwrap();
+    for command in [&mut waiting, &mut asking] {
+        until("it ends", async || command.try_wait().unwrap().is_some()).await;
+    }
+    assert!(said_waiting().contains("another cluster now answers"), "{}", said_waiting());
+    assert!(said_asking().contains("no node answers"), "{}", said_asking());
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use crate::{
     harness::{Cluster, GROUPS, account_in, run, until},
     python::python,
 };
-use std::{collections::BTreeMap, fs, process::Stdio};
+use std::{collections::BTreeMap, fs, path::Path, process::Stdio};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     process::{Child, ChildStdout},
@@ -18,7 +18,12 @@ pub(crate) struct PythonClient {
 
 impl PythonClient {
     pub(crate) fn start(seeds: &[String], timeout_seconds: u32) -> PythonClient {
+        PythonClient::start_with(seeds, timeout_seconds, None)
+    }
+
+    fn start_with(seeds: &[String], timeout_seconds: u32, certs: Option<&Path>) -> PythonClient {
         let mut command = python("clients/python/tests/obey.py");
+        command.envs(certs.map(|directory| ("CERTS", directory)));
         command.arg(timeout_seconds.to_string()).args(seeds).kill_on_drop(true);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
@@ -127,10 +132,25 @@ async fn with_a_short_timeout_it_goes_round_a_paused_node() {
     let mut cluster = Cluster::start(3).await;
     let mut client = PythonClient::start(&cluster.nodes.client_addresses(), 1);
     client.await_service(&accounts()).await;
+    cluster.pause(3).await;
+    assert_it_goes_round_node_3(&cluster, client).await;
+}
+
+#[tokio::test]
+async fn it_goes_round_a_node_that_is_paused_while_its_certificate_is_fetched() {
+    let mut cluster = Cluster::start_secure().await;
+    let certs = cluster.path("certs");
+    quillmark_tls::generate(&certs, [4]).unwrap();
+    quillmark_tls::revoke(&certs, &certs.join("node-4.crt")).unwrap();
+    cluster.pause(3).await;
+    let client = PythonClient::start_with(&[cluster.address(1)], 1, Some(&certs));
+    assert_it_goes_round_node_3(&cluster, client).await;
+}
+
+async fn assert_it_goes_round_node_3(cluster: &Cluster, mut client: PythonClient) {
     let map = cluster.client.map();
     let mut orphans = accounts();
     orphans.retain(|account| map.nodes_of(map.group_of(account.as_bytes()))[0] == 3);
-    cluster.pause(3).await;
     // Each is new to it, so it must have learnt something about the node, and not about a group.
     for account in orphans.chunks(1) {
         cluster.client.put(account[0].clone(), "k", "x").await.unwrap();

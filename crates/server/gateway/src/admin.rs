@@ -29,8 +29,9 @@ const HOT_SPOTS: usize = 10;
 const DESCRIBERS: usize = 2;
 /// How many calls may be waiting for a move or a change.
 const OPEN_COMMANDS: usize = 16_384;
-/// The largest map that is sent to a caller who does not ask for pages.
-const WHOLE_MAP_BYTES: usize = 64 << 20;
+/// The largest map that is sent to a caller who does not ask for pages. It is what gRPC's clients
+/// take by default: their own error at a larger one would not name the pages.
+const WHOLE_MAP_BYTES: usize = 4 << 20;
 const BUSY_RETRY_MICROS: u32 = 1_000_000;
 
 type Outcome<T> = Result<Response<T>, Status>;
@@ -120,7 +121,7 @@ impl<B: Backend> Cluster for AdminService<B> {
         let describe = move |backend: &B, _: &Shared| match backend.map(request) {
             None => Err(Status::unavailable("this node has no map yet")),
             Some(map) if request.max_spans == 0 && map.encoded_len() > WHOLE_MAP_BYTES => {
-                let message = "the map is over 64 MiB: ask for pages, with `max_spans` and `start`";
+                let message = "the map is over 4 MiB: ask for pages, with `max_spans` and `start`";
                 Err(Status::resource_exhausted(message))
             }
             Some(map) => Ok(Response::new(map)),

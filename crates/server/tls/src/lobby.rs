@@ -31,11 +31,7 @@ pub struct Guest {
 impl Lobby {
     /// A connection has come from this address.
     pub fn enter(&self, from: IpAddr) -> Guest {
-        let host = match from.to_canonical() {
-            // One host commonly has a whole /64.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let host = host_of(from);
         let (mut guests, (place, eviction)) = (self.guests(), oneshot::channel());
         guests.arrivals += 1;
         let arrival = guests.arrivals;
@@ -55,6 +51,14 @@ impl Lobby {
 
     fn guests(&self) -> MutexGuard<'_, Guests> {
         self.0.lock().expect("no panic is survived")
+    }
+}
+
+/// One host commonly has a whole /64.
+pub(crate) fn host_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 

@@ -69,7 +69,8 @@ async fn introduce(socket: TcpStream, hello: Hello, options: &Options) -> io::Re
             let connector = TlsConnector::from(identity.client_config());
             let (twin, to) = (SockRef::from(&socket).try_clone()?, socket.peer_addr()?);
             let name = Role::Node(hello.to).server_name();
-            let stream = shake_hands(async move { connector.connect(name, socket).await }).await?;
+            let stream =
+                shake_hands(None, async move { connector.connect(name, socket).await }).await?;
             let holder = identity.admit(stream.get_ref().1.peer_certificates());
             let holder = holder
                 .inspect_err(|why| audit::refusal("peer", to, why))
@@ -97,8 +98,8 @@ pub(crate) async fn identify(
         None => (Box::new(socket), None),
         Some(identity) => {
             let from = socket.peer_addr()?;
-            let stream =
-                shake_hands(TlsAcceptor::from(identity.server_config()).accept(socket)).await;
+            let tls = TlsAcceptor::from(identity.server_config());
+            let stream = shake_hands(Some(from.ip()), tls.accept(socket)).await;
             let stream =
                 stream.inspect_err(|error| audit::handshake_failure("peer", from, error))?;
             let holder =

@@ -13,7 +13,6 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
-use quillmark_proto::unix_micros;
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
@@ -136,8 +135,8 @@ impl Server {
             return self.converse(socket, descriptor, caller, seat).await;
         };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
-        let stream =
-            timeout(self.stall_timeout, guest.prove(shake_hands(tls.accept(socket)))).await??;
+        let handshake = shake_hands(Some(from.ip()), tls.accept(socket));
+        let stream = timeout(self.stall_timeout, guest.prove(handshake)).await??;
         let stream = stream.inspect_err(|error| audit::handshake_failure("client", from, error))?;
         let holder = identity.admit(stream.get_ref().1.peer_certificates());
         let holder = Arc::new(holder.inspect_err(|why| audit::refusal("client", from, why))?);
@@ -162,7 +161,7 @@ impl Server {
         let used = AtomicBool::new(false);
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);
-            let arrived_unix_micros = unix_micros().saturating_sub(caller.roll_call.lag_micros());
+            let arrived_unix_micros = caller.roll_call.last_arrival();
             request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
             if request.uri().path() == PIPELINE_PATH {
                 request.extensions_mut().insert(seat.clone());

@@ -10,6 +10,7 @@ use crate::connection::{
     round_trip::since_last_data,
 };
 use futures::task::AtomicWaker;
+use quillmark_proto::unix_micros;
 use std::{
     io::{self, IoSlice},
     os::fd::RawFd,
@@ -60,9 +61,9 @@ impl RollCall {
         }
     }
 
-    /// All that has been read had lain in the socket for at least so long.
-    pub(crate) fn lag_micros(&self) -> u64 {
-        self.0.lag_micros.load(SeqCst)
+    /// All that has been read had reached this machine by then, in Unix microseconds.
+    pub(crate) fn last_arrival(&self) -> u64 {
+        unix_micros().saturating_sub(self.0.lag_micros.load(SeqCst))
     }
 
     /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns.

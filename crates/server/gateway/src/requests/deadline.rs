@@ -29,7 +29,7 @@ impl CallDeadline {
         }
     }
 
-    /// For a call that has only one request.
+    /// For requests that had come by `arrived`.
     pub(crate) fn or_default(self, arrived: u64) -> CallDeadline {
         match self {
             CallDeadline::None => CallDeadline::Relative(arrived + DEFAULT_DEADLINE_MICROS),

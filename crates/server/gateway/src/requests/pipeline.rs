@@ -20,7 +20,7 @@ use quillmark_proto::{
     limits::{BATCH_BYTES, Invalid},
     unix_micros,
 };
-use std::{future::poll_fn, sync::Arc, time::Instant};
+use std::{future::poll_fn, mem, sync::Arc, task::Poll, time::Instant};
 use tonic::{Code, Status, Streaming};
 
 /// A batch beyond its limit is still read up to this size, so that its requests can be refused.
@@ -89,8 +89,11 @@ impl<B: Backend> Reader<B> {
             self.caller.roll_call.take().await;
             tokio::task::yield_now().await;
         }
+        let of_call = self.deadline;
         while let Some(batch) = self.next_batch(&mut batches).await? {
             self.arrived = Instant::now();
+            self.deadline = of_call.or_default(self.caller.roll_call.last_arrival());
+            let_cancellation_be_seen().await;
             self.is_oversized = batch.len() > BATCH_BYTES;
             self.work += REQUEST_OVERHEAD_BYTES;
             let mut rest = &batch[..];
@@ -204,4 +207,18 @@ impl<B: Backend> Reader<B> {
             self.arrived = Instant::now();
         }
     }
+}
+
+/// Goes behind the tasks that are ready. If the stream's cancellation has been read too, one of them
+/// drops the reader. Unlike Tokio's own yield, this does not wait for the sockets to be polled.
+async fn let_cancellation_be_seen() {
+    let mut has_yielded = false;
+    poll_fn(|cx| {
+        if mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

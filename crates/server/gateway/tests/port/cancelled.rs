@@ -5,7 +5,7 @@ use crate::{
     harness::*,
 };
 use prost::Message;
-use quillmark_proto::{Request, RequestBatch, unix_micros};
+use quillmark_proto::{Request, RequestBatch, limits::DEFAULT_DEADLINE_MICROS, unix_micros};
 use std::time::Duration;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -28,6 +28,10 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 }
 
 fn open(stream: u32, method: &str) -> Vec<u8> {
+    open_with(stream, method, ["grpc-timeout", "50S"])
+}
+
+fn open_with(stream: u32, method: &str, field: [&str; 2]) -> Vec<u8> {
     let path = format!("/quillmark.v1.Ledger/{method}");
     let fields = [
         [":method", "POST"],
@@ -35,7 +39,7 @@ fn open(stream: u32, method: &str) -> Vec<u8> {
         [":path", &path],
         [":authority", "node"],
         ["content-type", "application/grpc"],
-        ["grpc-timeout", "50S"],
+        field,
     ];
     let counted = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let block = fields.map(|[name, value]| [vec![0], counted(name), counted(value)].concat());
@@ -62,19 +66,36 @@ impl Wire {
         wire
     }
 
+    /// Its stream 1 is a pipeline with no timeout, which the node has begun to serve.
+    async fn with_pipeline(port: &mut Port) -> Wire {
+        let mut wire = Wire::to(port).await;
+        let mut first = message(1, RequestBatch { requests: vec![patient()] });
+        first[4] &= !END_STREAM;
+        wire.send([open_with(1, "Pipeline", ["te", "trailers"]), first]).await;
+        wire.served(port).await;
+        wire.await_reading().await;
+        wire.await_reading().await;
+        wire
+    }
+
     async fn send<const N: usize>(&mut self, frames: [Vec<u8>; N]) {
         self.0.write_all(&frames.concat()).await.unwrap();
     }
 
     /// Skips to the next PING with these flags, and returns the frame that would answer it.
     async fn ping(&mut self, flags: u8) -> Vec<u8> {
+        frame(PING, END_STREAM, 0, &self.skip_to(PING, flags).await)
+    }
+
+    /// The payload of the next such frame.
+    async fn skip_to(&mut self, kind: u8, flags: u8) -> Vec<u8> {
         loop {
             let mut header = [0; 9];
             soon(self.0.read_exact(&mut header)).await.unwrap();
             let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
             soon(self.0.read_exact(&mut payload)).await.unwrap();
-            if header[3..5] == [PING, flags] {
-                return frame(PING, END_STREAM, 0, &payload);
+            if header[3..5] == [kind, flags] {
+                return payload;
             }
         }
     }
@@ -104,6 +125,29 @@ async fn a_call_that_arrives_with_its_cancellation_is_not_started() {
     wire.await_reading().await;
     wire.send([open(3, "Execute"), message(3, write(1, "later"))]).await;
     assert_eq!(wire.served(&mut port).await.account, "later");
+}
+
+#[tokio::test]
+async fn a_batch_that_arrives_with_its_streams_cancellation_is_not_started() {
+    let mut port = Port::open().await;
+    let mut wire = Wire::with_pipeline(&mut port).await;
+    wire.send([message(1, RequestBatch { requests: vec![patient()] }), cancel(1)]).await;
+    wire.await_reading().await;
+    wire.send([open(3, "Execute"), message(3, write(1, "later"))]).await;
+    assert_eq!(wire.served(&mut port).await.account, "later");
+}
+
+#[tokio::test]
+async fn the_default_deadline_in_a_pipeline_counts_the_time_that_the_node_stood_still() {
+    let mut port = Port::open().await;
+    let mut wire = Wire::with_pipeline(&mut port).await;
+    wire.send([message(1, RequestBatch { requests: vec![write(1, "late")] })]).await;
+    // The node shares this thread.
+    std::thread::sleep(Duration::from_micros(DEFAULT_DEADLINE_MICROS + 1_000_000));
+    tokio::select! {
+        _ = wire.skip_to(HEADERS, END_HEADERS | END_STREAM) => {}
+        _ = port.take() => panic!("it was started"),
+    }
 }
 
 #[tokio::test]

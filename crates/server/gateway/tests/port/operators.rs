@@ -3,6 +3,7 @@
 use crate::{execute::execute, harness::*};
 use futures::future::try_join_all;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use prost::Message;
 use quillmark_gateway::Options;
 use quillmark_proto::{
     admin_client::AdminClient,
@@ -289,15 +290,22 @@ async fn a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them(
         [stayed, Span { start: start + 3, end: start + 4, nodes: vec![5, 2, 3] }]
     });
     *port.node.spans.lock() = spans.collect();
-    let mut cluster = ClusterClient::new(port.channel()).max_decoding_message_size(usize::MAX);
-    let paged = GetMapRequest { start: 0, max_spans: u32::MAX };
-    for request in [GetMapRequest::default(), paged] {
-        let map = cluster.get_map(request).await.unwrap().into_inner();
-        assert!(!map.approximate && map.spans == *port.node.spans.lock());
-    }
+    let mut usual = ClusterClient::new(port.channel());
+    let mut roomy = usual.clone().max_decoding_message_size(usize::MAX);
+    let paged = roomy.get_map(GetMapRequest { start: 0, max_spans: u32::MAX }).await;
+    let mut exact = paged.unwrap().into_inner();
+    assert!(!exact.approximate && exact.spans == *port.node.spans.lock());
 
-    port.node.spans.lock().iter_mut().for_each(|span| span.nodes = vec![u32::MAX; 26]);
-    let refused = cluster.get_map(GetMapRequest::default()).await.map(drop).unwrap_err();
+    // The largest map that a client takes by default, and then one byte more.
+    exact.spans.truncate(200_000);
+    while exact.encoded_len() < 4 << 20 {
+        let room = (4 << 20) - exact.encoded_len();
+        exact.spans.iter_mut().take(room).for_each(|span| span.nodes.push(1));
+    }
+    port.node.spans.lock().clone_from(&exact.spans);
+    assert!(usual.get_map(GetMapRequest::default()).await.unwrap().into_inner() == exact);
+    port.node.spans.lock()[0].nodes.push(1);
+    let refused = usual.get_map(GetMapRequest::default()).await.map(drop).unwrap_err();
     assert_eq!(refused.code(), tonic::Code::ResourceExhausted);
     assert!(refused.message().contains("pages"), "{refused}");
 }
