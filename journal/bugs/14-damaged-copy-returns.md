@@ -24,3 +24,13 @@ A replica that still waits after a restart no longer drops a verdict. A failed r
 ## Cost
 
 A new kind of record in the state store, with a sample. Each verdict forces a flush. A restart no longer lifts a verdict, so `keep-copy --reinstate` was added for a group that has no other copy left.
+
+## Review
+
+**The fix had made a new bug.** The earlier release, restarted just after a repair, deleted the new copy but left its record in the log. This one then installed that copy, which was **empty**, and served it.
+It showed on a directory that the earlier release had made. A store now records the first boot of this release. A repair at an equal index that the earlier one has started on is dropped, and the damaged copy is condemned.
+`a_repair_that_an_earlier_release_passed_over_is_not_installed_but_made_again` fails without that. On real directories, with no restart by the earlier release, a short one and a long one, all three copies now end equal.
+The cost is one new record, with a sample.
+
+Nodes were also killed before their verdicts had been flushed: see [bug 17](17-keep-copy.md). A survivor that is condemned is revived by `recover`, and its group is then reported as unable to serve.
+`keep-copy --reinstate` and a restart bring it back, which is now tested: `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated`. Neither `recover` nor `status` names that remedy.

@@ -49,7 +49,7 @@ pub(crate) fn recover(
     }
     state.note_synced(stream.last());
     stream.close_gap()?;
-    recovery.replay(stream, checkpointer)?;
+    recovery.replay(state, stream, checkpointer)?;
     let mut found = recovery.found;
 
     state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
@@ -86,6 +86,7 @@ impl Recovery {
 
     fn replay(
         &mut self,
+        state: &State,
         stream: &Stream,
         checkpointer: &mut Checkpointer,
     ) -> Result<(), OpenError> {
@@ -97,6 +98,8 @@ impl Recovery {
             let stored = self.found.groups.entry(group).or_default();
             if let Some(applied) = &stored.applied {
                 record.prune(applied);
+                state.drop_lapsed_repair(group, record, applied)?;
+                stored.is_condemned = state.is_condemned(group, applied.copy);
             }
             stored.record = Some(record.clone());
         }

@@ -33,6 +33,8 @@ pub(crate) enum Key<'a> {
     Store,
     /// How many times it has been opened.
     Boot,
+    /// The first of those by a release that finishes a repair after a restart.
+    Upgrade,
     /// What its last flush knew of the log.
     Generation,
     /// The last commit that the checkpoint includes.
@@ -107,6 +109,7 @@ impl Key<'_> {
         match self {
             Key::Store => named(b"store"),
             Key::Boot => named(b"boot"),
+            Key::Upgrade => named(b"upgrade"),
             Key::Generation => named(b"generation"),
             Key::Checkpoint => named(b"checkpoint"),
             Key::Value(name) => Records::Values.key(name.as_bytes()),

@@ -174,6 +174,9 @@ impl State {
     pub(crate) fn start(&self) -> Result<Vec<JoinHandle<()>>, OpenError> {
         let boot = self.read(Key::Boot)?.unwrap_or(0) + 1;
         self.set(Key::Boot, &boot);
+        if self.read::<u64>(Key::Upgrade)?.is_none() {
+            self.set(Key::Upgrade, &boot);
+        }
         self.flush();
         self.0.arrivals.begin_boot(boot);
         let threads =

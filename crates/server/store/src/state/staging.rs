@@ -96,6 +96,11 @@ impl Arrivals {
         self.next_number.store(boot << COUNTER_BITS, Relaxed);
     }
 
+    /// The boot in which `copy` began to arrive.
+    pub(super) fn boot_of(copy: CopyId) -> u64 {
+        copy.0 >> COUNTER_BITS
+    }
+
     pub(super) fn fresh_copy(&self) -> CopyId {
         CopyId(self.next_number.fetch_add(1, Relaxed))
     }
