@@ -23,3 +23,12 @@ It acts on the voters, a leaving one included. `quillmark export --group G --nod
 ## Cost
 
 The command takes as long as the repair and two readings. If it is interrupted, a doubted copy is sent to no replica for 30 s. `Admin.Condemn` may now refuse, and has new fields.
+
+## Review
+
+**It could fail after it had succeeded.** If the move that it released removed the kept copy before the last comparison, the command said that its node had no copy. One run of an existing test showed that.
+It now compares the copies that remain. `keep_copy_succeeds_though_the_move_that_it_releases_removes_the_kept_copy_first` fails without that.
+
+With two bad copies, a random node was killed during the command, in half of the rounds with its flushes held up. In twelve rounds it either succeeded, or failed and succeeded when repeated,
+and after a restart of all nodes every copy equalled the kept one.
+On a group under heavy load it ended within 2 s. It was not tried with a follower that also lags without bound.

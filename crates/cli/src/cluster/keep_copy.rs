@@ -86,7 +86,17 @@ impl Dispute<'_> {
                 )
                 .await?;
             }
-            others = self.compare(kept).await?;
+            others = match self.compare(kept).await {
+                Ok(all) => all,
+                Err(_) if self.has_been_passed_on().await.unwrap_or(false) => {
+                    println!(
+                        "Every copy of group {group} now comes from the one on node {node}, which a \
+                         move has since removed."
+                    );
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
+            };
             let sound = others.remove(0).checksum;
             others.retain(|it| it.checksum != sound);
             if others.is_empty() {
@@ -95,6 +105,25 @@ impl Dispute<'_> {
             }
         }
         bail!("the copies of group {group} still differ, after being replaced {ROUNDS} times")
+    }
+
+    /// Whether the kept copy has left with a move that the verdicts released, and all the others are
+    /// equal. Such a move ends only if the kept copy is the new one's source, or equals that.
+    async fn has_been_passed_on(&self) -> Result<bool> {
+        if self.examine(self.keeper, None).await?.replica != 0 {
+            return Ok(false);
+        }
+        let client = self.target.connect().await?;
+        let keeper = client.map().nodes_of(self.group)[0];
+        if keeper == self.keeper {
+            return Ok(false);
+        }
+        let heir = Dispute { client, keeper, ..*self };
+        let first = heir.examine_kept(None).await?;
+        let has_left =
+            |it: &Digest| it.voters.iter().all(|&id| ReplicaId(id).node() != self.keeper);
+        let all = heir.compare(CopyName { replica: first.replica, copy: first.copy }).await?;
+        Ok(all.iter().all(|it| has_left(it) && it.checksum == all[0].checksum))
     }
 
     async fn reinstate(&self, yes: bool) -> Result<()> {
