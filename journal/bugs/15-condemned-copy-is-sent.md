@@ -22,3 +22,7 @@ The applier asks the store the same before each reply. A transfer that broke off
 ## Cost
 
 One read of a small record for each block of a backup. A backup of a replica that takes a snapshot meanwhile starts that group again. A condemned copy gives no checksum.
+
+## Review
+
+A second reader followed each way by which a copy leaves a node, and reran both reproductions. Leaders that sent a repair, and their receivers, were killed at random moments ([bug 17](17-keep-copy.md)). No condemned copy got out.

@@ -15,7 +15,7 @@ The call believed the map on the node's own disk.
 The rule of [bug 15](15-condemned-copy-is-sent.md) shows a copy to a caller only if its replica has been vouched for, and hears a majority of its group. That covers digests too.
 After a pause of over a second, the node shows nothing until it has had a second to find out who is still there.
 
-An old disk is thus shut out for good. A process that a wrong `cluster destroyed` or a clone has spoken for is shut out by its failure detector, within about half a second of losing touch.
+An old disk is thus shut out for good. Data also needs the group's own word, which was added in the review below.
 
 ## Test
 
@@ -24,3 +24,12 @@ An old disk is thus shut out for good. A process that a wrong `cluster destroyed
 ## Cost
 
 A replica that waits after a restart, or is in a minority, cannot be read. A backup then uses another.
+
+## Review
+
+**The fix had only narrowed the window.** A process that a wrong `cluster destroyed` or a clone has spoken for was shut out by its failure detector alone. With both other members paused, a replica still sent its data.
+Now each group in a call is first confirmed (`node/membership.rs`): its leader answers a read, which takes a majority, and then says whether the replica is a member. A removal is acknowledged only after it is committed,
+so no call that begins later gets data, whatever the clocks do. `a_replica_shows_nothing_from_the_moment_that_its_group_cannot_confirm_it` fails without that.
+A digest, which holds no data, still rests on the failure detector, because the scrubber must wake no group.
+
+It costs a second read for each group of a backup, export or listing, and a call to the other members if a follower sends it. That was not timed. A group that can answer no read sends no copy. `Admin.ReadMembership` is new.

@@ -21,3 +21,7 @@ The applier is the group's only writer, so it copies the newest changes a page a
 ## Cost
 
 The applier may copy up to 24 MiB between two writes. The reader holds one stripe of a flushed buffer until it first reads.
+
+## Review
+
+A second reader checked the order in which the layers are taken, and reran the reproduction. Moves and `keep-copy` compared groups under heavy load, with large values and with small ones, and found no false difference.

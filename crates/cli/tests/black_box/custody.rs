@@ -141,3 +141,19 @@ async fn a_replica_that_hears_no_majority_shows_nothing() {
     cluster.kill(3).await;
     until("it serves no more", async || !serves(&cluster, 1, group).await).await;
 }
+
+#[tokio::test]
+async fn a_replica_shows_nothing_from_the_moment_that_its_group_cannot_confirm_it() {
+    let mut cluster = Cluster::start_with(3, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    Filling::write(&cluster, group, 1).await;
+    for (node, others) in [(1, [2, 3]), (2, [1, 3])] {
+        until("it serves", async || serves(&cluster, node, group).await).await;
+        for other in others {
+            cluster.pause(other).await;
+        }
+        // Its failure detector has yet to notice.
+        assert!(!serves(&cluster, node, group).await);
+        others.into_iter().for_each(|other| cluster.nodes.resume(other).unwrap());
+    }
+}

@@ -1,10 +1,11 @@
 //! Neither moves nor `keep-copy` cost a group its last sound copy.
 
 use crate::{
-    harness::{Cluster, Filling, Move, until},
+    harness::{Cluster, Filling, Move, account_in, until},
     scrub::{alter, await_all_alike, cluster_with_flipped_bit, digests, holders, total},
 };
-use quillmark_proto::CondemnRequest;
+use quillmark_proto::{CondemnRequest, ExamineCopyRequest, condemn_request::Step};
+use std::{process::Command, time::Duration};
 
 const FLAGS: [&str; 2] = ["--scrub-every=0s", "--allow-fault-injection"];
 
@@ -83,5 +84,78 @@ async fn verdicts_on_all_three_copies_at_once_leave_one() {
     }
     futures::future::join_all(calls).await;
     await_all_alike(&cluster, &[1, 2, 3], group).await;
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_a_move_compares_is_waited_for_while_it_advances() {
+    let cluster = Cluster::start_with(3, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    Filling::write(&cluster, group, 1).await;
+    until("it is read where it was asked to be", async || {
+        let index = cluster.status(1, &[group]).await.described[0].applied + 15;
+        let mut admin = cluster.connect(3).await.admin();
+        let asked = admin.examine_copy(ExamineCopyRequest { group, index: Some(index) });
+        let advance = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                _ = cluster.client.put(account_in(group, "slow"), "key", "value").await;
+            }
+        };
+        tokio::select! {
+            digest = asked => digest.unwrap().get_ref().index == index,
+            () = advance => false,
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated() {
+    let mut cluster = Cluster::start_with(5, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(&cluster, group, 1).await;
+    let [leader, other, last] = cluster.client.map().nodes_of(group)[..] else { panic!() };
+    await_all_alike(&cluster, &[leader, other, last], group).await;
+    // A leader whose copy is doubted repairs nobody.
+    for (node, step) in [(leader, Step::Doubt), (last, Step::Condemn)] {
+        let replica = cluster.status(node, &[group]).await.described[0].replica;
+        let request = CondemnRequest { group, replica, step: step.into(), ..<_>::default() };
+        let mut admin = cluster.connect(node).await.admin();
+        until("it is done", async || admin.condemn(request).await.is_ok()).await;
+    }
+    for node in [leader, other] {
+        cluster.kill(node).await;
+    }
+    for line in [
+        format!("cluster destroyed {leader} --yes"),
+        format!("cluster destroyed {other} --yes"),
+        "cluster recover --yes".to_owned(),
+        format!("cluster keep-copy {group} --node {last} --reinstate --yes"),
+    ] {
+        until(&line, async || cluster.shell(&line).await.is_success()).await;
+    }
+    cluster.kill(last).await;
+    cluster.restart(last).await;
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn keep_copy_succeeds_though_the_move_that_it_releases_removes_the_kept_copy_first() {
+    let cluster = Cluster::start_with(5, &FLAGS).await;
+    let (group, filling, [first, last, one, other]) = damaged_leader(&cluster).await;
+    Move::new(&[group], first, one).finish(&cluster).await;
+    let asking = tokio::spawn(Move::new(&[group], last, other).insist(cluster.connect(1).await));
+    until("it is disputed", async || total(&cluster, "scrub_disputed_total").await > 0).await;
+
+    let line = format!("cluster keep-copy {group} --node {last} --yes");
+    let mut command = cluster.command(&line).spawn().unwrap();
+    let pid = command.id().unwrap();
+    let signal = |name| Command::new("sh").arg("-c").arg(format!("kill -{name} {pid}")).status();
+    until("both are condemned", async || total(&cluster, "scrub_damaged_total").await >= 2).await;
+    signal("STOP").unwrap();
+    asking.await.unwrap();
+    signal("CONT").unwrap();
+    assert!(command.wait().await.unwrap().success());
     filling.verify(&cluster).await;
 }

@@ -50,5 +50,9 @@ pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::
             io.tell(Event::MetadataReply { token, reply });
             None
         }
+        Waiter::Local(take) => {
+            take(reply);
+            None
+        }
     }));
 }

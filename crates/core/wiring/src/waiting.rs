@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
+use quillmark_proto::Reply;
 
 /// Whoever waits for a request's reply.
 pub enum Waiter<T> {
@@ -9,6 +10,8 @@ pub enum Waiter<T> {
     Client(T),
     /// The coordinator, using the metadata group.
     Coordinator(u64),
+    /// Some other part of the node. This must not block.
+    Local(Box<dyn FnOnce(Reply) + Send>),
 }
 
 /// A write, and who waits for it.

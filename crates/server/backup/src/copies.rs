@@ -62,7 +62,7 @@ pub(crate) async fn send_group<S: Source>(
     Ok(read())
 }
 
-fn absent(group: u64) -> Status {
+pub(crate) fn absent(group: u64) -> Status {
     Status::unavailable(format!("it has no copy of group {group} to serve"))
 }
 

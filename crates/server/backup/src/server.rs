@@ -3,18 +3,18 @@
 use crate::{
     Pieces, Reader, Repository,
     bucket::Intake,
-    copies::{Call, send_group},
+    copies::{Call, absent, send_group},
     list_accounts,
     pack::pack,
     patience::Patience,
     repository::plan_name,
 };
 use anyhow::Context;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Options};
 use quillmark_proto::{
     BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest, Piece,
-    ReadGroupsRequest,
+    ReadGroupsRequest, WantedGroup,
 };
 use std::{io, sync::Arc, time::Duration};
 use tokio::{
@@ -29,6 +29,8 @@ use tonic::Status;
 const MAX_READS: usize = 256;
 /// Of those, how many may be filling a part in memory. The rest wait.
 const MAX_PACKERS: usize = 4;
+/// For each call. They are reads, and compete with clients.
+const CONFIRMATIONS_AHEAD: usize = 16;
 const MAX_LISTINGS: usize = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A frozen copy holds up cleanup, so a caller that stops reading is dropped.
@@ -46,6 +48,9 @@ pub trait Source: Send + Sync + 'static {
 
     /// The node's copy, if it has one. May block.
     fn freeze(&self, group: u64) -> Option<Self::Copy>;
+
+    /// Whether the group, when asked now, counts this node's replica among its members.
+    fn confirm_membership(&self, group: u64) -> impl Future<Output = bool> + Send;
 
     /// Whether `copy` may leave the node now, which a removed or condemned one may not. May block.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;
@@ -121,7 +126,20 @@ impl Server {
         let room = self.reads.clone().try_acquire_owned().map_err(|_| busy())?;
         let ReadGroupsRequest { groups, first_hash, names_only, destination } = request;
         let call = Call { process: self.process, first_hash, names_only };
-        let groups = stream::iter(groups).then(move |it| send_group(source.clone(), it, call));
+        let asker = source.clone();
+        let confirm = move |wanted: WantedGroup| {
+            let source = asker.clone();
+            let confirmed = async move { (wanted, source.confirm_membership(wanted.group).await) };
+            // It goes on while earlier groups are sent, and ends with the call.
+            let (task, outcome) = confirmed.remote_handle();
+            tokio::spawn(task);
+            outcome
+        };
+        let groups = stream::iter(groups).map(confirm).buffered(CONFIRMATIONS_AHEAD);
+        let groups = groups.then(move |(it, is_member)| {
+            let sent = send_group(source.clone(), it, call);
+            async move { if is_member { sent.await } else { Err(absent(it.group)) } }
+        });
         let mut pieces = groups.try_flatten().boxed();
         if let Some(destination) = destination {
             let packed = store_at(destination, pieces, self.packers.clone(), self.patience.clone());

@@ -23,6 +23,10 @@ impl Source for Node {
         Some(*self)
     }
 
+    async fn confirm_membership(&self, _: u64) -> bool {
+        true
+    }
+
     fn may_serve(&self, _: u64, _: &Node) -> bool {
         true
     }

@@ -11,9 +11,9 @@ use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
     Digest, ExamineCopyRequest, GetCensusRequest, GetDigestRequest, GetHealthRequest,
     GetMapRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
-    InspectRequest, Inspection, ListSurvivorsRequest, MoveRequest, NodeStatus, Refusal,
-    ReviveReply, ReviveRequest, Survivors, admin_server::Admin, cluster_server::Cluster,
-    limits::ID_BYTES, refusal::Reason,
+    InspectRequest, Inspection, ListSurvivorsRequest, MoveRequest, NodeStatus, ReadMembershipReply,
+    ReadMembershipRequest, Refusal, ReviveReply, ReviveRequest, Survivors, admin_server::Admin,
+    cluster_server::Cluster, limits::ID_BYTES, refusal::Reason,
 };
 use std::{
     fmt::Debug,
@@ -201,6 +201,18 @@ impl<B: Backend> Admin for AdminService<B> {
         let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
         let _room = self.room_for_command()?;
         self.backend.examine_copy(request).await.map(Response::new)
+    }
+
+    async fn read_membership(
+        &self,
+        call: Request<ReadMembershipRequest>,
+    ) -> Outcome<ReadMembershipReply> {
+        let is_admin = Caller::of(&call).is_admin();
+        let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
+        let _room = self.room_for_command()?;
+        let replicas = self.backend.read_membership(request.group).await;
+        let replicas = replicas.ok_or_else(|| Status::failed_precondition("it does not lead"))?;
+        Ok(Response::new(ReadMembershipReply { replicas }))
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

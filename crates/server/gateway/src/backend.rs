@@ -122,6 +122,11 @@ pub trait Backend: Send + Sync + 'static {
         async { Ok(Digest::default()) }
     }
 
+    /// The group's replicas, if this node leads it and a majority confirms that.
+    fn read_membership(&self, _group: u64) -> impl Future<Output = Option<Vec<u64>>> + Send {
+        async { None }
+    }
+
     /// Has a damaged replica replaced.
     fn condemn(&self, _: CondemnRequest) -> impl Future<Output = Result<(), Status>> + Send {
         async { Ok(()) }

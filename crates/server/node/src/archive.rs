@@ -14,6 +14,10 @@ impl Source for Node {
         (group < self.settings.cluster.groups).then(|| self.state.snapshot(group))?
     }
 
+    async fn confirm_membership(&self, group: u64) -> bool {
+        crate::membership::confirm(self, group).await
+    }
+
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
         self.may_show(group, copy.applied()).is_ok()
     }

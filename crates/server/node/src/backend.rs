@@ -115,6 +115,10 @@ impl Backend for Front {
         crate::scrub::digest::examine(&self.0, request).await
     }
 
+    async fn read_membership(&self, group: u64) -> Option<Vec<u64>> {
+        crate::membership::read_here(&self.0, group).await
+    }
+
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {
         crate::scrub::condemn::answer(&self.0, request).await
     }

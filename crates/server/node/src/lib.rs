@@ -13,6 +13,7 @@ mod error;
 mod gauges;
 mod governor;
 mod loading;
+mod membership;
 mod memory;
 mod metrics;
 mod path;

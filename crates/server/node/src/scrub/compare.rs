@@ -6,7 +6,7 @@ use super::{
     verdict::{Verdict, agreed_in, judge, name_of},
 };
 use crate::Node;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use quillmark_model::{Data, GroupId, ReplicaId, World};
 use quillmark_proto::{CondemnRequest, CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
 use quillmark_wiring::snapshots::announce_commit;
@@ -103,16 +103,34 @@ pub(super) async fn compare(
             // While a learner lags, a voter that answered late is not otherwise told.
             announce_commit(node, group);
         }
-        let asked = replicas.iter().map(|&replica| read(node, group, replica, index, pace));
-        let digests: Option<Vec<_>> =
-            timeout(TIMEOUT, join_all(asked)).await.ok()?.into_iter().collect();
+        let digests = timeout(TIMEOUT, read_all(node, group, replicas, index, pace)).await.ok()?;
         let digests = digests.filter(|all| all.iter().all(|it| !it.is_condemned))?;
         match judge(&digests, &agreed_in(&digests), index, caution) {
+            // A copy stands still, and has been waited for.
+            Verdict::Retry { index: next } if next == index && pace == Pace::Awaited => break,
             Verdict::Retry { index: next } => index = next,
             verdict => return Some((verdict, digests)),
         }
     }
     None
+}
+
+/// Every copy at `index`. At [`Pace::Awaited`], where a laggard is waited for, only the first that is
+/// found to be past it, if there is one.
+async fn read_all(
+    node: &Node,
+    group: GroupId,
+    replicas: &[ReplicaId],
+    index: u64,
+    pace: Pace,
+) -> Option<Vec<Digest>> {
+    let asked = replicas.iter().map(|&replica| async move {
+        match read(node, group, replica, index, pace).await {
+            Some(digest) if pace == Pace::Awaited && digest.index > index => Err(digest),
+            digest => Ok(digest),
+        }
+    });
+    try_join_all(asked).await.map_or_else(|past| Some(vec![past]), |all| all.into_iter().collect())
 }
 
 /// The copy of `replica` at `index`. At [`Pace::Awaited`], 0 stands for wherever it is.
@@ -123,7 +141,7 @@ pub(super) async fn read(
     index: u64,
     pace: Pace,
 ) -> Option<Digest> {
-    let asked = peers::ask(node, replica, |it| async move {
+    let asked = peers::ask_with_grace(node, replica, pace.grace(), |it| async move {
         match pace {
             Pace::Scrubbing => it.admin().get_digest(GetDigestRequest { group, index }).await,
             Pace::Awaited => {

@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// How long a copy is given to reach the position, and one that is withheld to be replaced or back in touch.
 const TIMEOUT: Duration = Duration::from_millis(500);
+/// A copy that a move or an operator waits for may lag, on a node whose log stalls now and then. It is
+/// given up once it has stood still, or been out of touch, for so long.
+const STANDSTILL: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(10);
 const STEP_BYTES: usize = 256 << 10;
 
@@ -25,6 +28,13 @@ pub(super) enum Pace {
     Scrubbing,
     /// As for a backup, since a move or an operator waits.
     Awaited,
+}
+
+impl Pace {
+    /// For how long a reading outlasts a loss of touch.
+    pub(super) fn grace(self) -> Duration {
+        if self == Pace::Awaited { STANDSTILL } else { Duration::ZERO }
+    }
 }
 
 /// Says where the copy was, and reads it only if that is where it was asked to be.
@@ -82,6 +92,18 @@ fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
     }
 }
 
+async fn describe_in_touch(node: &Node, group: GroupId, applied: &Applied, pace: Pace) -> Digest {
+    let until = Instant::now() + pace.grace();
+    loop {
+        let digest = block_in_place(|| describe(node, group, applied));
+        let is_removed = || !node.are_mapped(group, &[applied.replica]);
+        if digest.replica != 0 || Instant::now() >= until || is_removed() {
+            return digest;
+        }
+        sleep(POLL).await;
+    }
+}
+
 async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -> Digest {
     let until = Instant::now() + TIMEOUT;
     let is_withheld_for_now = || {
@@ -92,17 +114,17 @@ async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -
         sleep(POLL).await;
     }
     let copy = match index {
-        Some(index) => freeze_at(&node, group, index).await,
+        Some(index) => freeze_at(&node, group, index, pace).await,
         None => block_in_place(|| node.state.snapshot(group)),
     };
     let Some(copy) = copy else { return Digest::default() };
     let applied = copy.applied().clone();
-    let before = block_in_place(|| describe(&node, group, &applied));
+    let before = describe_in_touch(&node, group, &applied, pace).await;
     if before.replica == 0 || before.is_condemned || index.is_some_and(|it| it != before.index) {
         return before;
     }
     let read = checksum(&node, copy, pace).await;
-    let mut digest = block_in_place(|| describe(&node, group, &applied));
+    let mut digest = describe_in_touch(&node, group, &applied, pace).await;
     match read {
         _ if digest.replica == 0 || digest.is_condemned => {}
         Ok(sum) => digest.checksum = sum.to_le_bytes().to_vec().into(),
@@ -114,14 +136,21 @@ async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -
     digest
 }
 
-async fn freeze_at(node: &Node, group: GroupId, index: u64) -> Option<SnapshotReader> {
+async fn freeze_at(node: &Node, group: GroupId, index: u64, pace: Pace) -> Option<SnapshotReader> {
     let (deliver, mut delivered) = oneshot::channel();
     block_in_place(|| node.state.snapshot_at(group, index, |copy| drop(deliver.send(copy))));
-    match timeout(TIMEOUT, &mut delivered).await {
-        Ok(copy) => copy.ok()?,
-        Err(_) => {
+    let (mut reached, mut advanced_at) = (0, Instant::now());
+    loop {
+        if let Ok(copy) = timeout(TIMEOUT, &mut delivered).await {
+            return copy.ok()?;
+        }
+        let now = block_in_place(|| node.state.applied(group)).map_or(0, |it| it.position.index);
+        if now > reached {
+            (reached, advanced_at) = (now, Instant::now());
+        }
+        if pace == Pace::Scrubbing || reached >= index || advanced_at.elapsed() >= STANDSTILL {
             block_in_place(|| node.state.snapshot_now(group));
-            delivered.await.ok()?
+            return delivered.await.ok()?;
         }
     }
 }

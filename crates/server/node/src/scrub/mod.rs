@@ -9,7 +9,7 @@
 mod compare;
 pub(crate) mod condemn;
 pub(crate) mod digest;
-mod peers;
+pub(crate) mod peers;
 pub(crate) mod spread;
 mod verdict;
 

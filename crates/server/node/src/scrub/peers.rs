@@ -8,7 +8,7 @@ use quillmark_proto::{Digest, ExamineCopyRequest};
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Response, Status};
 
 /// A node of a large cluster shares groups with more nodes than it should stay connected to.
@@ -23,13 +23,29 @@ pub(super) struct Peers(Mutex<FxHashMap<NodeId, (Generation, NodeConnection)>>);
 type Generation = Option<u64>;
 
 /// Makes a call to the node of `replica`, and waits for as long as that is heard.
-pub(super) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
+pub(crate) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
     node: &Node,
     replica: ReplicaId,
     call: impl FnOnce(NodeConnection) -> F,
 ) -> Option<T> {
+    ask_with_grace(node, replica, Duration::ZERO, call).await
+}
+
+/// The same, but once begun it outlasts a silence of `grace`.
+pub(super) async fn ask_with_grace<T, F: Future<Output = Result<Response<T>, Status>>>(
+    node: &Node,
+    replica: ReplicaId,
+    grace: Duration,
+    call: impl FnOnce(NodeConnection) -> F,
+) -> Option<T> {
     let absence = async {
-        while node.view.load().as_ref().is_some_and(|view| view.hears(replica)) {
+        let mut until = Instant::now();
+        loop {
+            if node.view.load().as_ref().is_some_and(|view| view.hears(replica)) {
+                until = Instant::now() + grace;
+            } else if Instant::now() >= until {
+                return;
+            }
             sleep(PRESENCE_POLL).await;
         }
     };

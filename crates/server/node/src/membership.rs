@@ -1,0 +1,85 @@
+//! Whether this node's replica still belongs to its group, by the group's own word.
+//!
+//! A process that a clone or a wrong `cluster destroyed` has spoken for believes its map, and for a
+//! while its failure detector too. A read's majority rests on neither.
+
+use crate::{Node, path::Waiter, scrub::peers};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use quillmark_client::Op;
+use quillmark_model::{Data, GroupId, World};
+use quillmark_proto::{ReadMembershipRequest, Reply, Request, unix_micros};
+use std::time::Duration;
+use tokio::{
+    sync::oneshot,
+    task::block_in_place,
+    time::{sleep, timeout},
+};
+
+/// Long enough for an election, or for a read to wait its turn in a saturated group.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Whether the group counted this node's replica at some moment after this was called.
+pub(crate) async fn confirm(node: &Node, group: GroupId) -> bool {
+    let Some(own) = node.view.load().as_ref().and_then(|view| view.own_replica(group)) else {
+        return false;
+    };
+    let confirmed = async {
+        loop {
+            match read(node, group).await {
+                Some(replicas) => return replicas.contains(&own.0),
+                None => sleep(PAUSE).await,
+            }
+        }
+    };
+    // A copy that could not be shown anyway need not keep its caller waiting.
+    let withheld = async {
+        let may_show =
+            || node.state.applied(group).is_some_and(|it| node.may_show(group, &it).is_ok());
+        sleep(PAUSE).await;
+        while block_in_place(may_show) {
+            sleep(PAUSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        is_member = timeout(TIMEOUT, confirmed) => is_member.unwrap_or(false),
+        () = withheld => false,
+    }
+}
+
+/// The group's replicas, from whichever of them leads.
+async fn read(node: &Node, group: GroupId) -> Option<Vec<u64>> {
+    if let Some(replicas) = read_here(node, group).await {
+        return Some(replicas);
+    }
+    let (view, request) = (node.view.load_full()?, ReadMembershipRequest { group });
+    let others = view.assignment(group)?.replicas().filter(|id| id.node() != node.settings.id);
+    let ask = |id| {
+        peers::ask(node, id, move |it| async move { it.admin().read_membership(request).await })
+    };
+    let answers: FuturesUnordered<_> = others.map(ask).collect();
+    answers.filter_map(ready).next().await.map(|it| it.replicas)
+}
+
+/// The group's replicas, if this node leads it. Once a read has been answered, its replica knows all
+/// that was committed before that read.
+pub(crate) async fn read_here(node: &Node, group: GroupId) -> Option<Vec<u64>> {
+    if group >= node.settings.cluster.groups {
+        return None;
+    }
+    let request = Request {
+        account: "membership".into(),
+        ops: vec![Op::get("barrier")],
+        deadline_unix_micros: unix_micros() + TIMEOUT.as_micros() as u64,
+        ..Request::default()
+    };
+    let (sender, answer) = oneshot::channel::<Reply>();
+    let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
+    quillmark_wiring::submit(node, [(group, request, waiter)]);
+    if timeout(TIMEOUT, answer).await.ok()?.ok()?.refusal().is_some() {
+        return None;
+    }
+    let summary = node.replicas.inspect(group, |replica| replica.summary())??;
+    Some(summary.committed.members().map(|id| id.0).collect())
+}
