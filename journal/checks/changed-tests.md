@@ -463,3 +463,10 @@ A second reader agreed. Only the one header changed.
 |---|---|---|
 | The simulator's oracle lets a restarted replica speak without the answer of a disk whose standing fence is older than that replica. | No longer true: that is a new clause of the rule ([bug 53](../bugs/53-new-peer-of-a-dead-node.md)), which the model checks. | Yes. It goes by the true map at the start of the boot, and votes and logs are still held to what was committed. |
 | The simulator excuses a fence during a partial cut only if no other member of the group can reach the metadata group. | It excused every one, and so hid [bug 41](../bugs/41-fence-stops-a-majority.md). | Stricter. |
+
+## The verifier
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| Every move must be refused or acknowledge each of its removals, and with over three nodes some removal must be acknowledged. Moves that are open when the load ends are followed to their end. | Yes. A record with no removal in it passed. | Stricter. Three more lies are planted for it. |
+| A command under `must-not` has to exit with 1, and one under `may` with 0, 1 or 4. `must-not status` is given `--timeout 2s` and 30 s to exit, where it was ended after 2 s. | Yes. A command that hung or crashed passed for one that refused. | Stricter. `must-not cluster wait` is as it was, since it says no by waiting. Three more lies are planted for it. |

@@ -2,7 +2,8 @@
 
 use crate::check::{Promise, Promise::*, check};
 use crate::record::{
-    Attempt, Audit, Call, Command, Event, Export, Outcome, Removal, Roles, SECOND, Work,
+    Attempt, Audit, Call, Command, Ending, Event, Export, Move, Outcome, Removal, Roles, SECOND,
+    Work,
 };
 
 /// Changes a record, or returns `None` if it holds nothing to lie about.
@@ -85,6 +86,15 @@ const LIES: &[(&str, Promise, Lie)] = &[
         events.push(Event::Roles(Roles { node, sent, received: sent, replicas }));
         Some(())
     }),
+    ("no removal was acknowledged", MovesEnd, |events| {
+        removal(events)?;
+        events.retain(|event| !matches!(event, Event::Removal(_) | Event::Move(_)));
+        Some(())
+    }),
+    ("a move ended without one of its groups", MovesEnd, |events| {
+        finished_move(events).map(|it| it.groups.push(u64::MAX))
+    }),
+    ("a move never ended", MovesEnd, |events| finished_move(events).map(|it| it.ending = None)),
     ("an export lacks earlier postings", Backups, |events| {
         export(events).map(|export| export.audits[0] = Audit::default())
     }),
@@ -114,7 +124,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
                 line,
                 started: at,
                 ended: at,
-                succeeded: true,
+                code: Some(0),
                 must_succeed: None,
                 output,
             }));
@@ -124,12 +134,17 @@ const LIES: &[(&str, Promise, Lie)] = &[
     ("`cluster wait` failed on a mended cluster", Commands, |events| {
         events.iter_mut().find_map(|event| match event {
             Event::Command(command) if command.must_succeed == Some(true) => {
-                command.succeeded = false;
+                command.code = Some(1);
                 Some(())
             }
             _ => None,
         })
     }),
+    ("a command hung, and did not refuse", Commands, |events| ran(events, Some(false), None)),
+    ("a command crashed, and did not refuse", Commands, |events| {
+        ran(events, Some(false), Some(101))
+    }),
+    ("a command that may refuse hung", Commands, |events| ran(events, None, None)),
     ("a node crashed", Processes, |events| {
         events.push(Event::Misbehaved { at: 0, what: "node 1 exited".into() });
         Some(())
@@ -190,6 +205,19 @@ fn removal(events: &mut [Event]) -> Option<&mut Removal> {
     events
         .iter_mut()
         .find_map(|event| if let Event::Removal(removal) = event { Some(removal) } else { None })
+}
+
+fn finished_move(events: &mut [Event]) -> Option<&mut Move> {
+    events.iter_mut().find_map(|event| match event {
+        Event::Move(it) if it.ending == Some(Ending::Finished) => Some(it),
+        _ => None,
+    })
+}
+
+fn ran(events: &mut Vec<Event>, must_succeed: Option<bool>, code: Option<i32>) -> Option<()> {
+    let (line, output) = ("init".into(), String::new());
+    events.push(Event::Command(Command { line, started: 0, ended: 0, code, must_succeed, output }));
+    Some(())
 }
 
 fn accounts(events: &[Event], wanted: u64) -> impl Iterator<Item = usize> {

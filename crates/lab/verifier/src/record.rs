@@ -26,6 +26,7 @@ pub enum Event {
     Export(Export),
     Roles(Roles),
     Removal(Removal),
+    Move(Move),
     Command(Command),
     /// The documents promise service now, so every group must take a write between these times.
     Demand {
@@ -189,15 +190,38 @@ pub struct Removal {
     pub acknowledged: u64,
 }
 
+/// A move, once the recorder has stopped asking for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Move {
+    pub node: u32,
+    pub groups: Vec<u64>,
+    pub asked: u64,
+    /// `None` if it was still open long after every fault had been mended.
+    pub ending: Option<Ending>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Finished,
+    Refused,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
     pub line: String,
     pub started: u64,
     pub ended: u64,
-    pub succeeded: bool,
+    /// Its exit code, as a shell would give it, or `None` if it was still running at its limit.
+    pub code: Option<i32>,
     /// What the documents promise, if the faults of the moment decide it.
     pub must_succeed: Option<bool>,
     pub output: String,
+}
+
+impl Command {
+    pub fn succeeded(&self) -> bool {
+        self.code == Some(0)
+    }
 }
 
 /// The value of a posting's entry, which does not compress.

@@ -3,6 +3,7 @@
 mod effects;
 mod exports;
 mod history;
+mod moves;
 mod order;
 mod removals;
 mod report;
@@ -30,6 +31,7 @@ pub fn check(events: &[Event]) -> Report {
             exports::check(&groups, export, &mut report);
         }
     }
+    moves::check(events, &mut report);
     removals::check(&groups, events, &mut report);
     service::check(&groups, events, &mut report);
     report

@@ -73,7 +73,7 @@ fn disowned(events: &[Event]) -> Vec<(u32, Range<u64>)> {
         let &Event::Disowned { node, until } = event else { return None };
         let line = format!("cluster destroyed {node} ");
         events[..index].iter().rev().find_map(|event| match event {
-            Event::Command(command) if command.succeeded && command.line.starts_with(&line) => {
+            Event::Command(command) if command.succeeded() && command.line.starts_with(&line) => {
                 Some((node, command.started..until))
             }
             _ => None,

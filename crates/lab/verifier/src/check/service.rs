@@ -10,6 +10,9 @@ use crate::record::{Command, Event, Outcome, SECOND};
 const MAX_UNREPORTED_OUTAGE: u64 = 10 * SECOND;
 /// So few unanswered attempts may only mean that the group was rarely asked.
 const MIN_ATTEMPTS_IN_OUTAGE: usize = 20;
+/// Exit codes of `quillmark`.
+const REFUSED: i32 = 1;
+const OUTCOME_UNKNOWN: i32 = 4;
 
 pub(super) fn check(groups: &Groups, events: &[Event], report: &mut Report) {
     let mut statuses = Vec::new();
@@ -22,13 +25,11 @@ pub(super) fn check(groups: &Groups, events: &[Event], report: &mut Report) {
             }
             Event::Note { .. } => report.require(Promise::Processes, true, String::new),
             Event::Command(command) => {
-                if let Some(expected) = command.must_succeed {
-                    report.require(Promise::Commands, command.succeeded == expected, || {
-                        format!("{command:?}")
-                    });
+                if let Some(held) = ended_as_promised(command) {
+                    report.require(Promise::Commands, held, || format!("{command:?}"));
                 }
                 if command.line.starts_with("status") {
-                    report.count("times that `status` failed", (!command.succeeded).into());
+                    report.count("times that `status` failed", (!command.succeeded()).into());
                     statuses.push(command);
                 }
             }
@@ -57,6 +58,17 @@ pub(super) fn check(groups: &Groups, events: &[Event], report: &mut Report) {
     report.count("ms in the longest outage of a group, promised or not", longest / 1000);
 }
 
+/// To hang or to crash is not to refuse. Only `cluster wait` says no by going on waiting.
+fn ended_as_promised(&Command { ref line, code, must_succeed, .. }: &Command) -> Option<bool> {
+    match must_succeed {
+        Some(true) => Some(code == Some(0)),
+        Some(false) => Some(code.map_or(line.starts_with("cluster wait"), |code| code == REFUSED)),
+        // It is run throughout the faults, and judged by the outages that it reports.
+        None if line.starts_with("status") => None,
+        None => Some(matches!(code, Some(0 | REFUSED | OUTCOME_UNKNOWN))),
+    }
+}
+
 /// When each acknowledged write was first sent, and when it was answered.
 fn writes(histories: &[History]) -> Vec<(u64, u64)> {
     let calls = histories.iter().flat_map(History::postings).map(|(_, call)| call);
@@ -81,7 +93,7 @@ fn outages(histories: &[History]) -> Vec<(u64, u64)> {
 
 fn was_unreported(statuses: &[&Command], from: u64, to: u64) -> bool {
     let within: Vec<_> = statuses.iter().filter(|s| s.started >= from && s.ended <= to).collect();
-    within.split(|status| !status.succeeded).any(|run| match run {
+    within.split(|status| !status.succeeded()).any(|run| match run {
         [first, .., last] => last.started - first.started >= MAX_UNREPORTED_OUTAGE,
         _ => false,
     })

@@ -9,7 +9,7 @@ use std::{fs, time::Duration};
 use tokio::time::sleep;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a command that must not succeed is given. It is well within `--repair-after`.
+/// How long a command that must not succeed may wait for the cluster. It is well within `--repair-after`.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Cluster {
@@ -22,7 +22,14 @@ impl Cluster {
             ("settle", _) => drop(self.recorder.settle().await),
             ("export", _) => self.recorder.export().await?,
             ("must", _) => self.command(rest, Some(true), COMMAND_TIMEOUT).await,
-            ("must-not", _) => self.command(rest, Some(false), REFUSAL_TIMEOUT).await,
+            ("must-not", _) if rest == "cluster wait" => {
+                self.command(rest, Some(false), REFUSAL_TIMEOUT).await
+            }
+            ("must-not", _) if rest == "status" => {
+                let line = format!("status --timeout {REFUSAL_TIMEOUT:?}");
+                self.command(&line, Some(false), COMMAND_TIMEOUT).await
+            }
+            ("must-not", _) => self.command(rest, Some(false), COMMAND_TIMEOUT).await,
             ("may", _) => self.command(rest, None, COMMAND_TIMEOUT).await,
             ("misplace", &[node, owner]) => {
                 let [node, owner] = [node, owner].map(|id| &self.nodes[id as usize - 1]);

@@ -1,6 +1,6 @@
 //! Reads the output of `quillmark export`, whether of the cluster itself or of one restored from it.
 
-use super::{Recorder, now, wire};
+use super::{Recorder, exit_code, now, wire};
 use crate::api;
 use crate::record::{Audit, Command, Event, Export};
 use anyhow::{Context, Result};
@@ -40,16 +40,15 @@ impl Recorder {
         let mut command = process::Command::new(&self.options.quillmark);
         command.arg("export").env("QUILLMARK_ADDRESS", &self.addresses).stdin(Stdio::null());
         let (started, run, ended) = (now(), command.output().await?, now());
-        let succeeded = run.status.success();
         self.log(&Event::Command(Command {
             line: "export".into(),
             started,
             ended,
-            succeeded,
+            code: exit_code(run.status),
             must_succeed: Some(true),
             output: String::from_utf8_lossy(&run.stderr).into_owned(),
         }));
-        if succeeded {
+        if run.status.success() {
             let names: Vec<String> = self.accounts.iter().map(|it| it.name.clone()).collect();
             let read = move || read_export(&run.stdout[..], &names, started, ended);
             self.log(&Event::Export(spawn_blocking(read).await??));

@@ -17,8 +17,9 @@ use link::Link;
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -26,7 +27,7 @@ use tokio::{task::JoinHandle, time::sleep, time::timeout};
 
 const ACCOUNTS_PER_GROUP: usize = 2;
 /// Clones are recorded under ids from here on, since one process's word does not bind another.
-const FIRST_CLONE_ID: u32 = 1000;
+pub(crate) const FIRST_CLONE_ID: u32 = 1000;
 /// How many are read together, before the load and after it.
 const ACCOUNTS_AT_ONCE: usize = 128;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -201,29 +202,29 @@ impl Recorder {
         limit: Duration,
     ) -> bool {
         let started = now();
-        let (succeeded, output) = self.run(line, limit).await;
+        let (code, output) = self.run(line, limit).await;
         self.log(&Event::Command(Command {
             line: line.into(),
             started,
             ended: now(),
-            succeeded,
+            code,
             must_succeed,
             output,
         }));
-        succeeded
+        code == Some(0)
     }
 
-    /// Whether a command succeeded, and what it printed. Nothing is recorded.
-    pub(crate) async fn run(&self, line: &str, limit: Duration) -> (bool, String) {
+    /// A command's exit code, unless it hung, and what it printed. Nothing is recorded.
+    pub(crate) async fn run(&self, line: &str, limit: Duration) -> (Option<i32>, String) {
         let mut command = tokio::process::Command::new(&self.options.quillmark);
         command.args(line.split(' ')).env("QUILLMARK_ADDRESS", &self.addresses);
         match timeout(limit, command.stdin(Stdio::null()).kill_on_drop(true).output()).await {
             Ok(Ok(run)) => (
-                run.status.success(),
+                exit_code(run.status),
                 String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned(),
             ),
-            Ok(Err(error)) => (false, error.to_string()),
-            Err(_) => (false, format!("still running after {limit:?}")),
+            Ok(Err(error)) => (Some(127), error.to_string()),
+            Err(_) => (None, format!("still running after {limit:?}")),
         }
     }
 
@@ -235,6 +236,10 @@ impl Recorder {
     fn is_running(&self) -> bool {
         !self.stopping.load(Relaxed)
     }
+}
+
+fn exit_code(status: ExitStatus) -> Option<i32> {
+    status.code().or(status.signal().map(|signal| 128 + signal))
 }
 
 async fn first_map(addresses: &[String]) -> Result<api::ClusterMap> {

@@ -2,7 +2,7 @@
 
 use super::{ACCOUNTS_PER_GROUP, Recorder, link::Link, now};
 use crate::api::{self, replica_status::Role};
-use crate::record::{Event, Removal, Roles};
+use crate::record::{Ending, Event, Move, Removal, Roles};
 use futures::future::join_all;
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
@@ -57,7 +57,8 @@ impl Recorder {
     }
 
     /// Begins a move every second or so. One that is not reported in time is asked for again, by its
-    /// id, so that removals are also acknowledged during and after faults.
+    /// id, so that removals are also acknowledged during and after faults. When the load ends, those
+    /// that are left have as long as `cluster wait`.
     pub(super) async fn moves(self: Arc<Self>) {
         let mut unfinished: Vec<(api::MoveRequest, u64)> = Vec::new();
         while self.is_running() {
@@ -66,13 +67,29 @@ impl Recorder {
             {
                 unfinished.push((request, now()));
             }
-            let followed = unfinished.iter().map(|(request, asked)| {
-                timeout(MOVE_TIMEOUT, self.follow(request.clone(), *asked))
-            });
-            let mut ended = join_all(followed).await.into_iter();
-            unfinished.retain(|_| ended.next() != Some(Ok(true)));
+            self.follow_all(&mut unfinished).await;
             sleep(Duration::from_millis(rand::random_range(200..1500))).await;
         }
+        let until = now() + self.options.settle_timeout.as_micros() as u64;
+        while !unfinished.is_empty() && now() < until {
+            self.follow_all(&mut unfinished).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        unfinished.iter().for_each(|open| self.log_move(open, None));
+    }
+
+    async fn follow_all(&self, unfinished: &mut Vec<(api::MoveRequest, u64)>) {
+        let followed = (unfinished.iter())
+            .map(|(request, asked)| timeout(MOVE_TIMEOUT, self.follow(request.clone(), *asked)));
+        let mut endings = join_all(followed).await.into_iter().map(|it| it.ok().flatten());
+        unfinished.retain(|open| {
+            endings.next().flatten().inspect(|&ending| self.log_move(open, Some(ending))).is_none()
+        });
+    }
+
+    fn log_move(&self, (request, asked): &(api::MoveRequest, u64), ending: Option<Ending>) {
+        let (node, groups) = (request.from, request.groups.clone());
+        self.log(&Event::Move(Move { node, groups, asked: *asked, ending }));
     }
 
     async fn draw_move(&self) -> Option<api::MoveRequest> {
@@ -94,22 +111,23 @@ impl Recorder {
         })
     }
 
-    /// Records each removal, and at once asks the removed replica for data. Says if the move is over.
-    async fn follow(&self, request: api::MoveRequest, asked: u64) -> bool {
+    /// Records each removal, and at once asks the removed replica for data. Says how the move ended, if it has.
+    async fn follow(&self, request: api::MoveRequest, asked: u64) -> Option<Ending> {
         let node = request.from;
-        let is_final = |status: tonic::Status| {
+        let refusal = |status: tonic::Status| {
             use tonic::Code::{Aborted, FailedPrecondition, InvalidArgument};
             matches!(status.code(), Aborted | FailedPrecondition | InvalidArgument)
+                .then_some(Ending::Refused)
         };
         let mut reports = match self.any_link().cluster().r#move(request).await {
             Ok(reports) => reports.into_inner(),
-            Err(status) => return is_final(status),
+            Err(status) => return refusal(status),
         };
         loop {
             let removed = match reports.message().await {
                 Ok(Some(removed)) => removed,
-                Ok(None) => return true,
-                Err(status) => return is_final(status),
+                Ok(None) => return Some(Ending::Finished),
+                Err(status) => return refusal(status),
             };
             let acknowledged = now();
             for (&group, &bound) in removed.groups.iter().zip(&removed.replicas) {
