@@ -76,7 +76,7 @@ impl Nemesis {
             Fault::SlowDisk => return Ok(self.slow_disk(node, 10_000..100_000).await),
             Fault::StalledDisk => return Ok(self.slow_disk(node, 2_000_000..5_000_000).await),
             Fault::FailedSync => {
-                self.doomed = Some(node);
+                self.doomed.insert(node);
                 return Ok(self.set_disk(node, 0, true).await);
             }
             Fault::Wipe => {

@@ -41,7 +41,7 @@ impl Nemesis {
         }
         let still_slow = self.slowed.remove(&node) && !self.set_disk(node, 0, false).await;
         self.notice_exits();
-        let doomed = self.doomed.take_if(|doomed| *doomed == node).is_some();
+        let doomed = self.doomed.remove(&node);
         if still_slow || doomed || self.cluster.pid(node).is_none() {
             self.run.say(format_args!("  starting node {node}"));
             self.cluster.restart(node).await?;

@@ -68,8 +68,8 @@ pub(crate) struct Nemesis {
     /// The node whose disk was wiped, until that disk has been declared destroyed.
     wiped: Option<u32>,
     retiring: Option<u32>,
-    /// The node that was told to fail a sync, and so may exit.
-    doomed: Option<u32>,
+    /// The nodes that were told to fail a sync, and so may exit.
+    doomed: BTreeSet<u32>,
     /// Whether data was lost since the cluster was last seen whole.
     rebuilding: bool,
     /// When the episode that is under way began.
@@ -105,7 +105,7 @@ impl Nemesis {
             drained: None,
             wiped: None,
             retiring: None,
-            doomed: None,
+            doomed: BTreeSet::new(),
             rebuilding: false,
             hurt_since: None,
             loss: None,
@@ -163,7 +163,7 @@ impl Nemesis {
         }
         while let Err(error) = self.cluster.check_alive() {
             match &error {
-                Error::Exited { node, .. } if self.doomed == Some(*node) => {
+                Error::Exited { node, .. } if self.doomed.contains(node) => {
                     self.note(Fault::FailedSync)
                 }
                 Error::Exited { node, status, .. }
