@@ -1,9 +1,10 @@
 //! Which of the waiting jobs go into the next sync.
 
 use super::Job;
+use crate::state::Callback;
 use quillmark_model::Urgency;
 use rustc_hash::FxHashSet;
-use std::{collections::VecDeque, time::Instant};
+use std::{collections::VecDeque, mem, time::Instant};
 
 /// Quiet jobs wait for every byte in their sync, so the others get only this much of one.
 const HOT_BYTES_PER_SYNC: usize = 256 << 10;
@@ -16,6 +17,8 @@ pub(super) struct Waiting<T> {
 /// The jobs that are not yet durable.
 pub(super) struct Queue<T> {
     waiting: Vec<Waiting<T>>,
+    /// Those who want a commit, whatever is in it.
+    callbacks: Vec<Callback>,
     /// Whether a sync should start as soon as it can, because `waiting` has been flushed.
     urgent: bool,
     /// Whether some of `waiting` will go after a short wait, flushed or not.
@@ -26,7 +29,8 @@ pub(super) struct Queue<T> {
 
 impl<T> Default for Queue<T> {
     fn default() -> Queue<T> {
-        Queue { waiting: Vec::new(), urgent: false, has_lazy: false, syncing: VecDeque::new() }
+        let (waiting, callbacks, syncing) = Default::default();
+        Queue { waiting, callbacks, urgent: false, has_lazy: false, syncing }
     }
 }
 
@@ -47,8 +51,14 @@ impl<T> Queue<T> {
         is_news
     }
 
-    /// Fixes the jobs of the next sync.
-    pub(super) fn begin_sync(&mut self) -> Vec<Waiting<T>> {
+    /// Calls for a sync, even one without jobs. The writer needs waking.
+    pub(super) fn call_after_sync(&mut self, then: Callback) {
+        self.callbacks.push(then);
+        self.urgent = true;
+    }
+
+    /// Fixes the jobs of the next sync, and whom it calls back.
+    pub(super) fn begin_sync(&mut self) -> (Vec<Waiting<T>>, Vec<Callback>) {
         let mut room = HOT_BYTES_PER_SYNC;
         let mut held_back = FxHashSet::default();
         let goes = |Waiting { job, .. }: &mut Waiting<T>| {
@@ -62,8 +72,8 @@ impl<T> Queue<T> {
         };
         let taken: Vec<_> = self.waiting.extract_if(.., goes).collect();
         (self.urgent, self.has_lazy) = (!self.waiting.is_empty(), false);
-        self.syncing.push_back(taken.first().expect("a sync has a job").submitted);
-        taken
+        self.syncing.push_back(taken.first().map_or_else(Instant::now, |it| it.submitted));
+        (taken, mem::take(&mut self.callbacks))
     }
 
     /// Ends the oldest sync. Returns whether it was the only one.

@@ -7,7 +7,7 @@ use super::{Commit, Log, Shared, Sink, Stream};
 use crate::{
     checkpoint::Backlog,
     signal::{self, Signal},
-    state::State,
+    state::{Callback, State},
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -58,6 +58,7 @@ struct InFlight<T> {
     bytes: usize,
     waits: Vec<(Urgency, Instant)>,
     done: Vec<T>,
+    callbacks: Vec<Callback>,
 }
 
 impl Writer {
@@ -84,6 +85,13 @@ impl Writer {
             faults: Arc::clone(&self.stream.faults),
             queued_bytes: AtomicUsize::new(0),
             recent_sync_micros: AtomicU64::new(0),
+        });
+        let log = Arc::downgrade(&shared);
+        self.state.vouch_with(move |then| {
+            if let Some(log) = log.upgrade() {
+                log.queue.lock().call_after_sync(then);
+                log.queue.notify();
+            }
         });
         let (writer, sink) = (Arc::new(self), Arc::new(sink));
         let start_thread = |_| {
@@ -115,7 +123,8 @@ impl Writer {
         drop(shared.queue.wait(|queue| queue.needs_sync())?);
         let early = stagger.saturating_sub(begun.at.elapsed());
         drop(shared.queue.wait_for(early, |queue| queue.is_idle())?);
-        let jobs = shared.queue.wait_for(LAZY_WAIT, |queue| queue.is_urgent())?.begin_sync();
+        let (jobs, callbacks) =
+            shared.queue.wait_for(LAZY_WAIT, |queue| queue.is_urgent())?.begin_sync();
 
         let mut writes = Vec::with_capacity(jobs.len());
         let mut waits = Vec::with_capacity(jobs.len());
@@ -133,7 +142,7 @@ impl Writer {
 
         let started = Instant::now();
         *begun = Begun { index, at: started };
-        Some(InFlight { index, encoded, started, bytes, waits, done })
+        Some(InFlight { index, encoded, started, bytes, waits, done, callbacks })
     }
 
     fn finish<T>(
@@ -142,7 +151,7 @@ impl Writer {
         shared: &Shared<T>,
         sink: &impl Sink<T>,
     ) -> Option<()> {
-        let InFlight { index, encoded, started, bytes, waits, done } = commit;
+        let InFlight { index, encoded, started, bytes, waits, done, callbacks } = commit;
         let sync_time = started.elapsed();
         let mut finished = self.finished.wait(|finished| finished.index + 1 == index)?;
         let now = Instant::now();
@@ -150,6 +159,7 @@ impl Writer {
         shared.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
         let may_start_early = shared.queue.lock().end_sync();
         sink.synced(done);
+        callbacks.into_iter().for_each(|then| then());
         if may_start_early {
             shared.queue.notify();
         }

@@ -12,7 +12,6 @@ use rustc_hash::FxHashMap;
 use std::{
     collections::BTreeSet,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
-    time::Duration,
 };
 
 #[derive(Default)]
@@ -51,13 +50,13 @@ impl State {
         then: impl FnOnce() + Send + 'static,
     ) {
         self.commit(group, [setting(Key::Verdict(group, copy), &(group, copy))]);
-        self.after_flush(Duration::ZERO, then);
+        self.after_vouching(then);
     }
 
     /// The opposite. In this boot the copy stays condemned, since it has passed over entries.
     pub fn lift_verdict(&self, group: GroupId, copy: CopyId, then: impl FnOnce() + Send + 'static) {
         self.delete(Key::Verdict(group, copy));
-        self.after_flush(Duration::ZERO, then);
+        self.after_vouching(then);
     }
 
     /// The copy is no longer current.
@@ -118,7 +117,7 @@ mod tests {
     use super::{super::decode, *};
     use crate::{Options, Store, checkpoint::Saved};
     use quillmark_model::{Data, HardState, Membership, Position, ReplicaId, Tail};
-    use std::sync::mpsc;
+    use std::{sync::mpsc, time::Duration};
 
     #[test]
     fn a_repair_that_an_earlier_release_passed_over_is_not_installed_but_made_again() {

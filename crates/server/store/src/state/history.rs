@@ -6,14 +6,27 @@
 
 use super::{Key, State, caching::uncached, decode};
 use crate::OpenError;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 /// Version 1 was a count of flushes, and the log held that count.
 const STAMP_VERSION: u8 = 2;
+/// Sequence numbers are logged from here up, so that they can be told from such a count.
+const FIRST_NUMBER: u64 = 1 << 48;
+
+pub(crate) type Callback = Box<dyn FnOnce() + Send>;
+type AfterCommit = Box<dyn Fn(Callback) + Send + Sync>;
 
 #[derive(Default)]
 pub(super) struct History {
     reached: AtomicU64,
+    /// Calls back after a commit of the log that has yet to begin.
+    after_commit: Arc<OnceLock<AfterCommit>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -27,10 +40,14 @@ pub(super) fn stamp(synced: u64) -> Vec<u8> {
     [&[STAMP_VERSION][..], &synced.to_be_bytes()].concat()
 }
 
-/// How far a store with this sequence number has got. Each flush but the first has always taken a
-/// number, so this is never below the count of flushes that an earlier release logged.
+/// How far a store with this sequence number has got.
 pub(super) fn reached_at(sequence: u64) -> u64 {
-    sequence.saturating_add(1)
+    sequence.saturating_add(FIRST_NUMBER)
+}
+
+/// Whether the log had this from the earlier release, which did not count incoming copies.
+pub(super) fn is_count_of_flushes(vouched: u64) -> bool {
+    (1..FIRST_NUMBER).contains(&vouched)
 }
 
 impl Stamp {
@@ -46,6 +63,22 @@ impl State {
     /// piece of an incoming copy, before anyone is told that those are durable.
     pub(crate) fn flushed(&self) -> u64 {
         self.0.history.reached.load(Ordering::Acquire)
+    }
+
+    /// Says how to have the log commit, once it runs.
+    pub(crate) fn vouch_with(&self, after_commit: impl Fn(Callback) + Send + Sync + 'static) {
+        self.0.history.after_commit.get_or_init(|| Box::new(after_commit));
+    }
+
+    /// Calls `then` once all earlier writes are flushed, and the log has vouched for that. It is for
+    /// writes that the log could not replay: until then, damage to their flush would pass for a tear.
+    pub(super) fn after_vouching(&self, then: impl FnOnce() + Send + 'static) {
+        let after_commit = Arc::clone(&self.0.history.after_commit);
+        self.after_flush(Duration::ZERO, move || {
+            if let Some(after_commit) = after_commit.get() {
+                after_commit(Box::new(then));
+            }
+        });
     }
 
     /// For start-up: a commit that the log must have.

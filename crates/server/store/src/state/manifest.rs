@@ -4,9 +4,9 @@
 //! file itself tell a torn write from damage. The log can: if it vouches for nothing beyond the sound
 //! part, then losing the rest is no worse than a crash just before it was written.
 
-use super::history::reached_at;
+use super::history::{is_count_of_flushes, reached_at};
 use crate::OpenError;
-use crc_fast::{CrcAlgorithm, checksum};
+use crc_fast::{CrcAlgorithm, Digest, checksum};
 use std::{
     fs::{self, File},
     io::ErrorKind,
@@ -28,6 +28,8 @@ struct SoundPart {
     bytes: usize,
     /// The highest sequence number in them.
     sequence: Option<u64>,
+    /// Where the first fragment that is not sound begins, or else the end.
+    next: usize,
 }
 
 /// Cuts the manifest in `directory` back to its sound part, if the log has `vouched` for no more.
@@ -54,7 +56,13 @@ pub(crate) fn cut_torn_end(
     if sound.bytes == contents.len() {
         return Ok(());
     }
-    if sound.sequence.map(reached_at) < Some(vouched()?) {
+    let vouched = vouched()?;
+    let is_earlier = is_count_of_flushes(vouched);
+    // The rest may add incoming copies that such a log names, so only a short end is forgiven.
+    if is_earlier && is_cut_short(&contents[sound.next..]) {
+        return Ok(());
+    }
+    if is_earlier || sound.sequence.map(reached_at) < Some(vouched) {
         return Err(OpenError::damaged("synced records of the state store's manifest are bad"));
     }
     tracing::warn!(bytes = contents.len() - sound.bytes, "dropping the manifest's torn end");
@@ -72,6 +80,7 @@ impl SoundPart {
                 offset += left;
                 continue;
             }
+            sound.next = offset.min(contents.len());
             let block = contents.get(offset..contents.len().min(offset + left));
             let Some((kind, body)) = block.and_then(fragment) else { return sound };
             offset += HEADER_BYTES + body.len();
@@ -82,7 +91,7 @@ impl SoundPart {
             }
             if let Some(record) = record.take_if(|_| matches!(kind, WHOLE | LAST)) {
                 let sequence = sound.sequence.max(last_sequence(&record));
-                sound = SoundPart { bytes: offset, sequence };
+                sound = SoundPart { bytes: offset, sequence, ..sound };
             }
         }
     }
@@ -93,9 +102,27 @@ fn fragment(bytes: &[u8]) -> Option<(u8, &[u8])> {
     let (stored, rest) = bytes.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let covered = rest.get(..=usize::from(u16::from_le_bytes(*length)))?;
-    let sum = checksum(CrcAlgorithm::Crc32Iscsi, covered) as u32;
-    let masked = sum.rotate_right(15).wrapping_add(0xa282_ead8);
-    (masked == u32::from_le_bytes(*stored)).then(|| (covered[0], &covered[1..]))
+    (masked(checksum(CrcAlgorithm::Crc32Iscsi, covered)) == *stored)
+        .then(|| (covered[0], &covered[1..]))
+}
+
+/// Whether `bytes` end within their first fragment. One whose length is damaged may seem to, but
+/// then some part of it has the right checksum.
+fn is_cut_short(bytes: &[u8]) -> bool {
+    let Some((&[ref stored @ .., low, high], rest)) = bytes.split_first_chunk::<6>() else {
+        return true;
+    };
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    let ends_it = |&byte: &u8| {
+        digest.update(&[byte]);
+        masked(digest.finalize()) == *stored
+    };
+    rest.len() <= usize::from(u16::from_le_bytes([low, high])) && !rest.iter().any(ends_it)
+}
+
+/// A checksum as it is stored.
+fn masked(sum: u64) -> [u8; 4] {
+    (sum as u32).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes()
 }
 
 /// A record is a list of tagged fields, in which this one follows only a few names and numbers.
@@ -111,5 +138,37 @@ fn last_sequence(mut record: &[u8]) -> Option<u64> {
             _ if NAMES.contains(&tag) => rest.get(number as usize..)?,
             _ => return None,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(sequence: u8) -> Vec<u8> {
+        let covered = [WHOLE, 4, sequence];
+        [&masked(checksum(CrcAlgorithm::Crc32Iscsi, &covered))[..], &[2, 0], &covered].concat()
+    }
+
+    /// The log of version 0.2 counted only flushes, and the last record may add an incoming copy.
+    #[test]
+    fn a_log_of_the_earlier_release_lets_no_damage_pass_for_a_tear() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("MANIFEST-000005");
+        fs::write(directory.path().join("CURRENT"), "MANIFEST-000005\n").unwrap();
+        let look = |contents: &[u8]| {
+            fs::write(&path, contents).unwrap();
+            let outcome = cut_torn_end(directory.path(), || Ok(3));
+            assert_eq!(fs::read(&path).unwrap(), contents);
+            outcome
+        };
+        let sound = [record(7), record(8)].concat();
+        for bit in record(7).len() * 8..sound.len() * 8 {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(matches!(look(&damaged), Err(OpenError::Damaged(_))), "bit {bit}");
+        }
+        // That release survived a write that was cut short.
+        (record(7).len()..=sound.len()).for_each(|end| look(&sound[..end]).unwrap());
     }
 }

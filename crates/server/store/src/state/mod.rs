@@ -41,6 +41,7 @@ mod window;
 
 pub use chunk::ChunkBuilder;
 pub use garbage::Origin;
+pub(crate) use history::Callback;
 pub(crate) use keys::{Key, Records};
 pub(crate) use manifest::cut_torn_end;
 pub use snapshot::SnapshotReader;

@@ -6,6 +6,7 @@ use quillmark_store::{OpenError, Write};
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::mpsc,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -26,6 +27,14 @@ fn copy_of(directory: &TempDir) -> TempDir {
     copy
 }
 
+fn copy_running_state(directory: &TempDir, to: &TempDir) {
+    fs::create_dir(to.path().join("state")).unwrap();
+    for file in files(directory.path().join("state"), "") {
+        // A merge may be deleting it.
+        _ = fs::copy(&file, to.path().join("state").join(file.file_name().unwrap()));
+    }
+}
+
 /// A store whose log names a copy of group 2 that no flush has followed, the store as it was before
 /// that copy arrived, and the copy.
 fn store_with_staged_copy() -> (TempDir, TempDir, CopyId) {
@@ -34,11 +43,7 @@ fn store_with_staged_copy() -> (TempDir, TempDir, CopyId) {
     node.fill(1, KEYS);
     node.flush();
     let before = tempdir().unwrap();
-    fs::create_dir(before.path().join("state")).unwrap();
-    for file in files(directory.path().join("state"), "") {
-        // A merge may be deleting it.
-        _ = fs::copy(&file, before.path().join("state").join(file.file_name().unwrap()));
-    }
+    copy_running_state(&directory, &before);
     let staged = node.stage(1, 2);
     let copy = staged.copy;
     let tail = Tail { restore: Some(Box::new(staged)), entries: vec![], ..tail(3, 0) };
@@ -130,4 +135,22 @@ fn a_log_from_before_a_tombstone_that_was_carried_out_is_reported() {
     copy_tree(&before, directory.path().join("log"));
     let error = Node::open_with(&directory, small()).err();
     assert!(matches!(error, Some(OpenError::Damaged(_))), "{error:?}");
+}
+
+/// A quiet node may commit nothing for hours after the flush that holds a verdict.
+#[test]
+fn a_state_store_from_before_a_verdict_is_reported() {
+    let (directory, before) = (tempdir().unwrap(), tempdir().unwrap());
+    let node = Node::open(&directory);
+    node.fill(1, KEYS);
+    node.flush();
+    node.append(1, 3, 10);
+    copy_running_state(&directory, &before);
+    let (sender, stored) = mpsc::channel();
+    node.state.store_verdict(1, CopyId::BOOTSTRAP, move || sender.send(()).unwrap());
+    stored.recv_timeout(TIMEOUT).unwrap();
+    drop(node);
+    assert!(Node::open(copy_of(&directory).path()).recovered.groups[&1].is_condemned);
+    copy_tree(before.path().join("state"), directory.path().join("state"));
+    assert_damaged(&directory);
 }
