@@ -36,3 +36,10 @@ A burst of 1,200 such writes now takes nodes with `--memory 256MiB` to between 2
 - **Availability.** Such a write gets `BUSY` while a voter's disk is full, or while entries take a quarter of their share of memory.
 - **Format.** Entries and summaries have a version 2, which version 0.2 cannot read. Entries of version 1 apply as they did, without a limit, so a
   directory that this bug has already filled still needs a larger disk.
+
+## Review
+
+Three disks of 192 or 256 MiB took seven loads of up to 1,500 requests in flight, while one node or all three were killed every ten seconds or so. The loads mixed large replies, large aborts,
+scans, deletes of long keys and large values. No node exited, every node started again, and writes resumed by themselves. [The margin is thin](48-burst-overruns-the-reserve.md#review).
+
+3,200 postings with replies beyond their allowance were each sent twice or more, while what they read changed its size and nodes were killed. Each ran once, and all its copies got one outcome. The reproductions held.

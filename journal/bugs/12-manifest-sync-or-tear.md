@@ -25,3 +25,13 @@ If the log has, the store is damaged, and is set aside before RocksDB can delete
 
 Start-up reads the manifest twice, a few megabytes at most. We now read RocksDB's framing of records and one field of them, which an upgrade of RocksDB must keep.
 Damage to a last flush that no commit has followed now passes for a torn write, and the log is replayed in its place.
+A record that version 0.2 tore still costs the store, since its log cannot show that nothing rests on that record.
+
+## Review
+
+**Broken twice, and fixed.** The cut was unsafe beside a log of version 0.2: see [bug 2](02-lost-ingestion.md#review).
+
+And a [verdict on a copy](14-damaged-copy-returns.md) is in no log, so a store that lost its last flush lost the verdict unnoticed. `Admin.Condemn` now also waits for a commit that vouches for that flush,
+which costs one sync. Test: `a_state_store_from_before_a_verdict_is_reported`, which fails without that.
+
+The reproductions held, and so did `chaos` with power cuts and failed syncs.

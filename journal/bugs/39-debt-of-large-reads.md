@@ -22,3 +22,7 @@ no more than 2 s ahead. A group still waits out its own slot whole, and refuses 
 ## Cost
 
 A job that reads faster than `--hot-bandwidth` across many groups now gets `BUSY`. While it runs, other hot groups wait about 0.5 s for each slot.
+
+## Review
+
+The reproductions held. Nothing else was tried.

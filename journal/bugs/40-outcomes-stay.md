@@ -28,3 +28,7 @@ The same load now leaves about 100 MiB, and 170 after a restart. A node keeps th
 
 A group with more than four outcomes at once commits one more entry in each deadline's length, and one after an election. Forgetting takes an entry for each 1,024 outcomes.
 Long deadlines can limit a hot group's rate on a node with little memory.
+
+## Review
+
+The reproductions held. Disks that the loads under [bug 1](01-stored-replies.md#review) had filled with outcomes emptied by themselves, after repeated kills of all nodes.

@@ -25,3 +25,8 @@ Beginning the flush at another key was the other choice. No key would do for a b
 
 An ingestion that meets the block writes and syncs one tiny file for each level from the bottom to the damaged one. The others cost nothing more.
 It rests on how this version of RocksDB assigns levels, which the tests would show to have changed.
+
+## Review
+
+With four bad blocks, one thread kept flushing keys that begin in them. Three others wrote, staged copies and scanned in both directions, beside compaction and through three restarts.
+In about 1,500 steps every scan matched a model, and the store stayed under 50 files. The reproductions held.

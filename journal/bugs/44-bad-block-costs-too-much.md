@@ -1,6 +1,6 @@
 # 44. One bad block filled the disk, cost the whole store, or condemned every later copy
 
-**Status:** fixed, within the limits under "Cost".
+**Status:** fixed in part. What is left is under "Cost".
 
 ## How it showed
 
@@ -30,3 +30,9 @@ A scan that needs the detour lists all files twice. What the damaged run and the
 
 RocksDB tells a filter no table's name, so tables are told apart by their counts of entries and deletions. A damaged file is not skipped if it has the same counts as one that the scan needs,
 if it cannot be opened at all, or if its keys lie on both sides of the range. The scan then fails as before, and gives no wrong answer.
+
+## Review
+
+The trial under [bug 43](43-bad-block-stops-flushes.md#review) found no wrong scan, and the reproduction held. Two tests that are expected to fail show what is left:
+`what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`.
+A copy whose keys begin just after a bad block, in the same file, was also seen to be condemned.

@@ -22,3 +22,7 @@ once no snapshot from before them is open (`state/compaction/settle.rs`). Newer 
 ## Cost
 
 On a full disk, even a few deletes have all the files beneath them rewritten. Nothing changes while there is room.
+
+## Review
+
+The reproductions held. Disks that were filled with deletes of keys that never existed, down to 14 MiB, emptied by themselves.

@@ -31,3 +31,7 @@ The replica would have to give up its copy first, which was not tried.
 ## Cost
 
 While such a node stays full, each group in which it lags begins a snapshot every few seconds, at the governed rate.
+
+## Review
+
+The reproduction held. The test had been narrowed from all groups to one, so its first form is back as `a_full_node_that_lags_in_every_group_is_emptied_by_deletes`.

@@ -27,3 +27,8 @@ suspect is compaction, whose steps take a share of whatever is free and are not 
 ## Cost
 
 Near the reserve, a burst gets `BUSY` before the disk is full. A disk of 512 MiB then takes 4 to 7 MiB in a tenth of a second.
+
+## Review
+
+The reproduction held, and no node exited under the loads of [bug 1](01-stored-replies.md#review). But disks of 192 MiB fell to between 11 and 14 MiB for a moment, and before followers were held to a third, one of 256 MiB fell to 3.
+The space was in `state/`, and was soon given back. Steps of compaction leave no room for a flush that runs beside them, so by reading such a flush could still fail. That was not seen.

@@ -23,3 +23,8 @@ so new data is refused while deletes and moves go on. A node refuses to start wi
 
 With a limit below 32,768 a node takes fewer than 4,096 clients. A low limit refuses writes while the disk has room: clients are told that it is full, and the node's log gives the reason.
 Outgoing connections, and the tables that flushes and merges add after that point, are not counted. They have about a sixth of the limit.
+
+## Review
+
+Four nodes with a limit of 1,024 and 6,000 groups were offered 300 idle connections each, and two were wiped and rebuilt in turn. None had more than 301 descriptors or 44 tables when looked at, and none exited.
+The reproductions held. By arithmetic, 60 nodes need a hard limit of 3,840, which the usual 4,096 and above allow.

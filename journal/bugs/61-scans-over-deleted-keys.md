@@ -22,3 +22,7 @@ The results are the same, so replicas cannot differ. The request now takes 0.14 
 ## Cost
 
 What a scan returns is copied once more. The first scan of each turn still steps over the deleted keys, until compaction removes them.
+
+## Review
+
+The reproduction held. By reading, what is remembered lasts no longer than the stored copy is unchanged, and a prefetch adds nothing to it.

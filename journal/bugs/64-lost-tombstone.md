@@ -21,3 +21,7 @@ Each flush is stamped with how far the log was synced, read after the buffer is 
 ## Cost
 
 The format of [bug 2](02-lost-ingestion.md). A node that loses a synced commit which a flush has followed is now always rebuilt, where it sometimes carried on as after a rollback.
+
+## Review
+
+The reproduction held, and so did `chaos` with power cuts of one node and of all.

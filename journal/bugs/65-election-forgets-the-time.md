@@ -21,3 +21,7 @@ That entry changes nothing. Replicas must agree on this even if they replay a lo
 ## Cost
 
 The new format of [bug 1](01-stored-replies.md).
+
+## Review
+
+The change was read, for replicas that replay entries of both formats, and nothing was found. It was not attacked further.

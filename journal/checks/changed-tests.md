@@ -470,3 +470,12 @@ A second reader agreed. Only the one header changed.
 |---|---|---|
 | Every move must be refused or acknowledge each of its removals, and with over three nodes some removal must be acknowledged. Moves that are open when the load ends are followed to their end. | Yes. A record with no removal in it passed. | Stricter. Three more lies are planted for it. |
 | A command under `must-not` has to exit with 1, and one under `may` with 0, 1 or 4. `must-not status` is given `--timeout 2s` and 30 s to exit, where it was ended after 2 s. | Yes. A command that hung or crashed passed for one that refused. | Stricter. `must-not cluster wait` is as it was, since it says no by waiting. Three more lies are planted for it. |
+## The store, full disks and stored replies
+
+Someone who had written none of these fixes read their changes to existing tests. Those to the ledger's and the replica's tests, the simulator and two planted bugs only follow new signatures.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes` went from all groups to one. b628c84, not recorded | Nothing shows that it was. | **No.** Snapshots no longer competed for room. **Tightened:** its first form runs beside it. |
+| The writes of `small_writes_with_large_replies_stop_no_node` have deadlines of 10 s, where they had 20. 5d5acb8, not recorded | No. | Nearly. No assertion changed, but outcomes stay for half as long. The reproduction, with 30 s, held. |
+| `chaos` remembers every node that it has told to fail a sync, where it kept only the last. | Yes. With two such faults in one episode, it reported the first node's exit as unexpected. Seed 1 met that, with few kinds of fault. | Yes. It excuses only nodes that were told to fail. This row has had no second reader. |

@@ -1,14 +1,22 @@
 //! Disks that fill up.
 
-use crate::harness::{Cluster, GROUPS, UNTHROTTLED, account_in, until};
+use crate::harness::{Cluster, GROUPS, UNTHROTTLED, account_in, request, until};
 use futures::future::join_all;
 use nix::{
     mount::{MntFlags, MsFlags, mount, umount2},
     sched::{CloneFlags, unshare},
+    sys::statvfs::statvfs,
 };
 use quillmark_client::Op;
-use quillmark_proto::{GetStatusRequest, Request};
-use std::{cell::Cell, fs, time::Instant};
+use quillmark_proto::{ExamineCopyRequest, GetStatusRequest, Request};
+use std::{
+    cell::Cell,
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+use tokio::time::timeout;
 use tonic::Code;
 
 const VALUE_BYTES: usize = 64 << 10;
@@ -151,6 +159,45 @@ async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes
 }
 
 #[tokio::test]
+async fn a_full_node_that_lags_in_every_group_is_emptied_by_deletes() {
+    let Some(mut cluster) = start(192).await else { return };
+    let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
+    let mut rounds = 0;
+    while join_all(accounts.iter().map(|it| put(&cluster, it, rounds))).await.contains(&true) {
+        rounds += 1;
+    }
+    cluster.kill(3).await;
+    // More than its reserve.
+    let missed = rounds..rounds + (80 << 20) / (GROUPS as usize * VALUE_BYTES);
+    for round in missed.clone() {
+        let write = async |account: &String| {
+            let mut value = vec![0; VALUE_BYTES];
+            rand::fill(&mut value[..]);
+            let ops = [Op::put(round.to_string(), value)];
+            let is_written =
+                async || cluster.client.execute(account.clone(), ops.clone()).await.is_ok();
+            until("the others write", is_written).await;
+        };
+        join_all(accounts.iter().map(write)).await;
+    }
+    cluster.nodes.restart(3).await.unwrap();
+    let free_mib = async || {
+        let node = cluster.client.node(3).await.ok()?;
+        let status = node.cluster().get_status(GetStatusRequest::default()).await.ok()?;
+        Some(status.into_inner().disk_free_bytes >> 20)
+    };
+    until("node 3 has used up its reserve", async || matches!(free_mib().await, Some(..40))).await;
+    let empty = async |account: &String| {
+        let deletes = || (0..missed.end).map(|round| Op::delete(round.to_string()));
+        let is_done = async || cluster.client.execute(account.clone(), deletes()).await.is_ok();
+        until("deletes are taken", is_done).await;
+    };
+    join_all(accounts.iter().map(empty)).await;
+    until("node 3 is emptied", async || free_mib().await > Some(96)).await;
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
+#[tokio::test]
 async fn a_node_with_no_room_even_for_deletes_lets_others_lead() {
     let Some(cluster) = start(192).await else { return };
     let free_bytes = async || {
@@ -229,6 +276,66 @@ async fn data_that_was_set_aside_makes_way_for_the_rebuild() {
     for account in &accounts {
         until("writes go on", async || put(&cluster, account, 0).await).await;
     }
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
+#[tokio::test]
+async fn data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy() {
+    let Some(mut cluster) = start(192).await else { return };
+    let (account, mut value) = (account_in(0, "precious"), vec![0; VALUE_BYTES]);
+    rand::fill(&mut value[..]);
+    cluster.client.execute(account.clone(), [Op::put("k", value.clone())]).await.unwrap();
+    // More than the buffer holds, so that the value is flushed.
+    for round in 0..(20 << 20) / VALUE_BYTES {
+        let filler = account_in(1, "filling");
+        until("there is room", async || put(&cluster, &filler, round).await).await;
+    }
+    cluster.shell("cluster wait").await.succeeds();
+    let states = [1, 2].map(|node| cluster.nodes.data_directory(node).join("state"));
+    let places = |state: &Path| {
+        let files = fs::read_dir(state).unwrap().flatten().map(|it| it.path());
+        let find = |table: PathBuf| {
+            let place = fs::read(&table).ok()?.windows(32).position(|it| *it == value[100..132])?;
+            Some((table, place as u64))
+        };
+        Vec::from_iter(files.filter(|it| it.extension() == Some("sst".as_ref())).filter_map(find))
+    };
+    for (node, state) in (1..).zip(&states) {
+        until("the value is in a table", async || !places(state).is_empty()).await;
+        cluster.kill(node).await;
+        for (table, place) in places(state) {
+            let file = fs::File::options().write(true).open(table).unwrap();
+            file.write_all_at(&[!value[100]], place).unwrap();
+        }
+        cluster.restart(node).await;
+        cluster.shell("cluster wait").await.succeeds();
+    }
+    cluster.kill(3).await;
+    for node in [1, 2] {
+        let connection = cluster.connect(node).await;
+        let is_found = async || {
+            let read = request(&account, [Op::get("k")]);
+            _ = timeout(Duration::from_secs(1), connection.ledger().execute(read)).await;
+            let request = ExamineCopyRequest { group: 0, index: None };
+            connection.admin().examine_copy(request).await.unwrap().get_ref().is_condemned
+        };
+        until("the damage is found", is_found).await;
+    }
+
+    fs::write(cluster.path("node-3/state/CURRENT"), "damaged").unwrap();
+    // It leaves less than twice the reserve.
+    let disk = statvfs(&cluster.path("node-3")).unwrap();
+    let ballast = (disk.blocks_available() * disk.fragment_size()).saturating_sub(128 << 20);
+    fs::write(cluster.path("node-3/.ballast"), vec![1; ballast as usize]).unwrap();
+    cluster.nodes.restart(3).await.unwrap();
+    let log = || fs::read_to_string(cluster.nodes.log_path(3)).unwrap();
+    let is_decided = |line: &str| {
+        // A snapshot of the next group may begin in the same block.
+        let is_damaged_group = line.ends_with("group=0") || line.ends_with("group=1");
+        line.contains("set aside is deleted") || line.contains("no two") && is_damaged_group
+    };
+    until("it has decided", async || log().lines().any(is_decided)).await;
+    assert!(!log().contains("set aside is deleted") && cluster.path("node-3/set-aside-1").exists());
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
 }
 

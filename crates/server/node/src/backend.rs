@@ -3,7 +3,7 @@
 use crate::admin::{changes, init, moves, revival, status};
 use crate::{Node, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals};
-use quillmark_model::{Assignment, ReplicaId, World};
+use quillmark_model::{Assignment, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
@@ -109,7 +109,8 @@ impl Backend for Front {
     }
 
     async fn examine_copy(&self, request: ExamineCopyRequest) -> Result<Digest, Status> {
-        if request.group >= self.groups() {
+        let describes_metadata = request.group == METADATA_GROUP && request.index.is_none();
+        if request.group >= self.groups() && !describes_metadata {
             return Err(Status::invalid_argument("there is no such group"));
         }
         crate::scrub::digest::examine(&self.0, request).await

@@ -6,9 +6,9 @@ use quillmark_placement::{Map, REPLICAS};
 
 impl Coordinator {
     /// Whether every group that still lists an earlier disk of this node has a majority of running
-    /// members without it. That is enough if there is no room to keep its data until the rebuild ends.
+    /// members without it. Their copies may still be damaged or behind, which only they can say.
     /// The cost follows the node's spans.
-    pub fn can_spare_old_disks(&self) -> bool {
+    pub fn has_majorities_without_old_disks(&self) -> bool {
         let Some(map) = self.map_store.durable().filter(|map| self.has_old_disks(map)) else {
             return false;
         };

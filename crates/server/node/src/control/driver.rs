@@ -106,7 +106,7 @@ impl Driver {
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());
-        self.set_aside.make_way(&self.store, &self.coordinator);
+        self.set_aside.make_way(&self.node, &self.store, &self.coordinator);
         self.governor.govern(&self.node);
         self.node.control.set_report(Report::of(&self.coordinator));
     }

@@ -9,6 +9,7 @@
 mod compare;
 pub(crate) mod condemn;
 pub(crate) mod digest;
+pub(crate) mod elsewhere;
 pub(crate) mod peers;
 pub(crate) mod spread;
 mod verdict;
