@@ -24,7 +24,7 @@ Only the last was built, and nothing was measured.
 
 The crate `revival` decides, from rounds of answers. `wiring/revival.rs` is a node's part, and checks each order against the node's own map and logs. An order is for one boot.
 
-1. **Agree.** Every disk that the newest map lists must answer, know of every destroyed disk, and have the version that was newest at the start. If the metadata group is lost,
+1. **Agree.** Every disk that the newest map lists must answer, know of every destroyed disk, and have the version that was newest when the last of them began to answer. If the metadata group is lost,
    so must every node, and all must have the same version.
 2. **Record.** No group is revived until every node's map records the destroyed disks. From then on no move is finished whose new voters are mostly destroyed.
    If the metadata group is lost, one node records them by a *leap*: it gives the agreed map a version at least 2^30 later, which spreads like any other.
@@ -51,10 +51,12 @@ Destroyed disks that run together, and reach no other node, cannot be stopped.
 ## Evidence
 
 The seeds from 9,000,000,000 on lose two or three disks amid moves, cuts and crashes, give the command, start the destroyed disks again, and put old copies in a survivor's place.
-The oracle lets a revival take back only those committed entries that no surviving copy holds. They found three faults in drafts of this design:
+The oracle lets a revival take back only those committed entries that no surviving copy holds. They found four faults in drafts of this design:
 
 - A sole voter leads before its term is durable, and could send entries meanwhile.
 - A late order to leap reached an old copy that had been started since, and was at that very version. So orders name a boot.
+- The newest version was fixed in the first round, when the node that had a later one was away. A group was then left out.
 - The command ended while members of a metadata group that had its majority still waited to be confirmed.
 
+They also found that `status` could call a lost group serving, since a replica that had not woken since its restart went by an old membership.
 `staged/revivals.rs` has the orders of events of the bugs themselves.

@@ -12,7 +12,7 @@ Each node chose the groups to list by its own map, and by what it had heard of d
 
 ## Fix
 
-Every node must know of every destroyed disk, and have the map that was newest when the command began. A group is revived only once each living member has been heard about it ([the design](../32-forced-recovery.md)).
+Every node must know of every destroyed disk, and have the map that was newest once they all answered. A group is revived only once each living member has been heard about it ([the design](../32-forced-recovery.md)).
 Logs are compared by their ends. A learner used to report only its commit index, and so could be passed over though it held the last acknowledged write.
 
 ## Test

@@ -19,7 +19,8 @@ const MAX_ASKED: usize = 50_000;
 /// One run of `quillmark cluster recover`.
 #[derive(Debug, Default)]
 pub struct Recovery {
-    /// The version that every node must have: the newest at the start, or after the leap.
+    /// The version that every node must have: the newest when the last of them began to answer, or
+    /// after the leap.
     barrier: MapVersion,
     /// The version from which a leap was last ordered.
     leap_from: Option<MapVersion>,
@@ -65,8 +66,8 @@ impl Recovery {
         let earlier_boots = mem::replace(&mut self.boots, boots);
         let newest = survey.newest.map_version;
         let has_leapt = self.leap_from.is_some_and(|from| newest >= from + LEAP);
-        // Another run of this command may have made a leap too.
-        if self.barrier == 0 || newest >= self.barrier + LEAP {
+        // A node that was away may bring a later map, and another run of this command may make a leap.
+        if !self.boots.is_subset(&earlier_boots) || newest >= self.barrier + LEAP {
             self.barrier = newest;
         }
         survey.require(|disk| disk.listed)?;
@@ -107,6 +108,8 @@ impl Recovery {
         let left =
             Obstacle::Groups(those(&|it| !matches!(it, Fate::Alive | Fate::BeyondHelp)).len());
         if left == Obstacle::Groups(0) && (is_map_lost || !must_confirm) {
+            // Until then the survivors may be counting on a member that a later map has dropped.
+            if is_map_lost { survey.require_agreement() } else { survey.require_recorded() }?;
             let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
             return Ok(Step::Done { beyond_help: empty + survey.newest.groups_destroyed });
         }

@@ -37,7 +37,13 @@ impl Simulation {
                 Step::Ask(_) => continue,
                 Step::Wait(obstacle) | Step::Order(_, obstacle) => obstacle,
             };
-            assert!(self.event_queue.now() < deadline, "recover does not end: {obstacle}");
+            let is_late = self.event_queue.now() >= deadline;
+            // The last node that was to survive may have retired before the disaster.
+            if is_late && self.nodes().all(|it| self.running(it).is_none_or(|it| it.view.is_none()))
+            {
+                return Err(Stranded);
+            }
+            assert!(!is_late, "recover does not end: {obstacle}");
             match obstacle {
                 // A node may have retired by a map that no survivor has.
                 Obstacle::Away(disk) if self.machine(disk.node).retired => self.lose(&[disk.node]),

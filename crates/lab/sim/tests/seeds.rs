@@ -79,7 +79,7 @@ fn a_thousand_seeds_recover_from_disasters_and_lose_only_what_no_survivor_held()
     ] {
         assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
     }
-    // These seeds end early, so they must stay rare. About 60 are expected.
+    // These seeds end early, so they must stay rare. About 80 are expected.
     let excused = report.counts.get("seeds: ended with a group that has no copy left");
     assert!(excused <= 120, "{excused} seeds ended early");
 }

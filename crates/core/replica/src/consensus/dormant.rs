@@ -69,6 +69,11 @@ impl Dormant {
         &self.log.membership
     }
 
+    /// Whether it knows of committed entries that the applier has not been given.
+    pub(crate) fn has_unapplied(&self) -> bool {
+        self.handed < self.log.hard_state.commit
+    }
+
     pub(crate) fn last(&self) -> Position {
         self.log.position(self.log.last()).expect("a log knows its end")
     }

@@ -23,7 +23,10 @@ impl<T> Member<T> {
 impl Parked {
     pub(crate) fn condition(&self, group: GroupId, world: &dyn World) -> Condition {
         let Parked { consensus, lasting } = self;
-        let (membership, last) = (consensus.membership(), consensus.last());
+        // One that has yet to wake after a restart will go by this as soon as it does.
+        let committed = consensus.has_unapplied().then(|| consensus.summary().committed);
+        let membership = committed.as_ref().unwrap_or(consensus.membership());
+        let last = consensus.last();
         Glance { status: consensus.status(), membership, last, lasting }.judge(group, world)
     }
 }

@@ -150,6 +150,34 @@ fn recover_waits_for_a_node_whose_map_is_old() {
     }
 }
 
+/// By its old map the survivor has a majority with a member that has since been dropped.
+#[test]
+fn recover_goes_by_the_later_map_of_a_node_that_was_away_when_it_began() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 60);
+        let group = simulation.group_on([3, 4, 5]);
+        simulation.begin_absence(Absence::partition(&[3], simulation.nodes()));
+        simulation.order_move(group, 4, 2);
+        simulation.run_for(25 * SECOND);
+        assert!(simulation.latest_map().replica_on(group, 4).is_none());
+        let away = [1, 4].map(Absence::Down);
+        away.iter().for_each(|it| simulation.begin_absence(it.clone()));
+        simulation.lose(&[2, 5]);
+        simulation.declare_graves();
+        let mut recovery = Recovery::default();
+        assert!(matches!(simulation.take_step(&mut recovery), Step::Wait(Obstacle::Away(_))));
+        away.iter().for_each(|it| simulation.end_absence(it));
+        for _ in 0..10 {
+            simulation.run_for(SECOND);
+            simulation.declare_graves();
+            let step = simulation.take_step(&mut recovery);
+            assert!(matches!(step, Step::Wait(_)), "{step:?}");
+        }
+        simulation.recover_once();
+        simulation.replace_and_repair();
+    }
+}
+
 /// The edit that ends the move is in the survivors' logs of the metadata group, but not in their maps.
 #[test]
 fn an_edit_that_no_survivor_has_seen_does_not_drop_a_revived_copy() {
