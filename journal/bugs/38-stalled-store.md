@@ -32,4 +32,4 @@ A bulk load on a disk whose flushes take over 3 s causes handovers, and may get 
 One node's flushes were held up under load, on four nodes. It gave up its groups, all 24 took a write within 0.2 s, and an export ended. A move off that node was not acknowledged within 20 s.
 With a second node killed as well, 11 groups answered nothing until the faults ended, and `status` said so: under load, a stalled store soon counts as a fault of its own.
 Ten writers on five groups, for 40 s on a crowded machine, caused no handover that sampling every 2 s could see.
-Requests that are already at an applier still get no `BUSY`.
+All four reproductions held again. Requests that are already at an applier still get no `BUSY`.

@@ -479,3 +479,12 @@ Someone who had written none of these fixes read their changes to existing tests
 | `a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes` went from all groups to one. b628c84, not recorded | Nothing shows that it was. | **No.** Snapshots no longer competed for room. **Tightened:** its first form runs beside it. |
 | The writes of `small_writes_with_large_replies_stop_no_node` have deadlines of 10 s, where they had 20. 5d5acb8, not recorded | No. | Nearly. No assertion changed, but outcomes stay for half as long. The reproduction, with 30 s, held. |
 | `chaos` remembers every node that it has told to fail a sync, where it kept only the last. | Yes. With two such faults in one episode, it reported the first node's exit as unexpected. Seed 1 met that, with few kinds of fault. | Yes. It excuses only nodes that were told to fail. This row has had no second reader. |
+
+## Condemned copies
+
+Read by someone who had not made them. The fixes of bugs 14 to 18, 38 and 62 changed no assertion of an older test: they only shared helpers, and filled in a new field.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The reproduction of a dispute that hid a copy now reads each copy by `export --node`, not by draining. | It tested a procedure that the manual no longer gives. | Stricter: each node must give its own, distinct value. It fails on 7c70588, and holds now. |
+| The reproduction of a resumed transfer of a condemned copy was given longer to read its digests. | No. It allows 10 s for a reading that takes 7.5 s at best. As it stands, on a crowded machine, it once could not be staged and once held. | Yes. Only the staging's limits differ. Both forms fail on 7c70588, and hold now. |
