@@ -1,6 +1,6 @@
 //! `quillmark cluster destroyed`
 
-use super::reach::reach;
+use super::reach::reach_with_starting;
 use crate::target::{Refused, Target};
 use crate::{confirm::confirm, exit};
 use anyhow::{Context, Result, bail, ensure};
@@ -63,7 +63,15 @@ async fn survey(
     node: u32,
 ) -> (Vec<(u32, String)>, Vec<DiskView>) {
     let (mut reachable, mut disks) = (Vec::new(), BTreeMap::<u64, DiskView>::new());
-    for (address, inspection) in reach(target, client).await {
+    for (address, inspection) in reach_with_starting(target, client).await {
+        if inspection.nodes.is_empty() {
+            // Its peers may not hear it for some time yet, but it is running all the same.
+            if inspection.id == node && !disks.is_empty() {
+                let id = inspection.disk;
+                disks.entry(id).or_insert(DiskView { id, ..Default::default() }).running = true;
+            }
+            continue;
+        }
         let view = inspection.nodes.into_iter().find(|it| it.id == node);
         let is_peer = view.as_ref().is_some_and(|it| it.health != "unknown");
         reachable.push((inspection.id != node, !is_peer, inspection.id, address));
@@ -90,8 +98,10 @@ fn choose(node: u32, disks: &[DiskView], named: Option<u64>) -> Result<Vec<u64>>
     let (done, open): (Vec<&DiskView>, Vec<_>) = absent.partition(|disk| disk.destroyed);
     let ids = |disks: &[&DiskView]| disks.iter().map(|disk| disk.id).collect::<Vec<_>>();
     let listed: Vec<_> = open.iter().copied().filter(|disk| disk.listed).collect();
-    let may_be_repeat = named.is_none() && disks.iter().any(|disk| disk.destroyed);
-    let may_be_restarting = open.len() > 1 && !disks.iter().any(|disk| disk.running);
+    // A node that runs on yet another disk is not restarting on any of these.
+    let is_down = !disks.iter().any(|disk| disk.running && !disk.destroyed);
+    let may_be_repeat = is_down && named.is_none() && disks.iter().any(|disk| disk.destroyed);
+    let may_be_restarting = is_down && open.len() > 1;
     if open.is_empty() {
         let refusal = "has no such absent disk; one that is running cannot be destroyed";
         ensure!(!done.is_empty(), "node {node} {refusal}");
@@ -136,7 +146,8 @@ mod tests {
             assert_eq!(choose(4, &disks, Some(1)).unwrap(), [1]);
             assert_eq!(choose(4, &disks, Some(2)).unwrap(), [2]);
         }
-        assert!(choose(4, &[destroyed, restarting, disk(3, true, true)], None).is_err());
+        assert_eq!(choose(4, &[destroyed, restarting, disk(3, true, true)], None).unwrap(), [2]);
+        assert!(choose(4, &[DiskView { running: true, ..destroyed }, restarting], None).is_err());
         assert_eq!(choose(4, &[destroyed, disk(2, true, true)], None).unwrap(), [1]);
     }
 }

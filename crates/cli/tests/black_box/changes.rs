@@ -1,7 +1,8 @@
 //! An operator's command does what was meant, to what was meant, and once.
 
 use crate::harness::{Cluster, TIMEOUT, quillmark, run, until};
-use quillmark_proto::{ChangeRequest, DiskName, change_request::Change};
+use quillmark_client::NodeConnection;
+use quillmark_proto::{ChangeRequest, DiskName, InspectRequest, change_request::Change};
 use std::{fs, process::Stdio, time::Duration};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tonic::Code;
@@ -60,6 +61,39 @@ async fn declaring_a_disk_destroyed_again_spares_its_replacement() {
     cluster.shell("cluster destroyed 3 --yes").await.fails_with("--disk");
     cluster.restart(3).await;
     cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_second_lost_disk_needs_no_name_once_its_node_runs_on_a_third() {
+    let mut cluster = Cluster::start(3).await;
+    for losses in 1..=2 {
+        cluster.kill(3).await;
+        cluster.nodes.wipe(3).await.unwrap();
+        until("its disk is missed", async || !is_heard(&cluster, 3).await).await;
+        cluster.restart(3).await;
+        cluster.shell("cluster wait").await.succeeds();
+        cluster.shell("cluster destroyed 3 --yes").await.succeeds();
+        let disks = cluster.inspect(3).await.nodes.remove(2).disks;
+        assert_eq!(disks.iter().filter(|disk| disk.destroyed).count(), losses);
+        assert!(disks.iter().all(|disk| disk.destroyed != disk.running), "{disks:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_disk_is_not_destroyed_while_its_node_answers_but_has_yet_to_be_heard() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(3).await;
+    until("its disk is missed", async || !is_heard(&cluster, 3).await).await;
+    // It shows no map, and sends no heartbeat, until its first sync has ended.
+    cluster.nodes.set_node_arguments(vec!["--workers=2".into(), "--inject-fsync-delay=3s".into()]);
+    cluster.nodes.restart(3).await.unwrap();
+    let address = cluster.address(3);
+    until("it answers", async || {
+        let Ok(node) = NodeConnection::open(&address, None).await else { return false };
+        node.admin().inspect(InspectRequest {}).await.is_ok()
+    })
+    .await;
+    cluster.shell("cluster destroyed 3 --yes").await.fails_with("running");
 }
 
 #[tokio::test]

@@ -95,6 +95,22 @@ async fn repair_does_not_wait_for_a_full_disk() {
 }
 
 #[tokio::test]
+async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
+    let Some(cluster) = start_with(4, 320).await else { return };
+    let free = cluster.status(3, &[]).await.disk_free_bytes as usize;
+    fs::write(cluster.path("node-3").join(".other-program"), vec![1; free - (60 << 20)]).unwrap();
+    until("the disk is full", async || cluster.status(3, &[]).await.disk_full).await;
+
+    let roles = join_all((0..GROUPS).map(|group| cluster.role(3, group))).await;
+    let group = roles.iter().position(|&role| role == Default::default()).unwrap() as u64;
+    let mut moving = cluster.command(&format!("move {group} --from 1 --to 3")).spawn().unwrap();
+    // Nothing shows that the snapshot was refused, but an empty one that is taken ends the move at once.
+    assert!(tokio::time::timeout(Duration::from_secs(5), moving.wait()).await.is_err());
+    cluster.shell(&format!("put {} key value", account_in(group, "empty"))).await.succeeds();
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+}
+
+#[tokio::test]
 async fn a_full_disk_refuses_new_data_until_some_is_deleted() {
     let Some(cluster) = start(320).await else { return };
     let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();

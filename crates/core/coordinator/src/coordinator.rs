@@ -158,6 +158,11 @@ impl Coordinator {
         self.monitor.gate().clone()
     }
 
+    /// The disk that this node runs on.
+    pub fn disk(&self) -> Disk {
+        self.disk
+    }
+
     /// The view last published. There is none until a durable map admits this disk.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.publisher.view()

@@ -17,7 +17,11 @@ impl Draft<'_> {
         for span in self.map.moving_spans() {
             let Some(full) = self.blocked_by(span) else { continue };
             let survey = survey.get_or_insert_with(|| Survey::of(self));
-            if survey.successor(span, full).is_some_and(|to| self.is_open(to)) {
+            // Only a group that cannot stay where it is may gain a second provisional replica.
+            let must_move = self.recallable(&span.assignment).is_none();
+            if survey.has_sound_successor(span, full)
+                || must_move && survey.successor(span, full).is_some_and(|to| self.is_open(to))
+            {
                 edits
                     .extend(survey.scatter(span.clone(), full, survey.piece()).unwrap_or_default());
             } else if let Some(back) =

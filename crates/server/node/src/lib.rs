@@ -34,7 +34,7 @@ use arc_swap::ArcSwapOption;
 use clock::Clock;
 use dashmap::DashMap;
 use quillmark_coordinator::{Gate, View};
-use quillmark_model::{BootId, GroupId, ReplicaId, Stored, World};
+use quillmark_model::{BootId, DiskId, GroupId, ReplicaId, Stored, World};
 use quillmark_replica::Budget;
 use quillmark_store::{Log, Spool, State};
 use quillmark_tls::Identity;
@@ -49,6 +49,7 @@ struct Node {
     settings: Settings,
     identity: Option<Identity>,
     boot: BootId,
+    disk: DiskId,
     clock: Clock,
     metrics: metrics::Metrics,
     /// Empty until a map that admits this disk is durable. No replica has a turn before then.

@@ -172,6 +172,7 @@ fn assemble(
         settings,
         identity,
         boot,
+        disk: coordinator.disk().id,
         clock,
         gate,
         transport,

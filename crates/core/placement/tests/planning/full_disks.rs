@@ -49,3 +49,24 @@ fn the_metadata_group_does_not_wait_for_a_full_disk() {
     assert!(cluster.step());
     assert_eq!(nodes_of(cluster.map.metadata()), [2, 3, 4, 5, 7]);
 }
+
+#[test]
+fn repair_ends_beside_a_disk_that_keeps_filling_and_emptying() {
+    for nodes in [5, 6, 7] {
+        let mut cluster = Cluster::new(nodes, 700, 0);
+        cluster.run(Command::GiveUp(1)).unwrap();
+        for _ in 0..40 {
+            cluster.conditions.full.clear();
+            cluster.step();
+            cluster.conditions.full.insert(nodes);
+            cluster.step();
+            let most = cluster.map.spans().map(|it| it.assignment.leaving.len()).max();
+            assert!(most <= Some(3), "a group lists {most:?} leaving replicas");
+        }
+        cluster.settle();
+        assert_eq!(cluster.map.loads()[&1].replicas, 0);
+        cluster.conditions.full.clear();
+        cluster.settle();
+        cluster.assert_even(0.05);
+    }
+}

@@ -136,3 +136,22 @@ fn a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_
     cluster.settle();
     assert!(cluster.map.has_replaced_other_disks(new));
 }
+
+#[test]
+fn a_move_to_a_full_disk_is_called_off_rather_than_sent_to_a_second_provisional_one() {
+    let mut cluster = five_nodes();
+    for node in [1, 5] {
+        cluster.join(node);
+        cluster.settle();
+    }
+    let is_first_three = |&group: &u64| {
+        nodes_of(cluster.map.assignment(group).unwrap()).iter().all(|&node| node <= 3)
+    };
+    let group = (0..cluster.map.groups()).find(is_first_three).unwrap();
+    cluster.run(moving(&[group], 3, 0)).unwrap();
+    cluster.conditions.full.insert(4);
+    cluster.run(Change::Drain(4).into()).unwrap();
+    cluster.step();
+    assert_eq!(cluster.map.loads()[&4].arriving, 0);
+    assert_eq!(depending_on(&cluster, &[1, 5]), 0);
+}

@@ -64,9 +64,8 @@ impl LeaderTransfer {
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         match *self {
-            LeaderTransfer::Failed { until, .. } | LeaderTransfer::Asked { until, .. }
-                if turn.now < until =>
-            {
+            LeaderTransfer::Failed { until, .. } if turn.now < until => Some(until),
+            LeaderTransfer::Asked { to, until, .. } if turn.now < until && turn.is_present(to) => {
                 Some(until)
             }
             LeaderTransfer::None
@@ -97,7 +96,9 @@ impl LeaderTransfer {
                 self.tend(consensus, followers, is_condemned, requests_in_flight, urgency, turn)
             }
             LeaderTransfer::Draining { to, doublings, until }
-                if turn.now < until && may_succeed(to, consensus, is_condemned) =>
+                if turn.now < until
+                    && turn.is_present(to)
+                    && may_succeed(to, consensus, is_condemned) =>
             {
                 let last = consensus.last_index();
                 if !requests_in_flight

@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::NodeId;
+use quillmark_model::{Body, NodeId};
 use quillmark_placement::Command;
 
 impl Simulation {
@@ -80,5 +80,44 @@ fn a_leader_on_slow_disks_is_moved_though_it_always_has_a_write_in_flight() {
             }
         }
         assert!(simulation.latest_map().replica_on(0, leader).is_none(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lost_vote_costs_little_after_the_candidates_disk_has_hung_once() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        simulation.demand_writes(0);
+        let [leader, next, _] = simulation.nodes_of(0)[..] else { panic!("it has three members") };
+        let term = |it: &Simulation| it.replica(next, 0).unwrap().status().term;
+        let before = term(&simulation);
+        simulation.begin_absence(Absence::Down(leader));
+        simulation.withhold(0, |it| matches!(it.body, Body::Vote { pre_vote: false, .. }));
+        let stall = [300, 650, 1100, 4000][seed as usize % 4] * MILLISECOND;
+        simulation.machine(next).stalled_until = simulation.event_queue.now() + stall;
+        assert!(!simulation.takes_write(0, 0, stall + 600 * MILLISECOND));
+        assert!(term(&simulation) > before, "it never stood");
+        simulation.network.filters.clear();
+        simulation.network.withheld.clear();
+        assert!(simulation.takes_write(0, 0, 3 * SECOND), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_stops_holding_requests_for_a_successor_that_has_died() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 1);
+        let leader = simulation.nodes_of(0)[0];
+        simulation.withhold(0, |it| it.body == Body::TimeoutNow);
+        let command = Command::Move { groups: vec![0], from: leader, to: 4, move_id: None };
+        simulation.command_at(2, command);
+        // The transfers fail, and each is given longer, until one begins that has the longest.
+        simulation.run_for(25 * SECOND);
+        let write = simulation.begin_write(0, leader);
+        simulation.run_for(500 * MILLISECOND);
+        assert!(!simulation.oracle.history.is_complete(write), "no transfer is under way");
+        simulation.begin_absence(Absence::Down(4));
+        simulation.run_for(SECOND);
+        assert!(simulation.oracle.history.is_complete(write), "seed {seed}");
     }
 }

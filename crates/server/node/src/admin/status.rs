@@ -115,6 +115,7 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
 pub(crate) fn inspection(node: &Node) -> Inspection {
     let own = Inspection {
         id: node.settings.id,
+        disk: node.disk.0,
         listed_addresses: node.settings.cluster.nodes.iter().map(|it| it.client.clone()).collect(),
         ..Inspection::default()
     };

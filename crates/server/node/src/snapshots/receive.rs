@@ -54,17 +54,21 @@ async fn receive_snapshot(
         stream.send(frame::encode(&last_key)).await?;
     }
     let (mut received, mut replacement) = (0, Replacement::new(node));
-    while let chunk = stream.receive().await?
-        && chunk != frame::END
-    {
-        // The metadata group is small, and it is needed to move groups away.
+    loop {
+        let chunk = stream.receive().await?;
+        let bytes = if chunk == frame::END { 0 } else { chunk.len() as u64 };
+        // The metadata group is small, and it is needed to move groups away. A group with no data
+        // is refused like any other, since a voter here would keep it from ever taking any.
         if node.state.room().is_full
             && header.group != METADATA_GROUP
-            && !replacement.take(&header, chunk.len() as u64)
+            && !replacement.take(&header, bytes)
         {
             block_in_place(|| claim.take().map(drop))?;
             replacement.abandon();
             return Err(io::Error::other("the disk is full"));
+        }
+        if chunk == frame::END {
+            break;
         }
         pacer.spend(super::cost_of(&chunk, received)).await;
         received += chunk.len();
