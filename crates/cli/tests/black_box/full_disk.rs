@@ -102,7 +102,7 @@ async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
     until("the disk is full", async || cluster.status(3, &[]).await.disk_full).await;
 
     let roles = join_all((0..GROUPS).map(|group| cluster.role(3, group))).await;
-    let group = roles.iter().position(|&role| role == Default::default()).unwrap() as u64;
+    let group = roles.iter().position(|&role| role == Role::Absent).unwrap() as u64;
     let mut moving = cluster.command(&format!("move {group} --from 1 --to 3")).spawn().unwrap();
     // Nothing shows that the snapshot was refused, but an empty one that is taken ends the move at once.
     assert!(tokio::time::timeout(Duration::from_secs(5), moving.wait()).await.is_err());
