@@ -33,3 +33,9 @@ On three nodes there is nowhere else to go, so two disks that are replaced in tu
 
 Replacing a disk now ends with `cluster destroyed`. While two replacements lack that, some moves are refused, shares may be uneven, and a repaired group may have two replicas in one zone.
 Peers may send one new refusal, and the API has the new `notices`. No stored format changed.
+
+## Review
+
+Both reproductions held again. One way round the fix was found, in the fix of [bug 50](50-repair-to-a-full-disk.md): a move whose target was full went on to a second provisional disk, though it could have been called off.
+It is now called off (`a_move_to_a_full_disk_is_called_off_rather_than_sent_to_a_second_provisional_one`, which failed first).
+Repair that has nowhere else to go still gives a group two. Refusing that would leave it on two copies, so it was left.

@@ -23,3 +23,8 @@ The three tests in `black_box/exit_codes.rs`.
 ## Cost
 
 A script that expected code 1 in those cases, or a bare backslash from `scan`, `accounts` or `execute`, must change.
+
+## Review
+
+The reproduction held again. With both outputs on a full disk, `add`, `get`, `delete` and `status` exited 6, and the listings 1. With both closed, `add` exited 0.
+A backslash, a newline, a tab and a quote were each shown apart by `execute` and `scan`. Nothing was found.

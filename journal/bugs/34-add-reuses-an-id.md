@@ -1,6 +1,6 @@
 # 34. `cluster add` handed out a running node's id, and said Done
 
-**Status:** fixed.
+**Status:** fixed in part. Two nodes that have both yet to start can still be given one id.
 
 ## How it showed
 
@@ -22,3 +22,9 @@ A repeat is still harmless. The cluster cannot know of a node that is only liste
 ## Cost
 
 While the cluster does not answer, the command needs `--id`.
+
+## Review
+
+The reproduction held again. The id of a running node and that of a retired one were refused, a repeat was harmless, and the id was right with the metadata group's majority down.
+Two copies of the file gave id 6 to two nodes that had not started. Once the first had joined, the second copy's command was refused, but the line that it had printed earlier is still there to be run.
+A fix needs the cluster to reserve ids, which is a new kind of record in the map. It was not tried.

@@ -21,3 +21,8 @@ Each node that was asked gave the command an id of its own, and passed it on for
 ## Cost
 
 One new field in the API.
+
+## Review
+
+The reproduction held again, and so did one in which the command changed nothing when it succeeded, as the rebalancer was paused already.
+A `drain` that the second node refused, while the first held a copy, took effect after the cut had healed. It had exited 4, which says that it may.

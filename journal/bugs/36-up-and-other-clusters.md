@@ -21,3 +21,8 @@ Before it writes anything, it locks the directory, claims its ports against othe
 ## Cost
 
 None.
+
+## Review
+
+The reproduction held again. `up` started again at once after it had been killed, and ended in 2 s with the node's own message when two of three logs were missing.
+Its tests passed 12 times of 12 on a crowded machine, beside others that start processes. The one failure with a port in use was not seen again.

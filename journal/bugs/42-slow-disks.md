@@ -32,3 +32,11 @@ The four tests in `sim/staged/slow_disks.rs`, which also passed on 160 seeds eac
 ## Cost
 
 A disk that is already slow and then hangs is noticed later, after 10 s at most. One whose syncs take up to about 5 s is no longer fenced or given up on. Requests can be held for longer by a transfer that keeps failing.
+
+## Review
+
+Both reproductions held again. With real processes, one disk of three at 2 s or 4 s a sync delayed the writes of 12 groups by 0.8 s at most. With that disk at 2 s and another node killed, all took a write after 21 s.
+In the simulator, a vote that is lost after the candidate's disk has hung for up to 4 s costs under 3 s (`a_lost_vote_costs_little_after_the_candidates_disk_has_hung_once`). No breach of safety was found.
+
+One slower failover was found, and fixed. After several transfers had failed, a leader went on holding requests, for up to 12.8 s, for a successor that had died.
+It now gives up as soon as that one is absent (`a_leader_stops_holding_requests_for_a_successor_that_has_died`, which failed first).

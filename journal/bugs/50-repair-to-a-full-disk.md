@@ -22,3 +22,11 @@ A move whose target an operator chose waits for room while the group has three c
 ## Cost
 
 One new request between peers, once a second from each full node. No stored format changed.
+
+## Review
+
+The reproduction held again, and repair ends beside a disk that fills and empties 40 times (`repair_ends_beside_a_disk_that_keeps_filling_and_emptying`).
+
+But `repair_does_not_wait_for_a_full_disk` failed in 3 runs of 24. A full disk refused a snapshot only at its first chunk, and a group with no data has none. So a move that began just before the report arrived
+gave the group a voter there, and it then refused all data. Such a snapshot is now refused too (`a_group_with_no_data_gets_no_voter_on_a_full_disk`, which failed first). The older test is unchanged, and then passed 40 times of 40.
+The fix also opened a way round that of [bug 11](11-provisional-disks.md#review), which is closed.

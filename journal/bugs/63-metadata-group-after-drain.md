@@ -21,3 +21,8 @@ A drained node is no candidate when it rejoins, and `resume` did not look again.
 ## Cost
 
 None.
+
+## Review
+
+The reproduction held again. So did five nodes with the rebalancer paused, of which one was resumed while it was still down: the metadata group had five members again once it ran.
+Pausing two members in turn for 1.5 s caused no edit to the map. Nothing was found.

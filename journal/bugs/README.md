@@ -38,7 +38,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 31 | [`quillmark certs` overwrote the authority's only key](31-authority-key-overwritten.md) | fixed |
 | 32 | [Forwarding made valid requests `INVALID`](32-forwarding-invalid.md) | fixed |
 | 33 | [A plain `GetMap` showed groups on nodes that never had them](33-approximate-map.md) | fixed |
-| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed |
+| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed in part |
 | 35 | [A command that had succeeded took effect twice](35-late-copy-of-a-command.md) | fixed |
 | 36 | [`up` said Ready of another cluster, and could not start some directories again](36-up-and-other-clusters.md) | fixed |
 | 37 | [With one node dead, `Execute` failed on most others](37-execute-follows-a-dead-node.md) | fixed |

@@ -416,6 +416,15 @@ A second reader agreed. Only the one header changed.
 | `reads_and_writes` and `up_serves_until_a_signal_and_keeps_its_data` expect code 5, not 1, of a `get` that reaches no node. | Code 1 also meant a missing key, which is [bug 30](../bugs/30-exit-codes.md). | Yes. The words are the same. |
 | `the_rules_hold_under_any_commands` also makes disks full, and empties them before it demands that all work ends. | It could not reach the code for [bug 50](../bugs/50-repair-to-a-full-disk.md). | Stricter. Its saved cases now decode to other events. |
 | The tests of `up` choose ports that are apart, and look at them without listening. | One found its port taken. Another test can have drawn it, or have started a process that inherited the listener. | Yes. Only the choice of ports changed. |
+
+A second reader found each of these really wrong, and none looser. `chaos` declares a wiped disk destroyed only after a wait that needs no operator, and always before that node can retire.
+It could have named the sound disk of a node that was starting, which the command now refuses. With `--disk` everywhere, nothing tried the plain command on a node's second loss, which had stopped working. A test now does.
+Two changes had not been recorded. The verifier waits for a starting node before it names disks, which only spares a sound one. And `a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_that`
+moved from the coordinator to `placement`, where it tries the rule but no longer the coordinator's one call of it.
+
+That reader changed one line of `a_replacement_is_never_taken_for_the_disk_before_it`, which demanded a refusal even when the node runs on a third disk ([bug 13](../bugs/13-destroyed-hits-a-sound-disk.md#review)).
+It still demands each refusal while the node is down, and one more. That change has had no second reader.
+
 ## The map without pages
 
 | Change | Was it wrong? | As strict? |

@@ -8,7 +8,7 @@ use nix::{
     sys::statvfs::statvfs,
 };
 use quillmark_client::Op;
-use quillmark_proto::{ExamineCopyRequest, GetStatusRequest, Request};
+use quillmark_proto::{ExamineCopyRequest, GetStatusRequest, Request, replica_status::Role};
 use std::{
     cell::Cell,
     fs,
@@ -105,7 +105,7 @@ async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
     let group = roles.iter().position(|&role| role == Role::Absent).unwrap() as u64;
     let mut moving = cluster.command(&format!("move {group} --from 1 --to 3")).spawn().unwrap();
     // Nothing shows that the snapshot was refused, but an empty one that is taken ends the move at once.
-    assert!(tokio::time::timeout(Duration::from_secs(5), moving.wait()).await.is_err());
+    assert!(timeout(Duration::from_secs(5), moving.wait()).await.is_err());
     cluster.shell(&format!("put {} key value", account_in(group, "empty"))).await.succeeds();
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
 }
