@@ -5,7 +5,7 @@ numbers, the choice, and what went wrong on the way. Figures are as measured at 
 up to date: [docs/benchmarks.md](../docs/benchmarks.md) has the current ones. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
 Older entries name files and flags as they were then, and `inf` in a table means that over 1% of the writes were refused or late.
 
-[Bugs](bugs/README.md) has a file for each bug that was found after version 0.2.
+[Bugs](bugs/README.md) has a file for each bug that was found after version 0.2, and [one check](checks/cost-of-the-fixes.md) times their fixes together.
 
 ## The design
 

@@ -17,7 +17,7 @@ A repeat is still harmless. The cluster cannot know of a node that is only liste
 
 ## Test
 
-`an_old_copy_of_the_file_does_not_hand_out_the_id_of_a_running_node`.
+`an_old_copy_of_the_file_does_not_hand_out_the_id_of_a_running_node`. What is left is shown by `known-issues/plain/add_from_two_copies.py`, which is expected to fail.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Not tried yet. The plan is to put the time of day in heartbeats. A node that is 
 
 ## Test
 
-`known-issues/store/wrong_clock.py`, which is expected to fail.
+`known-issues/plain/wrong_clock.py`, which is expected to fail.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Not tried yet. The plan is one share of `--memory` for bodies, unary replies and
 
 ## Test
 
-`known-issues/security/reader_exhausts_memory.py` and `known-issues/store/frozen_copies_outgrow_memory.py`, which are expected to fail.
+`known-issues/tls/reader_exhausts_memory.py` and `known-issues/plain/frozen_copies_outgrow_memory.py`, which are expected to fail.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Not tried yet. The plan is that whoever holds most gives way, as with [bug 68](6
 
 ## Test
 
-`known-issues/security/reader_takes_every_place.py`, which is expected to fail.
+`known-issues/tls/reader_takes_every_place.py`, which is expected to fail.
 
 ## Cost
 

@@ -48,7 +48,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 41 | [A failed link between zones had running nodes fenced, and stopped groups](41-fence-stops-a-majority.md) | fixed |
 | 42 | [On slow disks, elections and moves never ended](42-slow-disks.md) | fixed |
 | 43 | [One bad block made flushes fatal](43-bad-block-stops-flushes.md) | fixed |
-| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed, within the limits under "Cost" |
+| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed in part |
 | 45 | [Data that was set aside filled the disk, so the rebuild never ended](45-set-aside-fills-the-disk.md) | fixed |
 | 46 | [Deleting data left the disk full](46-deletes-leave-the-disk-full.md) | fixed |
 | 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed in part |
