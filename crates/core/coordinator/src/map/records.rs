@@ -14,6 +14,7 @@ use quillmark_placement::{Assembly, Delta, Head, Map};
 use serde::{Deserialize, Serialize};
 
 const HEAD_KEY: &str = "map";
+const PAGE_PREFIX: &str = "page/";
 
 /// A record to set, or without a value to delete.
 pub(crate) type Record = (String, Option<Bytes>);
@@ -51,7 +52,7 @@ impl Side {
     }
 
     fn prefix(self) -> String {
-        format!("page/{}/", u8::from(self.0))
+        format!("{PAGE_PREFIX}{}/", u8::from(self.0))
     }
 }
 
@@ -62,6 +63,11 @@ pub(crate) fn lap(map: &Map) -> u64 {
 
 pub(crate) fn delta_key(version: MapVersion) -> String {
     format!("delta/{version:020}")
+}
+
+/// Those of both sides.
+pub(crate) fn page_keys(records: &Recovered) -> Vec<String> {
+    records.keys().filter(|key| key.starts_with(PAGE_PREFIX)).cloned().collect()
 }
 
 /// The map that `records` hold, if any, and which side its pages are on.

@@ -9,7 +9,7 @@ use crate::{
 };
 use quillmark_model::MapVersion;
 use quillmark_placement::{Delta, Map};
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc};
 
 /// How many deltas are kept for lagging neighbours, unless a lap is shorter.
 const MAX_RECENT_DELTAS: u64 = 128;
@@ -24,6 +24,8 @@ pub(crate) struct MapStore {
     side: Side,
     /// A map that is being written whole to the other side, and its first page not yet written.
     rewrite: Option<(Arc<Map>, u64)>,
+    /// The keys of pages that an earlier boot stored of a first map, before it came to the head.
+    strays: Vec<String>,
     /// The deltas that lead up to `latest`, without a gap.
     recent: VecDeque<Arc<Delta>>,
 }
@@ -35,7 +37,7 @@ fn version_of(map: Option<&Arc<Map>>) -> MapVersion {
 impl MapStore {
     pub(crate) fn recover(recovered: &Recovered) -> Result<MapStore, StartError> {
         let Some((side, map)) = records::restore(recovered)? else {
-            return Ok(MapStore::default());
+            return Ok(MapStore { strays: records::page_keys(recovered), ..MapStore::default() });
         };
         let mut recent = VecDeque::new();
         for version in (1..=map.version()).rev().take(MAX_RECENT_DELTAS as usize) {
@@ -129,6 +131,10 @@ impl MapStore {
         let next = first + pages.len() as u64;
         let record = |(index, page)| (side.page_key(&map, index), Some(codec::encode(&page)));
         let mut values: Vec<_> = (first..).zip(pages).map(record).collect();
+        // This map may not overwrite them all.
+        let mut strays = mem::take(&mut self.strays);
+        strays.retain(|stray| values.iter().all(|(key, _)| key != stray));
+        values.extend(strays.into_iter().map(|key| (key, None)));
         if next < map.pages() && !is_bootstrap {
             self.rewrite = Some((map, next));
             return (values, None);

@@ -51,17 +51,21 @@ fn an_aged_map_travels_and_is_stored_in_small_pieces() {
     assert!(restored.durable() == pair.map_store.durable());
 }
 
-fn aged_map() -> Map {
-    if let Ok(file) = std::env::var("AGED_MAP") {
-        return postcard::from_bytes(&std::fs::read(file).unwrap()).unwrap();
-    }
+fn bootstrap_map() -> Map {
     let initial_node = |node| {
         let NodeEntry { client, peer, zone, .. } = entry(node);
         let location = Location { client, peer, zone };
         InitialNode { node, location, disk: DiskId(node.into()), boot: BootId(1) }
     };
     let initial_nodes: Vec<_> = (1..=NODES).map(initial_node).collect();
-    let mut map = Map::initial(ClusterId(1), 100_000, &initial_nodes).unwrap();
+    Map::initial(ClusterId(1), 100_000, &initial_nodes).unwrap()
+}
+
+fn aged_map() -> Map {
+    if let Ok(file) = std::env::var("AGED_MAP") {
+        return postcard::from_bytes(&std::fs::read(file).unwrap()).unwrap();
+    }
+    let mut map = bootstrap_map();
     let groups: Vec<_> = (0..map.groups()).step_by(2).collect();
     map.apply(&plan(&map, &moves(&map, &groups), &Conditions::default()).0.unwrap()).unwrap();
     map.apply(&plan(&map, &done(&map, &groups), &Conditions::default()).0.unwrap()).unwrap();
@@ -202,4 +206,25 @@ impl Pair {
         println!("{title}: largest note or store {bytes} B, slowest event {slowest:.1?}");
         (self.largest_bytes, self.slowest_event) = Default::default();
     }
+}
+
+#[test]
+fn pages_that_a_crash_left_without_a_head_do_not_spoil_the_bootstrap_map() {
+    let store_once = |disk: &mut Recovered, map: &Map| {
+        let (mut map_store, mut outbox) = (MapStore::recover(disk).unwrap(), Actions::new(FETCHER));
+        map_store.replace(Arc::new(map.clone()));
+        map_store.begin_store(&mut outbox);
+        let Some(Action::Store { values, .. }) = outbox.actions.pop_front() else { panic!() };
+        for (key, value) in values {
+            match value {
+                Some(value) => disk.insert(key, value),
+                None => disk.remove(&key),
+            };
+        }
+        map_store.finish_store()
+    };
+    let (mut disk, bootstrap) = (Recovered::new(), bootstrap_map());
+    assert!(!store_once(&mut disk, &aged_map()), "it takes several batches");
+    assert!(store_once(&mut disk, &bootstrap));
+    assert!(**MapStore::recover(&disk).unwrap().durable().unwrap() == bootstrap);
 }
