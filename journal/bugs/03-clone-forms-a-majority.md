@@ -35,3 +35,21 @@ Both stagings with real processes held in three runs of three.
 - **Protocol.** Notes grow by about 10 bytes for each node that the cluster has ever had, and frames by one or two. No stored format changes.
 - **Speed.** Each start of any node costs every node one sync. Frames that arrive meanwhile wait for it, up to 1 MiB from each peer, and any more are sent again.
   A snapshot or a catch-up that opens in that moment is refused, and retried. `a_write_waits_only_for_a_sync_when_another_node_restarts` holds that. It was not measured on real disks.
+
+## Review
+
+**A second reader broke it with `cluster recover`, and that is fixed.** A revived group's sole voter is its own quorum. Its node was cloned, the clone repaired the group and took a write,
+and the original, cut off, answered a stale read. No member was there to shut it out. Such a voter's reads now wait for a round of the metadata group, which has stored the clone's boot before the clone speaks.
+`a_survivor_answers_no_read_once_its_clone_has_gone_on` fails without that. The model does not cover it.
+The cost: until it has other voters, a revived group's reads need the metadata group, which begins a round at most every 100 ms. So that they can be had soon after a restart,
+a node no longer waits for destroyed neighbours as it starts, or asks destroyed members of that group.
+
+If the cloned node is the metadata group's sole voter too, nothing can be the witness: the original cannot tell being cut off from being the last node. But that clone speaks only once an operator gives it `recover`.
+
+With real processes, before that change:
+
+- Both stagings held again, once each.
+- A clone beside a fenced member and a rolled-back member of the metadata group, three times on nine nodes: every promise held.
+- Syncs of 50 to 300 ms, moves, and a node that was killed about twice a second for 40 s: every group served within 3 s, moves went on, and no node took more than 102 MiB.
+- Ten clones across partitions of five shapes: no wrong answer and no lost write. Three times an original that was cut off still showed the role of a follower whose removal its clone had confirmed.
+  It served nothing. That is the limit which the guarantees name, since nothing reaches it.

@@ -32,3 +32,9 @@ Long deadlines can limit a hot group's rate on a node with little memory.
 ## Review
 
 The reproductions held. Disks that the loads under [bug 1](01-stored-replies.md#review) had filled with outcomes emptied by themselves, after repeated kills of all nodes.
+
+## Sweeps after a clock was ahead
+
+Such a clock leaves records with deadlines at any distance, and each sweep could find the next within reach. So an idle group could stay awake for minutes, which seeds 205 and 9000000645 showed.
+A leader now sets no timer for a sweep later than 66 s after its last write or its election. What is left then waits for the group's next turn.
+`outcomes_from_a_clock_that_was_ahead_keep_no_idle_group_awake` fails without that. It costs each replica 8 bytes.

@@ -32,3 +32,17 @@ Both stagings with real processes held in three runs of three. In one of three e
 - **Availability.** A needed node is not repaired, and a neighbour that restarts while cut off from it has no mark, and waits. Need is judged by nodes and not by groups, so it errs towards needing.
   A fence still stands if neither the node nor any neighbour that hears it can reach the metadata group's leader.
 - **Protocol.** One new request to the metadata group, sent once a second by a node that hears a fenced disk or waits for an absent one.
+
+## Review
+
+A second reader reran both stagings, which held, and tried 200 random partial cuts, most with a death, in the simulator, and fresh seeds. Three things broke, and are fixed:
+
+- **The metadata group elected for ever.** Its leader kept handing over to the preferred member, which reached it but no majority. Nothing was fenced meanwhile.
+  A leader now hands over by choice only to a member that sees a quorum. `the_metadata_group_is_not_handed_to_a_member_that_reaches_no_majority` fails without that.
+- **A leader counted on a member that was silent** after a restart, and kept the member between the two sides loyal, so the connected majority could elect nobody (seed 500700067).
+  A leader now resigns once such a member, which its quorum needs, has not answered for 4 s. `a_leader_whose_majority_needs_a_silent_member_makes_way` fails without that.
+- **A dead node counted as needed** for as long as a neighbour restarted more often than every 2 s, and so never reported it, while a third node was away. A neighbour that awaits a disk's answer no longer counts as its link.
+  `a_node_that_keeps_restarting_does_not_hold_up_a_dead_neighbours_fence` fails without that. The cost: a needed node may be fenced for a moment if its only link restarts.
+
+No fence was raised and lifted in turn while `--repair-after` had not passed. But in 5 of the 100 runs in which it had, the map never came to rest. In the one that was traced, a node that most others could not reach was given up on,
+was let in again, and was given groups anew. That is not mended. The timeout of `cluster wait` on 27 nodes did not recur, and its cause is still unknown.

@@ -24,3 +24,7 @@ The staging with 21 real processes held in three runs of three.
 ## Cost
 
 A repair begins no sooner than about 6 s after a death, or 4 s after a change of the metadata group's leader. After an outage, a node that stays dead is fenced up to 2 s later.
+
+## Review
+
+A second reader read the change and reran the staging with 21 processes, which held. The partial cuts that were tried against [bug 41](41-fence-stops-a-majority.md#review) ran this code too.

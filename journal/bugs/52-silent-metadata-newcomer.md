@@ -23,3 +23,7 @@ Both stagings with real processes held in three runs of three.
 ## Cost
 
 Such a newcomer is a voter before it has its copy. If another member fails before that arrives, the absent voter's return does not help the metadata group.
+
+## Review
+
+A second reader reran both stagings, which held. Partial cuts with a dead member of the metadata group found another way to hold up a fence, which is fixed under [bug 41](41-fence-stops-a-majority.md#review).

@@ -229,6 +229,9 @@ impl Coordinator {
             Event::ControlMessage { from, bytes } => self.read_note(from, &bytes),
             Event::LinkReset(node) => self.monitor.link_reset(node),
             Event::Sealed { group, epoch } => self.metadata_client.seal(group, epoch, self.now),
+            Event::Unwitnessed { group, round } => {
+                self.metadata_client.witnesses.wait(group, round);
+            }
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
             Event::Measured { requester, summaries } => {
                 self.recovery.note_own_logs(requester, &summaries);

@@ -5,7 +5,8 @@ use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
 use quillmark_model::{
-    BootId, ClusterId, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId, Stamp, Urgency,
+    BootId, ClusterId, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId, ReadRound, Stamp,
+    Urgency,
 };
 use quillmark_placement::{Command, Location};
 use quillmark_proto::{Reply, Request};
@@ -50,6 +51,9 @@ pub enum Event {
     Stored(u64),
     /// A local leader has completed the move of `epoch`.
     Sealed { group: GroupId, epoch: MapVersion },
+    /// A sole voter has reads to answer, if this boot is still its node's latest. An
+    /// [`Action::Witnessed`] may follow.
+    Unwitnessed { group: GroupId, round: ReadRound },
     /// One group of an [`Action::Enforce`] has durably done what that version demands.
     Enforced { group: GroupId, version: MapVersion },
     /// The answer to an [`Action::Measure`], in the same order, less the groups that have no replica.
@@ -93,6 +97,8 @@ pub enum Action {
     Publish(Arc<View>),
     /// The gate had held these messages. Receive them again.
     Receive { from: NodeId, stamp: Stamp, messages: Vec<Envelope> },
+    /// The metadata group has answered since these rounds began, and has named no later boot of this node.
+    Witnessed(BTreeMap<GroupId, ReadRound>),
     /// These groups should look at the view again.
     Review(Vec<GroupId>),
     /// `version` has removed the local replicas of these groups. Each must answer.

@@ -7,6 +7,9 @@ use std::fmt;
 pub type NodeId = u32;
 /// A consensus group: a data group below the cluster's count, or [`METADATA_GROUP`].
 pub type GroupId = u64;
+/// A leader's term, and the number of one of its rounds of reads.
+pub type ReadRound = (u64, u64);
+
 /// Rises by one with each edit to the map, or by a [`LEAP`]. The bootstrap map is version 1.
 pub type MapVersion = u64;
 

@@ -21,7 +21,7 @@ pub use excerpt::Excerpt;
 pub use floor::{LogSummary, VoteFloor};
 pub use ids::{
     BootId, ClusterId, CopyId, Disk, DiskId, GroupId, LEAP, METADATA_GROUP, MapVersion, NodeId,
-    ReplicaId,
+    ReadRound, ReplicaId,
 };
 pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};

@@ -200,6 +200,7 @@ impl<T> Replica<T> {
             }
             (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
             (Input::SweepAfter(time), Occupant::Awake(member)) => member.plan_sweep(time, turn),
+            (Input::Witnessed(round), Occupant::Awake(member)) => member.witnessed(round),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
             (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
@@ -216,7 +217,7 @@ impl<T> Replica<T> {
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
             (Input::SnapshotEnded(_) | Input::EntriesEnded(..) | Input::SweepAfter(_), _) => {}
-            (Input::Charge(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
+            (Input::Charge(_) | Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }
     }
 

@@ -3,8 +3,8 @@
 use crate::{Budget, Delivery, Snapshot, SpoolTask, Task};
 use quillmark_ledger::Oversized;
 use quillmark_model::{
-    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, Position, ReplicaId, Urgency,
-    World,
+    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, Position, ReadRound, ReplicaId,
+    Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 
@@ -34,6 +34,8 @@ pub enum Input<T> {
     Charge(usize),
     /// The group keeps outcomes, which can be forgotten after this time by the wall clock.
     SweepAfter(u64),
+    /// The metadata group has answered this boot since it was asked about this round of reads.
+    Witnessed(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.
     Condemn(ReplicaId),
     /// Most of the group's disks are destroyed, and an operator has chosen this replica to go on.
@@ -79,6 +81,8 @@ pub struct Effects<T> {
     pub replies: Vec<(T, Reply)>,
     /// Moves that are done, by the map version that wanted them.
     pub sealed: Vec<(GroupId, MapVersion)>,
+    /// A sole voter's rounds of reads, which wait for [`Input::Witnessed`].
+    pub unwitnessed: Vec<(GroupId, ReadRound)>,
     /// Groups in which this node's floor has held up an election.
     pub obstructed: Vec<GroupId>,
     /// Received copies that were not needed.
@@ -100,6 +104,7 @@ impl<T> Default for Effects<T> {
             spool_tasks: Vec::new(),
             replies: Vec::new(),
             sealed: Vec::new(),
+            unwitnessed: Vec::new(),
             obstructed: Vec::new(),
             discarded: Vec::new(),
             elections: 0,

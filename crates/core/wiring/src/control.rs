@@ -46,6 +46,11 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         }
         Action::Publish(view) => control.publish(view),
         Action::Receive { from, stamp, messages } => _ = receive(io, from, stamp, messages),
+        Action::Witnessed(rounds) => {
+            io.post(
+                rounds.into_iter().map(|(group, it)| Mail::signal(group, Input::Witnessed(it))),
+            );
+        }
         Action::Review(groups) => {
             io.post(groups.into_iter().map(|group| Mail::signal(group, Input::Review)));
         }

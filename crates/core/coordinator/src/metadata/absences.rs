@@ -142,10 +142,13 @@ impl Absences {
         }
         let disk = Disk { node, id: record.disk() };
         let is_linked = |&&other: &&NodeId| {
-            let hears_it = self.needs.get(&other).is_some_and(|(it, _)| it.heard.contains(&disk));
-            // A new neighbour misses nobody at first, which is no reason to lift a fence.
-            let may_hear_it =
-                is_live(other) || self.reports.contains_key(&node) && !self.misses(node, other);
+            let needs = self.needs.get(&other).map(|(needs, _)| needs);
+            let hears_it = needs.is_some_and(|it| it.heard.contains(&disk));
+            // A new neighbour misses nobody at first, which is no reason to lift a fence. Nor does
+            // one that has just restarted, but that says whom it waits for.
+            let awaits_it = needs.is_some_and(|it| it.awaited.contains(&disk));
+            let may_hear_it = is_live(other) && !awaits_it
+                || self.reports.contains_key(&node) && !self.misses(node, other);
             !self.misses(other, node) && if is_shut_out(record) { hears_it } else { may_hear_it }
         };
         let neighbours = map.neighbours(node);

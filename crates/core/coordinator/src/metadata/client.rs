@@ -3,7 +3,10 @@
 use crate::{
     Action, CommandError, Committed,
     message::{Absent, MetadataRequest, Needs, PendingId},
-    metadata::pending_requests::{PendingRequests, Purpose},
+    metadata::{
+        pending_requests::{PendingRequests, Purpose},
+        witnesses::Witnesses,
+    },
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
@@ -40,6 +43,7 @@ pub(crate) struct MetadataClient {
     pub(crate) confirmed: Option<MapVersion>,
     /// The disks whose answers keep replicas here silent.
     pub(crate) awaited: BTreeSet<Disk>,
+    pub(crate) witnesses: Witnesses,
     /// Why the last join failed.
     pub(crate) refusal: Option<Refused>,
     /// Completed moves that the map does not show yet, and when to report each.
@@ -72,6 +76,7 @@ impl MetadataClient {
             pending_requests,
             confirmed: None,
             awaited: BTreeSet::new(),
+            witnesses: Witnesses::default(),
             refusal: None,
             sealed: BTreeMap::new(),
             next_join: Moment(0),
@@ -127,6 +132,9 @@ impl MetadataClient {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
+            Some(Purpose::Witness) => {
+                outbox.push(Action::Witnessed(self.witnesses.take_answered()))
+            }
             Some(Purpose::Absent) => self.is_unanswered = false,
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
@@ -161,8 +169,11 @@ impl MetadataClient {
         // A join comes second, so that the replicas which it brings are known to have no past.
         let join = if unconfirmed { None } else { self.join(map, now) };
         let absent = self.absent(map, monitor, now);
+        let is_asking = self.pending_requests.is_running(Purpose::Witness);
+        let witness = if is_asking { None } else { self.witnesses.ask() };
         let metadata_requests = [
             (Purpose::Confirm, confirm.then_some(MetadataRequest::Confirm), TIMEOUT),
+            (Purpose::Witness, witness, TIMEOUT),
             (Purpose::Needs, self.needs(map, monitor, now), REPEAT),
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Done, self.done(map, now).map(MetadataRequest::Command), TIMEOUT),

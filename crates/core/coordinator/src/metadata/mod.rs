@@ -6,3 +6,4 @@ pub(crate) mod job;
 pub(crate) mod layout;
 pub(crate) mod pending_requests;
 pub(crate) mod placement_driver;
+pub(crate) mod witnesses;

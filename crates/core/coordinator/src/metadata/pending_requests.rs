@@ -5,7 +5,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_model::{BootId, Moment, NodeId};
-use quillmark_placement::Map;
+use quillmark_placement::{DiskState, Map};
 use std::{collections::BTreeMap, time::Duration};
 
 /// How long a member may stay silent before the next is tried.
@@ -23,6 +23,7 @@ pub(crate) enum Purpose {
     Join,
     Depart,
     Confirm,
+    Witness,
     Done,
     Absent,
     Full,
@@ -130,7 +131,7 @@ impl PendingRequests {
             self.open.iter_mut().filter(|(_, it)| it.send_at <= now)
         {
             if pending_request.asked == Some(self.leader) || map.node(self.leader).is_none() {
-                let members: Vec<_> = map.metadata().replicas().map(|id| id.node()).collect();
+                let members = members_to_ask(map);
                 self.leader = members[self.turn % members.len()];
                 self.turn += 1;
             }
@@ -145,4 +146,12 @@ impl PendingRequests {
     pub(crate) fn next_wake(&self) -> Option<Moment> {
         self.open.values().map(|pending_request| pending_request.send_at).min()
     }
+}
+
+/// The metadata group's members, less those that are destroyed if any other is left.
+fn members_to_ask(map: &Map) -> Vec<NodeId> {
+    let state = |id| map.state_of(map.disk_of(id)?);
+    let (destroyed, others): (Vec<_>, Vec<_>) =
+        map.metadata().replicas().partition(|&id| state(id) == Some(DiskState::Destroyed));
+    if others.is_empty() { destroyed } else { others }.iter().map(|id| id.node()).collect()
 }

@@ -6,7 +6,7 @@ use crate::{
 };
 use quillmark_liveness::LivenessSnapshot;
 use quillmark_model::{Disk, GroupId, MapVersion, Moment};
-use quillmark_placement::Map;
+use quillmark_placement::{DiskState, Map};
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
@@ -75,7 +75,11 @@ impl Publisher {
         outbox: &mut Actions,
     ) {
         let warm_at = self.warm_at.get_or_insert(now + WARM_UP);
-        if verdict.silent == 0 && liveness_snapshot.iter().all(|it| it.presence.is_some()) {
+        let is_destroyed =
+            |node| map.node(node).and_then(|it| it.state(it.disk())) == Some(DiskState::Destroyed);
+        if verdict.silent == 0
+            && liveness_snapshot.iter().all(|it| it.presence.is_some() || is_destroyed(it.node))
+        {
             *warm_at = now.min(*warm_at);
         }
         let ready = now >= *warm_at;

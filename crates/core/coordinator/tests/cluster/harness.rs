@@ -291,7 +291,7 @@ impl Cluster {
                 }
             }
             Action::Word(from, word) => drop(process.words.insert(from, word)),
-            Action::Receive { .. } => unreachable!("no replica sends anything here"),
+            Action::Receive { .. } | Action::Witnessed(_) => unreachable!("there are no replicas"),
             Action::Addresses(table) => process.addresses = table,
             Action::Store { token, values, .. } => {
                 self.schedule(sync_time, node, Happening::Sync(boot, token, values))

@@ -28,6 +28,11 @@ impl Followers {
         self.laggard(member).is_none_or(Laggard::is_responsive)
     }
 
+    /// Whether `member` lacks something, and has long made no progress.
+    pub(super) fn is_mute(&self, member: ReplicaId) -> bool {
+        self.laggard(member).is_some_and(Laggard::is_mute)
+    }
+
     /// Whether spooled entries or a snapshot are on their way to some follower.
     pub(super) fn is_transferring(&self) -> bool {
         self.laggards.iter().any(Laggard::awaits_transfer)

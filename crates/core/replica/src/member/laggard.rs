@@ -16,6 +16,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
 /// A follower that needs more retries than this has not answered for a second.
 const MAX_RESPONSIVE_RETRIES: u8 = 2;
+/// After this many it has not for about four, which no working disk explains.
+const MUTE_RETRIES: u8 = 5;
 const STALLS_PER_SNAPSHOT: u8 = 3;
 /// Ample time to sync spooled entries that have arrived.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -95,6 +97,10 @@ impl Laggard {
     /// Whether, if it is present, it can be expected to store a new entry soon.
     pub(super) fn is_responsive(&self) -> bool {
         !self.awaits_transfer() && self.retries <= MAX_RESPONSIVE_RETRIES
+    }
+
+    pub(super) fn is_mute(&self) -> bool {
+        !self.awaits_transfer() && self.retries >= MUTE_RETRIES
     }
 
     /// Whether spooled entries or a snapshot are on their way to it.

@@ -168,8 +168,17 @@ fn successor<T>(
     let ready = |other: &ReplicaId| {
         *other != id && may_succeed(*other, consensus, is_condemned) && consensus.is_nearby(*other)
     };
-    let willing =
-        |other: &ReplicaId| ready(other) && willingness(*other) == Some(Willingness::Willing);
+    // One that is cut off from most voters would depose this leader, and then lose its election.
+    let could_win = |other: ReplicaId| {
+        let sees = |voter: ReplicaId| {
+            let presence = turn.world.presence(voter);
+            presence.is_some_and(|it| turn.world.sees(other.node(), voter.node(), it.boot))
+        };
+        consensus.membership().has_quorum(|voter| voter == id || voter == other || sees(voter))
+    };
+    let willing = |other: &ReplicaId| {
+        ready(other) && willingness(*other) == Some(Willingness::Willing) && could_win(*other)
+    };
 
     if !voters.contains(&id) || is_condemned {
         // Neither a move nor a repair can finish under the leader that it replaces, so anyone will do.

@@ -29,7 +29,8 @@ use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
 use quillmark_model::{
-    Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReplicaId,
+    Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
+    ReplicaId,
 };
 use requests::Requests;
 use retention::Retention;
@@ -56,6 +57,8 @@ struct Lasting {
     move_at: Option<Moment>,
     /// When a leader is to have its group forget outcomes.
     sweep_at: Option<Moment>,
+    /// The latest that it wakes for that.
+    vigil_until: Moment,
     /// The last round of reads.
     round: u64,
     retention: Retention,
@@ -156,6 +159,10 @@ impl<T> Member<T> {
             self.requests.abandon_in_flight(0, turn);
             self.lasting.election = Election::default();
         }
+    }
+
+    pub(crate) fn witnessed(&mut self, round: ReadRound) {
+        self.requests.witnessed(round);
     }
 
     pub(crate) fn review(&mut self) {

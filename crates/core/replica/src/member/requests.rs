@@ -6,7 +6,7 @@
 use super::{intake, pace::Pace, waiting::Waiting};
 use crate::{Task, Turn, consensus::Consensus};
 use quillmark_ledger::Batch;
-use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
+use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, ReadRound};
 use quillmark_proto::{Refusal, Request, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -16,6 +16,7 @@ const QUANTUM_BYTES: usize = 64 << 10;
 const IN_FLIGHT: usize = 8;
 /// The longest gap between looks at deadlines, since the wall clock may jump.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
+const UNHEARD_AFTER: Duration = Duration::from_secs(4);
 
 pub(super) struct Requests<T> {
     queue: VecDeque<Waiting<T>>,
@@ -37,8 +38,12 @@ struct Proposal<T> {
 struct Round<T> {
     term: u64,
     number: u64,
+    began: Moment,
     /// Known once a quorum has confirmed the round.
     index: Option<u64>,
+    /// A sole voter is its own quorum, and would not learn that a clone of its node has gone on. So it
+    /// also waits for the metadata group, which knows of any such clone.
+    needs_witness: bool,
     reads: Vec<(Request, T)>,
 }
 
@@ -64,6 +69,15 @@ impl<T> Requests<T> {
         !self.proposals.is_empty() || !self.rounds.is_empty()
     }
 
+    /// Whether a round of reads has found no quorum for longer than any working disk explains.
+    pub(super) fn is_unheard(&self, now: Moment) -> bool {
+        self.rounds.front().is_some_and(|it| it.index.is_none() && now - it.began > UNHEARD_AFTER)
+    }
+
+    pub(super) fn has_proposals(&self) -> bool {
+        !self.proposals.is_empty()
+    }
+
     pub(super) fn has_only_proposals(&self) -> bool {
         self.queue.is_empty() && self.rounds.is_empty()
     }
@@ -86,7 +100,8 @@ impl<T> Requests<T> {
         round: &mut u64,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        if consensus.membership().has_sole_voter() && turn.group != METADATA_GROUP {
+        let is_revived = consensus.membership().has_sole_voter() && turn.group != METADATA_GROUP;
+        if is_revived {
             self.refuse_writes_to_sole_voter(turn);
         }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;
@@ -139,9 +154,12 @@ impl<T> Requests<T> {
             self.rounds.push_back(Round {
                 term: consensus.term(),
                 number: *round,
+                began: turn.now,
                 index: None,
+                needs_witness: is_revived,
                 reads,
             });
+            self.ask_for_witness(turn);
         }
         pace.spend(bytes, turn);
         (weight >= QUANTUM_BYTES && !self.queue.is_empty())
@@ -190,6 +208,15 @@ impl<T> Requests<T> {
         proposal.map_or_else(Vec::new, |proposal| proposal.tickets)
     }
 
+    fn ask_for_witness(&self, turn: &mut Turn<'_, T>) {
+        let last = self.rounds.iter().rfind(|round| round.needs_witness);
+        turn.effects.unwitnessed.extend(last.map(|it| (turn.group, (it.term, it.number))));
+    }
+
+    pub(super) fn witnessed(&mut self, through: ReadRound) {
+        self.rounds.iter_mut().for_each(|it| it.needs_witness &= (it.term, it.number) > through);
+    }
+
     /// Sends confirmed reads to the applier, behind the entries that they must see.
     pub(super) fn release_reads(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {
         let (term, handed) = (consensus.term(), consensus.handed());
@@ -200,9 +227,9 @@ impl<T> Requests<T> {
                 round.index = Some(index);
             }
         }
-        while let Some(round) =
-            self.rounds.pop_front_if(|round| round.index.is_some_and(|index| index <= handed))
-        {
+        let is_due =
+            |it: &mut Round<T>| !it.needs_witness && it.index.is_some_and(|it| it <= handed);
+        while let Some(round) = self.rounds.pop_front_if(is_due) {
             turn.hand_to_applier(Task::Read(round.reads));
         }
     }
@@ -215,6 +242,8 @@ impl<T> Requests<T> {
         }
         if self.inspect_at.take_if(|at| *at <= turn.now).is_some() {
             self.drop_overdue(turn);
+            self.rounds.retain(|round| !round.needs_witness || !round.reads.is_empty());
+            self.ask_for_witness(turn);
             if !self.rounds.is_empty() {
                 consensus.confirm_again();
             }

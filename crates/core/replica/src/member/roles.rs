@@ -8,7 +8,7 @@ use super::{
     reconfigure::{self, Readiness},
 };
 use crate::{Turn, budget::BackgroundTask, writes::Writes};
-use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency};
+use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency, Willingness};
 use std::time::Duration;
 
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
@@ -33,6 +33,7 @@ impl<T> Member<T> {
             resume =
                 self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
         }
+        self.prolong_vigil(turn.now);
         self.requests.release_reads(&mut self.consensus, turn);
 
         let urgency = self.lasting.pace.urgency(turn.now);
@@ -73,7 +74,12 @@ impl<T> Member<T> {
     /// A leader that is alive but useless would keep those who see it from voting for another.
     pub(super) fn must_resign(&self, turn: &Turn<'_, T>) -> bool {
         let membership = self.consensus.membership();
-        let live = |id| id == self.id() || turn.is_present(id);
+        // A member that has restarted is present, but says nothing while it waits for one that it misses.
+        let is_silent = |id| {
+            (self.requests.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
+                && turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Settling)
+        };
+        let live = |id| id == self.id() || turn.is_present(id) && !is_silent(id);
         self.consensus.is_losing_vote()
             || (!membership.has_quorum(live)
                 && membership

@@ -303,7 +303,8 @@ impl Group {
         self.replies.extend(effects.replies.into_iter().map(|((), reply)| reply));
         self.sealed.extend(effects.sealed);
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);
-        let mut returned = Vec::new();
+        let witnessed = effects.unwitnessed.into_iter().map(|(_, round)| Input::Witnessed(round));
+        let mut returned: Vec<_> = witnessed.collect();
         own.applier.turn(GROUP, tasks, &own.data, budget, &mut |outcome| match outcome {
             Outcome::Replies(replies) => self.replies.extend(replies.into_iter().map(|it| it.1)),
             Outcome::SendSnapshot(order) => self.orders.push(order),

@@ -156,3 +156,35 @@ fn a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left() 
     pass(&mut group, 1);
     assert_eq!(stored_bytes(&mut group, 3), 0);
 }
+
+/// Each record is within a deadline's length of the one before.
+#[test]
+fn outcomes_from_a_clock_that_was_ahead_keep_no_idle_group_awake() {
+    let write = |group: &mut Group, deadline_seconds: u64| {
+        for id in 0..20 {
+            let request = Request {
+                account: "account".into(),
+                ops: vec![Op::add("n", 1, None)],
+                request_id: u128::from(deadline_seconds << 8 | id).to_be_bytes().to_vec().into(),
+                deadline_unix_micros: deadline_seconds * 1_000_000,
+                ..Request::default()
+            };
+            group.turn(1, Some(Input::Request(Box::new(request), ())));
+        }
+        pass(group, 1);
+    };
+    for fails_over in [false, true] {
+        let mut group = Group::new();
+        [30, 80, 130, 180].into_iter().for_each(|deadline| write(&mut group, deadline));
+        let stored = stored_bytes(&mut group, 3);
+        if fails_over {
+            group.restart(1);
+            group.review();
+        }
+        pass(&mut group, 70);
+        assert!(stored_bytes(&mut group, 3) < stored, "what has expired is forgotten");
+        let applied = group.status(3).applied;
+        pass(&mut group, 200);
+        assert_eq!(group.status(3).applied, applied, "it woke again");
+    }
+}

@@ -145,3 +145,56 @@ fn no_node_is_fenced_or_given_up_on_when_the_network_returns_link_by_link() {
         simulation.recover_unaided();
     }
 }
+
+#[test]
+fn the_metadata_group_is_not_handed_to_a_member_that_reaches_no_majority() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 21);
+        simulation.begin_absence(cut_between(&[1], &[3, 4, 5, 6, 7]));
+        simulation.run_for(4 * SECOND);
+        simulation.begin_absence(Absence::Down(5));
+        simulation.await_state("node 5 is missed", |it| it.record(5).is_missing());
+        let term = |it: &Simulation| it.replica(2, METADATA_GROUP).unwrap().status().term;
+        let before = term(&simulation);
+        simulation.run_for(20 * SECOND);
+        assert!(term(&simulation) - before < 5, "it elects again and again");
+        simulation.recover_unaided();
+    }
+}
+
+/// A node that has just started misses nobody yet, which does not mean that it hears them.
+#[test]
+fn a_node_that_keeps_restarting_does_not_hold_up_a_dead_neighbours_fence() {
+    for (seed, life) in (0..SEEDS).zip([300, 1_000, 1_900].into_iter().cycle()) {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        simulation.begin_absence(Absence::Down(7));
+        simulation.run_for(MARK_TIMEOUT);
+        simulation.begin_absence(Absence::Down(6));
+        for _ in 0..MARK_TIMEOUT / (life * MILLISECOND) {
+            simulation.crash(5);
+            simulation.start(5);
+            simulation.run_for(life * MILLISECOND);
+        }
+        assert!(simulation.record(6).is_missing());
+        simulation.recover_unaided();
+    }
+}
+
+/// Node 5 has restarted, and waits for nodes that it cannot reach. Node 3 reaches all.
+#[test]
+fn a_leader_whose_majority_needs_a_silent_member_makes_way() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 5);
+        simulation.halt(5);
+        if seed % 2 == 0 {
+            simulation.command_at(1, Change::PauseRebalancer(true).into());
+            simulation.run_for(500 * MILLISECOND);
+        }
+        simulation.begin_absence(cut_between(&[1, 5], &[2, 4]));
+        simulation.start(5);
+        simulation.run_for(3 * SECOND);
+        assert!(simulation.groups_owed_service().contains(&METADATA_GROUP));
+        simulation.demand_service(30 * SECOND);
+        simulation.recover_unaided();
+    }
+}

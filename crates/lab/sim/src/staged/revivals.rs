@@ -281,3 +281,30 @@ fn a_revived_group_takes_no_write_alone_even_in_its_first_turn_after_a_restart()
         }
     }
 }
+
+/// The original is the only voter that it knows of, so no member could tell it of its clone.
+#[test]
+fn a_survivor_answers_no_read_once_its_clone_has_gone_on() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        let group = simulation.group_where(|nodes| nodes.contains(&6) && nodes.contains(&7));
+        let survivor = simulation.nodes_of(group).into_iter().min().expect("there are three");
+        simulation.withhold(group, |it| matches!(it.body, Body::AppendAccepted { .. }));
+        simulation.lose(&[6, 7]);
+        simulation.recover_once();
+        simulation.run_for(5 * SECOND);
+        assert!(simulation.answers_read(group, survivor));
+
+        simulation.accidents.clear();
+        let copy = simulation.copy_of(survivor);
+        assert!(simulation.start_twin(survivor, copy));
+        simulation.network.filters.clear();
+        assert!(simulation.takes_write(group, 0, 30 * SECOND));
+        simulation.begin_absence(Absence::partition(&[survivor], simulation.nodes()));
+        simulation.run_for(SECOND);
+        simulation.swap_twins();
+        assert!(!simulation.answers_read(group, survivor));
+        simulation.delete_twin();
+        simulation.replace_and_repair();
+    }
+}
