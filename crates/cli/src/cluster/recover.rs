@@ -30,10 +30,10 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
     let (mut recovery, mut has_acted) = (Recovery::default(), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
-    let beyond_help = loop {
+    let (beyond_help, condemned) = loop {
         let (senders, answers) = survey(target, &addresses, recovery.question()).await?;
         let (orders, obstacle) = match recovery.step(&answers) {
-            Step::Done { beyond_help } => break beyond_help,
+            Step::Done { beyond_help, condemned } => break (beyond_help, condemned),
             Step::Ask(groups) => {
                 println!(
                     "These {} groups have lost their majority: {}",
@@ -74,7 +74,14 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
                 "No group can be revived. Only disks that were declared destroyed count as lost.",
         }
     );
+    for (group, node) in &condemned {
+        eprintln!(
+            "The last copy of group {group} was judged damaged, and does not serve. Restore a backup, \
+             or as a last resort run `quillmark cluster keep-copy {group} --node {node} --reinstate`."
+        );
+    }
     ensure!(beyond_help == 0, "{beyond_help} groups have no copy left, and need a backup");
+    ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     Ok(())
 }
 

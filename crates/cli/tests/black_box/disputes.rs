@@ -127,14 +127,13 @@ async fn a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinst
     for node in [leader, other] {
         cluster.kill(node).await;
     }
-    for line in [
-        format!("cluster destroyed {leader} --yes"),
-        format!("cluster destroyed {other} --yes"),
-        "cluster recover --yes".to_owned(),
-        format!("cluster keep-copy {group} --node {last} --reinstate --yes"),
-    ] {
+    for line in [leader, other].map(|node| format!("cluster destroyed {node} --yes")) {
         until(&line, async || cluster.shell(&line).await.is_success()).await;
     }
+    let advice = format!("cluster keep-copy {group} --node {last} --reinstate");
+    cluster.shell("cluster recover --yes").await.fails_with(&advice);
+    let line = format!("{advice} --yes");
+    until(&line, async || cluster.shell(&line).await.is_success()).await;
     cluster.kill(last).await;
     cluster.restart(last).await;
     filling.verify(&cluster).await;

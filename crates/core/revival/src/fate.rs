@@ -30,7 +30,8 @@ pub(crate) struct Group<'a> {
 
 impl Group<'_> {
     pub(crate) fn fate(&self) -> Fate {
-        let rank = |it: &Survivor| (end(it), self.can_lead(it), u64::MAX - it.replica);
+        let rank =
+            |it: &Survivor| (end(it), self.can_lead(it), !it.is_condemned, u64::MAX - it.replica);
         let Some(&best) = self.survivors.iter().max_by_key(|it| rank(it)) else {
             return Fate::Alive;
         };
@@ -87,6 +88,13 @@ impl Group<'_> {
     }
 }
 
+/// The replica that a group was revived from, if it can neither serve nor hand its data to another.
+pub(crate) fn condemned_last(survivors: &[&Survivor]) -> Option<u64> {
+    let is_sound = |it: &&Survivor| it.last_index > 0 && !it.is_condemned;
+    let last = survivors.iter().find(|it| is_sole_voter(it))?;
+    (!survivors.iter().any(is_sound)).then_some(last.replica)
+}
+
 /// Of two logs, the one with the later end wins an election.
 fn end(survivor: &Survivor) -> (u64, u64) {
     (survivor.last_term, survivor.last_index)
@@ -131,6 +139,13 @@ mod tests {
         assert_eq!(fate(&[&longer, &survivor(2, (3, 40), &[1, 2, 4])]), Fate::Alive);
         let empty = |replica| Survivor { committed: None, ..survivor(replica, (0, 0), &[]) };
         assert_eq!(fate(&[&empty(1), &empty(2)]), Fate::BeyondHelp);
+    }
+
+    #[test]
+    fn of_two_equal_logs_the_one_whose_copy_is_not_condemned_goes_on() {
+        let condemned = Survivor { is_condemned: true, ..survivor(1, (2, 50), &[1, 3, 4]) };
+        assert_eq!(fate(&[&condemned, &survivor(2, (2, 50), &[1, 3, 4])]), Fate::Lost(2));
+        assert_eq!(fate(&[&condemned, &survivor(2, (2, 49), &[1, 3, 4])]), Fate::Lost(1));
     }
 
     #[test]

@@ -2,10 +2,10 @@
 
 use crate::{
     Obstacle,
-    fate::{Fate, Group},
+    fate::{Fate, Group, condemned_last},
     survey::Survey,
 };
-use quillmark_model::{Disk, GroupId, LEAP, METADATA_GROUP, MapVersion};
+use quillmark_model::{Disk, GroupId, LEAP, METADATA_GROUP, MapVersion, NodeId, ReplicaId};
 use quillmark_proto::{DiskName, ListSurvivorsRequest, ReviveRequest, Survivor, Survivors};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,6 +47,8 @@ pub enum Step {
     Done {
         /// They need a backup.
         beyond_help: u64,
+        /// The groups that are revived but cannot serve, and the nodes of their condemned last copies.
+        condemned: BTreeMap<GroupId, NodeId>,
     },
 }
 
@@ -111,7 +113,8 @@ impl Recovery {
             // Until then the survivors may be counting on a member that a later map has dropped.
             if is_map_lost { survey.require_agreement() } else { survey.require_recorded() }?;
             let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
-            return Ok(Step::Done { beyond_help: empty + survey.newest.groups_destroyed });
+            let beyond_help = empty + survey.newest.groups_destroyed;
+            return Ok(Step::Done { beyond_help, condemned: condemned(survey) });
         }
 
         let must_leap = is_map_lost && !(has_leapt && survey.require_recorded().is_ok());
@@ -186,6 +189,14 @@ fn fate_of(survey: &Survey, group: GroupId, may_have_later_maps: bool) -> Fate {
         survey.groups.get(&group).into_iter().flatten().map(|it| it.1).collect();
     Group { survivors: &survivors, newest_map: survey.newest.map_version, may_have_later_maps }
         .fate()
+}
+
+fn condemned(survey: &Survey) -> BTreeMap<GroupId, NodeId> {
+    let last = |(&group, held): (&GroupId, &Vec<(Disk, &Survivor)>)| {
+        let survivors: Vec<_> = held.iter().map(|it| it.1).collect();
+        Some((group, ReplicaId(condemned_last(&survivors)?).node()))
+    };
+    survey.groups.iter().filter_map(last).collect()
 }
 
 fn holder<'a>(survey: &Survey<'a>, group: GroupId, replica: u64) -> Option<(Disk, &'a Survivor)> {

@@ -32,7 +32,7 @@ impl Simulation {
                 self.await_calm();
             }
             let obstacle = match self.take_step(&mut recovery) {
-                Step::Done { beyond_help: 0 } => return Ok(()),
+                Step::Done { beyond_help: 0, .. } => return Ok(()),
                 Step::Done { .. } => return Err(self.check_is_beyond_help()),
                 Step::Ask(_) => continue,
                 Step::Wait(obstacle) | Step::Order(_, obstacle) => obstacle,

@@ -9,7 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use tonic::Status;
 
 pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Survivors> {
-    node.loaded.load(Relaxed).then(|| revival::survivors(node, request, |it| log_of(node, it)))?
+    let list = || revival::survivors(node, request, |it| log_of(node, it));
+    let mut page = node.loaded.load(Relaxed).then(list)??;
+    for survivor in &mut page.survivors {
+        survivor.is_condemned = node.state.holds_condemned(survivor.group);
+    }
+    Some(page)
 }
 
 pub(crate) fn revive(node: &Node, order: ReviveRequest) -> Result<(), Status> {

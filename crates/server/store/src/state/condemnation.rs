@@ -42,6 +42,13 @@ impl State {
         self.0.condemnations.set(group, copy, true)
     }
 
+    /// Whether the group's current copy is condemned, or cannot be read. It never waits.
+    pub fn holds_condemned(&self, group: GroupId) -> bool {
+        let copies = self.0.condemnations.copies.lock();
+        let first = copies.range((group, CopyId(0))..).next();
+        first.is_some_and(|it| it.0 == group) || self.0.damage.is_unreadable(group)
+    }
+
     /// Has later boots find the copy condemned, and calls `then` once they would.
     pub fn store_verdict(
         &self,
