@@ -203,7 +203,7 @@ impl<T> Member<T> {
         let timer = if self.consensus.is_leader() {
             self.lead(reviewing, turn)
         } else {
-            self.follow(writes, turn)
+            self.follow(reviewing, writes, turn)
         };
         self.flush(writes, turn);
         self.trim(turn);

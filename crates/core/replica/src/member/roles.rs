@@ -8,7 +8,7 @@ use super::{
     reconfigure::{self, Readiness},
 };
 use crate::{Turn, budget::BackgroundTask, writes::Writes};
-use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency, Willingness};
+use quillmark_model::{Body, METADATA_GROUP, Moment, Position, ReplicaId, Urgency, Willingness};
 use std::time::Duration;
 
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
@@ -54,7 +54,15 @@ impl<T> Member<T> {
         earliest([resume, move_at, sweep_at, retry, leader_transfer])
     }
 
-    pub(super) fn follow(&mut self, writes: &Writes, turn: &mut Turn<'_, T>) -> Option<Moment> {
+    pub(super) fn follow(
+        &mut self,
+        reviewing: bool,
+        writes: &Writes,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        if reviewing {
+            self.seek_leader(turn);
+        }
         self.lasting.followers = Followers::default();
         self.lasting.leader_transfer = LeaderTransfer::default();
         self.lasting.move_at = None;
@@ -69,6 +77,24 @@ impl<T> Member<T> {
             }
         }
         timer
+    }
+
+    /// A leader learns what a restarted member has forgotten when that node becomes willing to lead,
+    /// which brings a review. One that stays unwilling must speak up, and to the members in the map,
+    /// since its own log may know none of them. A rejection of no entry brings a notice, and no more.
+    fn seek_leader(&self, turn: &mut Turn<'_, T>) {
+        let (id, world) = (self.id(), turn.world);
+        let is_unnoticed =
+            world.presence(id).is_some_and(|it| it.willingness == Willingness::Unwilling)
+                && self.lasting.election.live_leader(world).is_none()
+                && self.consensus.last().is_behind(world.floor(turn.group).last);
+        let Some(assignment) = world.assignment(turn.group).filter(|_| is_unnoticed) else {
+            return;
+        };
+        for other in assignment.replicas().filter(|&it| it != id && world.presence(it).is_some()) {
+            let body = Body::AppendRejected { index: 0, hint: Position::default() };
+            turn.send(id, other, self.consensus.term(), body, Urgency::Lazy);
+        }
     }
 
     /// A leader that is alive but useless would keep those who see it from voting for another.

@@ -86,6 +86,31 @@ fn a_copy_of_the_survivor_from_before_or_after_its_revival_is_silent_until_the_n
     }
 }
 
+/// A drained node looks the same to the leaders once it may speak, and its logs name none of them.
+#[test]
+fn a_copy_of_a_drained_survivor_catches_up_though_nothing_is_written() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 3);
+        simulation.command_at(1, Change::Drain(3).into());
+        simulation.run_for(5 * SECOND);
+        let copy = simulation.copy_of(3);
+        simulation.lose(&[1, 2]);
+        simulation.recover_once();
+        simulation.replace_and_repair();
+        simulation.command_at(1, Change::Drain(3).into());
+        simulation.run_for(10 * SECOND);
+
+        assert!(simulation.roll_back(3, copy));
+        simulation.start(3);
+        simulation.await_state("the copy has caught up", |it| {
+            let last = |node, group| Some(it.replica(node, group)?.summary()?.last);
+            let is_up = it.running(3).is_some() && it.speaks(3, 0);
+            is_up && it.scenario.all_groups().all(|group| last(3, group) == last(1, group))
+        });
+        simulation.recover_unaided();
+    }
+}
+
 /// The map is current, but does not say that the newcomers have votes, since that report is lost.
 #[test]
 fn a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted() {
