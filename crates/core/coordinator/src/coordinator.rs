@@ -223,7 +223,7 @@ impl Coordinator {
             }
             _ if !running => {}
             Event::Tick => {}
-            Event::Leap(from) => self.leap(from),
+            Event::Leap { from, is_last } => self.leap(from, is_last),
             Event::Newest(version) => self.recovery.take_as_newest(version),
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
             Event::ControlMessage { from, bytes } => self.read_note(from, &bytes),

@@ -73,7 +73,12 @@ pub enum Event {
     Command { token: u64, command: Command },
     /// An operator has found that the metadata group has lost its majority, and that every disk that
     /// is left has this version of the map. Unless it has changed since, it takes a leap.
-    Leap(MapVersion),
+    Leap {
+        /// That version.
+        from: MapVersion,
+        /// Whether the group has no copy to be revived from, so that no edit will follow.
+        is_last: bool,
+    },
     /// An operator has asked every disk that is left, during this boot, and none has a later map.
     /// That stands in for the word of the metadata group.
     Newest(MapVersion),

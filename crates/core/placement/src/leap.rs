@@ -4,7 +4,7 @@
 //! on, there would be two maps of each of those versions, and two replicas of each of those ids. So the
 //! survivors' map first takes a version far beyond them. Whoever holds one of them is then behind.
 
-use crate::{Conditions, Map, Span, draft::Draft};
+use crate::{Conditions, DiskState, Map, Span, draft::Draft};
 use quillmark_model::{Disk, LEAP, MapVersion};
 use std::time::Duration;
 
@@ -14,7 +14,10 @@ const LATEST_MILLIS: MapVersion = 1 << 42;
 impl Map {
     /// This map under a far later version, with these disks `destroyed`. The wall time, `now`, keeps
     /// two leaps from one map apart. There is none if the versions have run out.
-    pub fn leap(&self, destroyed: &[Disk], now: Duration) -> Option<Map> {
+    ///
+    /// If it `is_last`, no metadata group will follow to let a fenced node in. Every node runs and has
+    /// this map, so it lets them in itself, or their copies could never be read.
+    pub fn leap(&self, destroyed: &[Disk], is_last: bool, now: Duration) -> Option<Map> {
         let millis = now.as_millis().min(LATEST_MILLIS.into()) as MapVersion;
         let version = (self.version + LEAP + millis % LEAP).max(millis);
         let conditions = Conditions { now, ..Conditions::default() };
@@ -32,6 +35,15 @@ impl Map {
         draft.map.metadata.moving = Some(version);
         for disk in destroyed {
             draft.destroy(disk.node, disk.id).ok()?;
+        }
+        let is_fenced = |&(disk, state): &(Disk, DiskState)| {
+            matches!(state, DiskState::Fenced(_)) && self.nodes[&disk.node].disk() == disk.id
+        };
+        let fenced: Vec<_> = draft.map.inactive_disks().filter(is_fenced).collect();
+        for (disk, _) in fenced.into_iter().filter(|_| is_last) {
+            draft.edit_node(disk.node, |record| {
+                record.states.remove(&disk.id);
+            });
         }
         Some(draft.map)
     }

@@ -29,10 +29,10 @@ impl Coordinator {
 
     /// Takes a far later version of the map, if it is still at `from`. It spreads like any other, and
     /// the revived metadata group finds itself behind, and is written over.
-    pub(super) fn leap(&mut self, from: MapVersion) {
+    pub(super) fn leap(&mut self, from: MapVersion, is_last: bool) {
         let Some(map) = self.map_store.latest().filter(|map| map.version() == from) else { return };
         let destroyed = self.recovery.destroyed.unrecorded(map);
-        if let Some(next) = map.leap(&destroyed, Duration::from_micros(self.unix_micros)) {
+        if let Some(next) = map.leap(&destroyed, is_last, Duration::from_micros(self.unix_micros)) {
             tracing::warn!(from, to = next.version(), "going on without the metadata group");
             self.map_store.replace(Arc::new(next));
         }

@@ -226,7 +226,7 @@ fn a_disk_that_a_recovered_map_does_not_know_stops_and_keeps_its_own() {
     cluster.start_on(3, copy);
     cluster.run_for(SECOND / 10);
     let stored = cluster.host(1).disk.values["map"].clone();
-    cluster.give(3, Event::Leap(version));
+    cluster.give(3, Event::Leap { from: version, is_last: false });
     cluster.cuts.clear();
     cluster.run_until(5 * SECOND, |it| it.hosts[&1].stopped == Some(StopReason::Forsaken));
     assert_eq!(cluster.host(1).disk.values["map"], stored);

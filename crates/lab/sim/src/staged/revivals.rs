@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Event, Packet},
 };
-use quillmark_model::{Body, GroupId, NodeId};
+use quillmark_model::{Body, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command};
 use quillmark_revival::{Obstacle, Recovery, Step};
 
@@ -108,6 +108,28 @@ fn a_copy_of_a_drained_survivor_catches_up_though_nothing_is_written() {
             is_up && it.scenario.all_groups().all(|group| last(3, group) == last(1, group))
         });
         simulation.recover_unaided();
+    }
+}
+
+/// Only the metadata group lifts fences, and none of its replicas is left.
+#[test]
+fn a_fenced_survivor_can_be_read_though_the_metadata_group_is_beyond_help() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 30);
+        simulation.demand_writes(0);
+        let cut = Absence::partition(&[5], simulation.nodes());
+        simulation.begin_absence(cut.clone());
+        simulation.await_state("node 5 is fenced", |it| it.has_mark(1, 5));
+        let keepers = simulation.nodes_of(METADATA_GROUP);
+        let is_lost = |node: &NodeId| keepers.contains(node);
+        let group = simulation.group_where(|nodes| {
+            nodes.contains(&5) && nodes.iter().filter(|it| is_lost(it)).count() == 2
+        });
+        simulation.lose(&keepers);
+        simulation.end_absence(&cut);
+        assert!(simulation.run_recover().is_err(), "the metadata group has a copy");
+        simulation.run_for(5 * SECOND);
+        assert!(simulation.answers_read(group, 5), "its last copy is shut out for ever");
     }
 }
 
