@@ -23,3 +23,8 @@ A node whose disk a later map does not know exits too, and keeps its data.
 
 Each note is up to 11 bytes longer, in protocol 5. After a leap, versions have 13 digits, and a new replica's id takes 9 bytes where it took about 4. With the metadata group lost, `recover` needs every node to run or be declared destroyed, even one that holds nothing.
 Destroyed disks that reach only each other still cannot know.
+
+## Review
+
+Its reproductions held. In about 90 random disasters with real processes, on three to seven nodes under load, 43 destroyed disks were started again. Each exited, and changed nothing.
+Five runs began on directories that 7c70588 had revived, and held. `recover` was given to an old copy by mistake in four ways: the real nodes exited, and served their latest writes once the copy was stopped.

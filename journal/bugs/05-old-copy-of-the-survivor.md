@@ -22,3 +22,8 @@ Only the metadata group can call a map current, or `recover`, once it has asked 
 ## Cost
 
 [A fifth wait](../../docs/guarantees.md#the-waits). It also meets a group that never lost its majority, if two of its disks were destroyed in the course of one unfinished move. A sole voter of the metadata group that restarts needs `recover` again, and `status` says so.
+
+## Review
+
+Its reproductions held. Copies of survivors were taken before, during and after `recover`, and about 90 were put back later, cut off from some nodes or all. No read missed an acknowledged write.
+A copy on a drained node never caught up, which is [bug 77](77-old-copy-on-a-drained-node.md).

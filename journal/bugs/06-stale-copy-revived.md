@@ -22,3 +22,9 @@ Logs are compared by their ends. A learner used to report only its commit index,
 ## Cost
 
 `recover` fails after 20 s, and revives nothing, while a node is cut off from the newest map. `Admin.ListSurvivors` and `Admin.Revive` have new fields, and an order must name the node's boot.
+
+## Review
+
+Its reproduction held. The random disasters of [bug 4](04-destroyed-disk-returns.md#review) cut survivors off beforehand, and ran two or three `recover`s at once, killed them half way, or restarted a survivor, cut its links or took a backup meanwhile.
+Some had a second disaster, during or after the repair. Every acknowledged write that a survivor's log held was there afterwards.
+Three early runs reported a loss. The check had taken the write's place in the log from a leader that was cut off; it now asks the node that acknowledged. Two of them were run again, and held.

@@ -21,3 +21,7 @@ The map leaps first, so the revived metadata group is behind it and is written o
 ## Cost
 
 An edit that no survivor's map shows is lost, even if a survivor's log held it. A metadata group that has its majority must be serving for `recover` to go on.
+
+## Review
+
+Its reproduction held. So did the random disasters of [bug 4](04-destroyed-disk-returns.md#review), which start up to three waves of moves just before the loss.

@@ -21,3 +21,11 @@ Survivors report both memberships. A group that can still elect, but whose lates
 ## Cost
 
 The command waits for those elections, and may ask a second time, about the groups that were found lost later.
+
+## Review
+
+Its reproduction held, and one `recover` revived 30,000 groups. Two other ways were found to leave a group dead:
+
+- Its last copy was condemned. The command said that it was revived, and nothing said why it did not serve. Now the command fails, and names the group and `keep-copy --reinstate`.
+  Of two equal logs it prefers the copy that is not condemned. `Admin.ListSurvivors` has one more field. The tests are `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` and `of_two_equal_logs_the_one_whose_copy_is_not_condemned_goes_on`.
+- Its last copy was fenced, and the metadata group had none. That is [bug 78](78-fenced-survivor.md).

@@ -21,3 +21,7 @@ Once a node had moved, its client address came only from the map, which cannot b
 ## Cost
 
 An address that hangs costs one more timeout. `Admin.Inspect` also gives the cluster's id, and the client addresses in the node's file.
+
+## Review
+
+Its reproduction held. The commands were also given the addresses of dead nodes and of empty replacements along with the survivors', and held. No other way of moving a survivor was tried.

@@ -21,3 +21,7 @@ The leader makes the check where it proposes. A revival gives up the writes that
 ## Cost
 
 None.
+
+## Review
+
+Its reproduction held. The random disasters of [bug 4](04-destroyed-disk-returns.md#review) wrote to every group throughout, and a second disaster lost no write that a survivor's log held.

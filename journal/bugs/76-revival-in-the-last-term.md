@@ -21,3 +21,7 @@ A term above 2^60 is refused as invalid, and the replica checks that too. Peers 
 ## Cost
 
 None.
+
+## Review
+
+Its reproduction held. Nothing else was tried.

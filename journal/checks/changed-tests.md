@@ -445,8 +445,8 @@ It still demands each refusal while the node is down, and one more. That change 
 | Test | Why it changed | Why it is as strict |
 |---|---|---|
 | `nodes_back_up_straight_to_s3_and_log_no_secret` | It demanded that two backups leave exactly two lines with their location in the audit log. Since bug 74 the order to write there is audited too. | It demands exactly the same two lines, and exactly two more. Its check for secrets is unchanged, and now covers those. Second reader: agreed on both counts. |
-| `paused_restore`, which stages four tests of `restore_faults.rs` | It had to pause the command within about 3 s, which a slow machine could miss. | The command now stops itself when its write has a deadline and is about to be sent. No test's assertions changed, and all four fail at 7c70588. |
-| `the_first_format_can_still_be_restored`, `the_example_finishes_transfers_that_have_only_one_leg` | Since bug 20 a restore leaves a file beside its backup. | They restore a copy of the same sample. No assertion changed. |
+| `paused_restore`, which stages four tests of `restore_faults.rs` | It had to pause the command within about 3 s, which a slow machine could miss. | The command now stops itself when its write has a deadline and is about to be sent. No test's assertions changed, and all four fail at 7c70588. Second reader: agreed. The woken command must both let its old write lapse and check its claim before the next. |
+| `the_first_format_can_still_be_restored`, `the_example_finishes_transfers_that_have_only_one_leg` | Since bug 20 a restore leaves a file beside its backup. | They restore a copy of the same sample. No assertion changed. Second reader: agreed. |
 
 ## Clones
 
@@ -460,11 +460,12 @@ It still demands each refusal while the node is down, and one more. That change 
 
 | Change | Why the old one was wrong | As strict? |
 |---|---|---|
-| `the_metadata_group_is_revived_too_and_the_survivor_may_restart_at_any_point` gives `recover` again after the second restart. | It demanded that a restarted sole voter answer unasked, which is [bug 5](../bugs/05-old-copy-of-the-survivor.md). | Stricter. The read must first be refused, and the node must say what it needs. The rest is unchanged. |
-| `the_best_log_goes_on_in_a_new_term_unless_it_still_has_a_majority` became `the_best_log_goes_on_unless_it_still_has_a_majority`, in the crate `revival`. | The function that it tested has moved there, and now goes by memberships. | It has the same three cases. A replica refuses any order that is not for a new term, so every test of `recover` checks that part. |
-| The simulator excuses a fifth wait: a restarted replica of a data group that lists two destroyed disks. | Such a replica must not speak without a current map and every member's answer, or it is bug 5. Seed 2927 met it before the excuse was added. | It demands less service in exactly that case, which is the fix's cost. No check of safety has changed. |
-| The simulator's oracle ignores a sole voter's term until that is durable, and follows no process that runs on a destroyed disk after a disaster. | Neither could happen before the seeds with disasters. | Yes. No other seed has either. |
-| The tests of notes add the sender's disk, and the coordinator's harness fills in two new fields of a log's summary. | The formats in memory and of protocol 5 have grown. | Yes. No assertion changed. |
+| `the_metadata_group_is_revived_too_and_the_survivor_may_restart_at_any_point` gives `recover` again after the second restart. | It demanded that a restarted sole voter answer unasked, which is [bug 5](../bugs/05-old-copy-of-the-survivor.md). | Stricter. The read must first be refused, and the node must say what it needs. The rest is unchanged. Second reader: agreed on both counts. |
+| `the_best_log_goes_on_in_a_new_term_unless_it_still_has_a_majority` became `the_best_log_goes_on_unless_it_still_has_a_majority`, in the crate `revival`. | The function that it tested has moved there, and now goes by memberships. | It has the same three cases. A replica refuses any order that is not for a new term, so every test of `recover` checks that part. Second reader: **not as strict.** The old one demanded a term beyond that of every survivor, and a replica checks only its own. **Restored** as `a_group_goes_on_in_a_term_that_no_survivor_has_reached`. |
+| The simulator excuses a fifth wait: a restarted replica of a data group that lists two destroyed disks. | Such a replica must not speak without a current map and every member's answer, or it is bug 5. Seed 2927 met it before the excuse was added. | It demands less service in exactly that case, which is the fix's cost. No check of safety has changed. Second reader: agreed. |
+| The simulator's oracle ignores a sole voter's term until that is durable, and follows no process that runs on a destroyed disk after a disaster. | Neither could happen before the seeds with disasters. | Yes. No other seed has either. Second reader: agreed. The oracle excuses a committed entry only if no replica that the map lists on a surviving disk holds it durably. It does not count a replica that the map has removed, which may never serve again. |
+| The tests of notes add the sender's disk, and the coordinator's harness fills in two new fields of a log's summary. | The formats in memory and of protocol 5 have grown. | Yes. No assertion changed. Second reader: agreed. |
+| `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` expects `recover` to fail. | It demanded success for a group that could not serve, which is [bug 8](../bugs/08-groups-left-out.md#review). | Stricter. The command must also name the way out. The rest is unchanged. |
 
 ## Fences
 

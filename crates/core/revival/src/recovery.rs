@@ -214,3 +214,28 @@ fn revival(survey: &Survey, group: GroupId, fate: Fate) -> Option<(Disk, Survivo
 fn name(disk: Disk) -> DiskName {
     DiskName { node: disk.node, id: disk.id.0 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A replica can check only that the term is new to itself.
+    #[test]
+    fn a_group_goes_on_in_a_term_that_no_survivor_has_reached() {
+        let log = |term, (last_term, last_index)| Survivor {
+            group: 7,
+            term,
+            last_term,
+            last_index,
+            ..Survivor::default()
+        };
+        let answer = |node, log| Survivors {
+            disk: Some(DiskName { node, id: 1 }),
+            survivors: vec![Survivor { replica: node.into(), ..log }],
+            ..Survivors::default()
+        };
+        let answers = [answer(1, log(9, (2, 50))), answer(2, log(3, (3, 40)))];
+        let (disk, order) = revival(&Survey::new(&answers).unwrap(), 7, Fate::Lost(2)).unwrap();
+        assert_eq!((disk.node, order), (2, log(10, (3, 40))));
+    }
+}
