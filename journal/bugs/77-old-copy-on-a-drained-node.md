@@ -10,15 +10,15 @@ and `cluster wait` had not ended after 145 s. No answer was wrong, but those gro
 ## Cause
 
 A leader finds out what a member has forgotten by a notice, which it sends at each review. A replica that is still silent ignores it. The next review comes when the node is willing to lead, which a drained node never is.
-The replica's campaign would do too, but it asks only the voters in its old log. The simulator's operator resumes every drained node, and so hid it.
+The replica's campaign would do too, but it asks only the voters in its old log, and a copy from the first term still believes in the first leader. The simulator's operator resumes every drained node, and so hid it.
 
 ## Fix
 
-On a node that is unwilling to lead, a replica that is below its floor and knows of no leader prompts each member in the map, at each review. The leader answers with a notice.
+On a node that is unwilling to lead, a replica that is below its floor prompts each member in the map, at each review. The leader answers with a notice.
 
 ## Test
 
-`a_copy_of_a_drained_survivor_catches_up_though_nothing_is_written`.
+`a_copy_of_a_drained_survivor_catches_up_though_nothing_is_written` and `a_drained_nodes_copy_that_knows_its_leader_catches_up_too`.
 
 ## Cost
 

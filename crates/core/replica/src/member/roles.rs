@@ -86,7 +86,6 @@ impl<T> Member<T> {
         let (id, world) = (self.id(), turn.world);
         let is_unnoticed =
             world.presence(id).is_some_and(|it| it.willingness == Willingness::Unwilling)
-                && self.lasting.election.live_leader(world).is_none()
                 && self.consensus.last().is_behind(world.floor(turn.group).last);
         let Some(assignment) = world.assignment(turn.group).filter(|_| is_unnoticed) else {
             return;

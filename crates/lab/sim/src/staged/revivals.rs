@@ -2,6 +2,7 @@
 
 use super::SEEDS;
 use crate::{
+    disk::Disk,
     event_queue::{MILLISECOND, SECOND},
     oracle::Deposit,
     simulation::Simulation,
@@ -31,6 +32,18 @@ impl Simulation {
 
     fn group_on(&mut self, nodes: [NodeId; 3]) -> GroupId {
         self.group_where(|found| nodes.iter().all(|node| found.contains(node)))
+    }
+
+    /// Starts node 3 on `copy`, and demands that it catches up with no help from a write.
+    fn catch_up_from(&mut self, copy: Disk) {
+        assert!(self.roll_back(3, copy));
+        self.start(3);
+        self.await_state("the copy has caught up", |it| {
+            let last = |node, group| Some(it.replica(node, group)?.summary()?.last);
+            it.speaks(3, 0)
+                && it.scenario.all_groups().all(|group| last(3, group) == last(1, group))
+        });
+        self.recover_unaided();
     }
 
     fn order_move(&mut self, group: GroupId, from: NodeId, to: NodeId) {
@@ -100,14 +113,24 @@ fn a_copy_of_a_drained_survivor_catches_up_though_nothing_is_written() {
         simulation.command_at(1, Change::Drain(3).into());
         simulation.run_for(10 * SECOND);
 
-        assert!(simulation.roll_back(3, copy));
-        simulation.start(3);
-        simulation.await_state("the copy has caught up", |it| {
-            let last = |node, group| Some(it.replica(node, group)?.summary()?.last);
-            let is_up = it.running(3).is_some() && it.speaks(3, 0);
-            is_up && it.scenario.all_groups().all(|group| last(3, group) == last(1, group))
-        });
-        simulation.recover_unaided();
+        simulation.catch_up_from(copy);
+    }
+}
+
+/// Such a copy goes on believing in the first leader, so it does not even campaign.
+#[test]
+fn a_drained_nodes_copy_that_knows_its_leader_catches_up_too() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.command_at(1, Change::Drain(3).into());
+        simulation.run_for(5 * SECOND);
+        let copy = simulation.copy_of(3);
+        simulation.demand_writes(0);
+        simulation.run_for(5 * SECOND);
+        // Its replicas stay silent while the leaders on node 1 take note of it.
+        let until = simulation.event_queue.now() + 3 * SECOND;
+        simulation.network.cut(2, 3, until);
+        simulation.catch_up_from(copy);
     }
 }
 
