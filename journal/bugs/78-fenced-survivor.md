@@ -13,6 +13,8 @@ Only the metadata group lifts a fence, and there was none to revive.
 ## Fix
 
 If the metadata group has no copy, [the leap](../32-forced-recovery.md) lifts the fences of the nodes' current disks. Each of those has just answered the command, and has the agreed map.
+A sole voter's reads have the metadata group as their witness, which would have shut out every revived group here. They do without it once the map says that all its disks are destroyed.
+So that leap also drops the metadata group's newcomers, which will never get a copy.
 
 ## Test
 

@@ -4,8 +4,8 @@
 //! on, there would be two maps of each of those versions, and two replicas of each of those ids. So the
 //! survivors' map first takes a version far beyond them. Whoever holds one of them is then behind.
 
-use crate::{Conditions, DiskState, Map, Span, draft::Draft};
-use quillmark_model::{Disk, LEAP, MapVersion};
+use crate::{Conditions, DiskState, Map, REPLICAS, Span, draft::Draft};
+use quillmark_model::{Assignment, Disk, LEAP, MapVersion, Replicas};
 use std::time::Duration;
 
 /// A clock that is later than this, the year 2109, is wrong, and must not use up the versions.
@@ -36,15 +36,35 @@ impl Map {
         for disk in destroyed {
             draft.destroy(disk.node, disk.id).ok()?;
         }
+        if is_last {
+            draft.do_without_metadata();
+        }
+        Some(draft.map)
+    }
+}
+
+impl Draft<'_> {
+    fn do_without_metadata(&mut self) {
+        let map = &self.map;
         let is_fenced = |&(disk, state): &(Disk, DiskState)| {
-            matches!(state, DiskState::Fenced(_)) && self.nodes[&disk.node].disk() == disk.id
+            matches!(state, DiskState::Fenced(_)) && map.nodes[&disk.node].disk() == disk.id
         };
-        let fenced: Vec<_> = draft.map.inactive_disks().filter(is_fenced).collect();
-        for (disk, _) in fenced.into_iter().filter(|_| is_last) {
-            draft.edit_node(disk.node, |record| {
+        let fenced: Vec<_> = map.inactive_disks().filter(is_fenced).collect();
+
+        // Its newcomers will never get a copy, and must not be taken for members that could answer.
+        let state = |id| map.state_of(map.disk_of(id)?);
+        let mut lost: Replicas =
+            map.metadata.replicas().filter(|&id| state(id) == Some(DiskState::Destroyed)).collect();
+        lost.sort_unstable();
+        lost.truncate(REPLICAS);
+        let gone = Assignment { wanted: lost, leaving: Replicas::new(), moving: None };
+        if map.validate_metadata(&gone).is_ok() {
+            self.map.metadata = gone;
+        }
+        for (disk, _) in fenced {
+            self.edit_node(disk.node, |record| {
                 record.states.remove(&disk.id);
             });
         }
-        Some(draft.map)
     }
 }

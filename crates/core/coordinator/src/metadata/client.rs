@@ -170,7 +170,10 @@ impl MetadataClient {
         let join = if unconfirmed { None } else { self.join(map, now) };
         let absent = self.absent(map, monitor, now);
         let is_asking = self.pending_requests.is_running(Purpose::Witness);
-        let witness = if is_asking { None } else { self.witnesses.ask() };
+        let mut witness = if is_asking { None } else { self.witnesses.ask() };
+        if witness.take_if(|_| Witnesses::are_gone(map)).is_some() {
+            outbox.push(Action::Witnessed(self.witnesses.take_answered()));
+        }
         let metadata_requests = [
             (Purpose::Confirm, confirm.then_some(MetadataRequest::Confirm), TIMEOUT),
             (Purpose::Witness, witness, TIMEOUT),

@@ -6,6 +6,7 @@
 
 use crate::message::MetadataRequest;
 use quillmark_model::{GroupId, ReadRound};
+use quillmark_placement::{DiskState, Map};
 use std::{collections::BTreeMap, mem};
 
 #[derive(Debug, Default)]
@@ -16,6 +17,13 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
+    /// Whether every disk of the metadata group is destroyed. It can then let no clone speak, and a
+    /// read that waited for it would leave the group's last copy unreadable for ever.
+    pub(super) fn are_gone(map: &Map) -> bool {
+        let state = |id| map.state_of(map.disk_of(id)?);
+        map.metadata().replicas().all(|id| state(id) == Some(DiskState::Destroyed))
+    }
+
     pub(crate) fn wait(&mut self, group: GroupId, round: ReadRound) {
         self.waiting.insert(group, round);
     }
