@@ -45,4 +45,4 @@ A second reader reran both stagings, which held, and tried 200 random partial cu
   `a_node_that_keeps_restarting_does_not_hold_up_a_dead_neighbours_fence` fails without that. The cost: a needed node may be fenced for a moment if its only link restarts.
 
 No fence was raised and lifted in turn while `--repair-after` had not passed. But in 5 of the 100 runs in which it had, the map never came to rest. In the one that was traced, a node that most others could not reach was given up on,
-was let in again, and was given groups anew. That is not mended. The timeout of `cluster wait` on 27 nodes did not recur, and its cause is still unknown.
+was let in again, and was given groups anew. All five do the same when no node is ever counted as needed, so this fix is not the cause. That is not mended. The timeout of `cluster wait` on 27 nodes did not recur in five runs, and its cause is still unknown.

@@ -24,3 +24,8 @@ The staging with real processes held in three runs of three.
 ## Cost
 
 None.
+
+## Review
+
+A second reader reran the staging, which held, and planted a node that ignores the fence's age, which the oracle caught. They also read the clause against `cluster recover`, where a lost edit might have lifted the fence.
+That command takes the newest map of every current disk, the fenced one included, so a lifting that any survivor acted on is kept.

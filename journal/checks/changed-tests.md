@@ -456,6 +456,9 @@ It still demands each refusal while the node is down, and one more. That change 
 | `a_member_that_restarts_does_not_go_back_to_the_original_of_a_clone` cuts the third node off from both others. | That node's roll now reminded the member of the clone, so the test no longer caught the planted bug `forget-boots`. | Stricter. |
 | The simulator judges health while a superseded twin runs, leaving out only that twin's own report. No twin may serve a request that came after its replica's removal. Each process must itself have synced what it acknowledges. | They had been excused. | Stricter. |
 
+A second reader agreed with all three. A note of the sample must still encode to its own bytes, and each change to the oracles only adds a check or ends an excuse.
+With the extra cut, the planted bug `forget-boots` fails that test at its own assertion. The case without the cut has its own test, `a_member_that_never_met_the_clone_shuts_the_original_out_all_the_same`.
+
 ## Reviving groups
 
 | Change | Why the old one was wrong | As strict? |
@@ -472,7 +475,9 @@ It still demands each refusal while the node is down, and one more. That change 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The simulator's oracle lets a restarted replica speak without the answer of a disk whose standing fence is older than that replica. | No longer true: that is a new clause of the rule ([bug 53](../bugs/53-new-peer-of-a-dead-node.md)), which the model checks. | Yes. It goes by the true map at the start of the boot, and votes and logs are still held to what was committed. |
-| The simulator excuses a fence during a partial cut only if no other member of the group can reach the metadata group. | It excused every one, and so hid [bug 41](../bugs/41-fence-stops-a-majority.md). | Stricter. |
+| The simulator excuses a fence during a partial cut unless the metadata group's running members are a majority and all reach each other, and another member of the group reaches them all. | It excused every one, and so hid [bug 41](../bugs/41-fence-stops-a-majority.md). | Stricter. |
+
+A second reader agreed with both, and corrected the second's description, which had claimed more. The new clause is no wider than the rule: with a node planted to ignore the fence's age, the oracle failed seed 4.
 
 ## The verifier
 
