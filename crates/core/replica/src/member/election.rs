@@ -167,6 +167,11 @@ impl Election {
         let held_since = held.unwrap_or(turn.now);
         if let Some(leader) = self.live_leader(turn.world) {
             turn.send(id, leader, consensus.term(), Body::Doubt, Urgency::Lazy);
+            // The last notice may have been lost, and this group may take no write for days. A doubt
+            // that names another term changes nobody's, and is answered with a notice.
+            if turn.group == METADATA_GROUP && consensus.committed() < consensus.last_index() {
+                turn.send(id, leader, consensus.term() + 1, Body::Doubt, Urgency::Lazy);
+            }
             return Some(leader.node());
         }
         let last_leader = self.leader.map_or(0, |(leader, _)| leader.node());

@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Packet},
 };
-use quillmark_model::{METADATA_GROUP, NodeId};
+use quillmark_model::{Body, METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command};
 use std::collections::BTreeSet;
 
@@ -195,6 +195,17 @@ fn a_leader_whose_majority_needs_a_silent_member_makes_way() {
         simulation.run_for(3 * SECOND);
         assert!(simulation.groups_owed_service().contains(&METADATA_GROUP));
         simulation.demand_service(30 * SECOND);
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_member_of_the_metadata_group_that_missed_the_last_notice_asks_for_it() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        simulation.withhold(METADATA_GROUP, |it| matches!(it.body, Body::Notice { .. }));
+        simulation.command_at(1, Change::PauseRebalancer(false).into());
+        simulation.run_for(3 * SECOND);
         simulation.recover_unaided();
     }
 }
