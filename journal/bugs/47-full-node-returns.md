@@ -35,3 +35,6 @@ While such a node stays full, each group in which it lags begins a snapshot ever
 ## Review
 
 The reproduction held. The test had been narrowed from all groups to one, so its first form is back as `a_full_node_that_lags_in_every_group_is_emptied_by_deletes`.
+That form also passes at 7c70588, so it is the narrow one that shows this bug.
+
+With all three disks full, 15 s of writes caused no handover. With no room even for deletes on any, two nodes handed their groups to the third, and 40 of 8,880 deletes had an unknown outcome. All went on once there was room.

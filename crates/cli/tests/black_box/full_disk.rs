@@ -20,6 +20,8 @@ use tokio::time::timeout;
 use tonic::Code;
 
 const VALUE_BYTES: usize = 64 << 10;
+/// Beside a small disk of up to this size, the other nodes' disks are in memory too.
+const MAX_IN_MEMORY_MIB: usize = 512;
 
 /// Three nodes, of which only the third has a small disk, so most groups learn of it from a follower.
 async fn start(disk_mib: usize) -> Option<Cluster> {
@@ -35,11 +37,28 @@ async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
     mount(nothing, "/", nothing, MsFlags::MS_REC | MsFlags::MS_PRIVATE, nothing).unwrap();
     let cluster = Cluster::launch(nodes, |options| {
         options.node_arguments = vec![UNTHROTTLED.into(), "--memory=1GiB".into()];
+        // A build's disk can stall for a second, and would take a majority with it. Writes in flight
+        // then rightly have an unknown outcome, which `put` must never get from a full disk.
+        if disk_mib <= MAX_IN_MEMORY_MIB {
+            mount(
+                Some("tmpfs"),
+                &options.directory,
+                Some("tmpfs"),
+                MsFlags::empty(),
+                Some("size=32g"),
+            )
+            .unwrap();
+        }
         let (small, size) = (options.directory.join("node-3"), format!("size={disk_mib}m"));
         fs::create_dir(&small).unwrap();
         mount(Some("tmpfs"), &small, Some("tmpfs"), MsFlags::empty(), Some(&size[..])).unwrap();
     });
     Some(cluster.await)
+}
+
+fn unmount(cluster: &Cluster) {
+    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    _ = umount2(&cluster.path(""), MntFlags::MNT_DETACH);
 }
 
 #[tokio::test]
@@ -72,7 +91,7 @@ async fn fill_and_overwrite(disk_mib: usize, data_mib: usize) {
         }
         println!("pass {pass} took {:.0?}, with {} refusals", began.elapsed(), refusals.get());
     }
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -91,7 +110,7 @@ async fn repair_does_not_wait_for_a_full_disk() {
         views[4].replicas + views[4].replicas_leaving == 0 && views[2].replicas <= held
     })
     .await;
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -107,7 +126,7 @@ async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
     // Nothing shows that the snapshot was refused, but an empty one that is taken ends the move at once.
     assert!(timeout(Duration::from_secs(5), moving.wait()).await.is_err());
     cluster.shell(&format!("put {} key value", account_in(group, "empty"))).await.succeeds();
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -135,7 +154,7 @@ async fn a_full_disk_refuses_new_data_until_some_is_deleted() {
             until("writes resume", async || put(&cluster, account, round).await).await;
         }
     }
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -171,7 +190,7 @@ async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes
         until("deletes are taken", is_done).await;
     }
     until("node 3 is emptied", async || free_mib().await > Some(96)).await;
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -210,7 +229,7 @@ async fn a_full_node_that_lags_in_every_group_is_emptied_by_deletes() {
     };
     join_all(accounts.iter().map(empty)).await;
     until("node 3 is emptied", async || free_mib().await > Some(96)).await;
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -229,7 +248,7 @@ async fn a_node_with_no_room_even_for_deletes_lets_others_lead() {
         let delete = async || cluster.client.execute(account.clone(), [Op::delete("0")]).await;
         until("a delete is taken", async || delete().await.is_ok()).await;
     }
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -268,7 +287,7 @@ async fn small_writes_with_large_replies_stop_no_node() {
     until("the outcomes are forgotten", async || !is_full().await).await;
     cluster.shell("cluster wait").await.succeeds();
     until("writes resume", async || put(&cluster, &accounts[0], 1).await).await;
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -292,7 +311,7 @@ async fn data_that_was_set_aside_makes_way_for_the_rebuild() {
     for account in &accounts {
         until("writes go on", async || put(&cluster, account, 0).await).await;
     }
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 #[tokio::test]
@@ -352,7 +371,7 @@ async fn data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy() {
     };
     until("it has decided", async || log().lines().any(is_decided)).await;
     assert!(!log().contains("set aside is deleted") && cluster.path("node-3/set-aside-1").exists());
-    umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
+    unmount(&cluster);
 }
 
 /// Whether there was room.
