@@ -13,7 +13,7 @@ The command looked only before it asked. It then relied on the lowest node to re
 ## Fix
 
 The command looks again after the answer, tells that node or one of its peers first, and reports the nodes that did not agree. A node that is no peer refuses, unless the caller says that it has asked the peers (`is_checked`).
-It demands `--disk` if the node is down and has had several. The commands that `status` offers name the disk.
+It demands `--disk` if the node has lost several, and is down or still has replicas on one of them. The commands that `status` offers name the disk.
 
 ## Test
 
@@ -21,7 +21,7 @@ It demands `--disk` if the node is down and has had several. The commands that `
 
 ## Cost
 
-The second disk that a node loses must be named, unless the node is running again on another. A node that hangs delays the command by one more timeout. A program that calls `Admin.Change` must ask a peer, or set `is_checked`.
+The second disk that a node loses must be named, unless the node is running on another and has been rebuilt there. A node that hangs delays the command by one more timeout. A program that calls `Admin.Change` must ask a peer, or set `is_checked`.
 
 ## Review
 
@@ -30,6 +30,12 @@ The three reproductions held again. Two faults were found with real processes, a
 - A node that had restarted on its sound disk, and answered on its port, was still destroyed until its first sync had ended, even without `--disk`. `Inspection` now names the disk before there is a map
   (`a_disk_is_not_destroyed_while_its_node_answers_but_has_yet_to_be_heard`).
 - `cluster destroyed 3 --yes` refused every second lost disk of a node, which left a program that passes no `--disk` with a provisional node for good. It now takes that disk if the node runs on another
-  (`a_second_lost_disk_needs_no_name_once_its_node_runs_on_a_third`). So a repeat that comes during a failed mount takes the unmounted disk, just as a first command would.
+  (`a_second_lost_disk_needs_no_name_once_its_node_runs_on_a_third`).
+
+A third person showed that this let a repeat during a failed mount destroy the unmounted replacement, while one other node was down and its groups still needed it
+(`a_repeat_during_a_failed_mount_spares_a_replacement_that_holds_replicas`, which failed first). The command now takes a second disk only if the newest map lists no replica on it. `Inspection` gained the map's version for that.
+
+One case remains. Once every group has been rebuilt on the interim directory, the cluster's state is exactly that of a second loss, after the manual's `cluster wait`. A plain command then takes the unmounted disk, which no group
+uses any more. Refusing that too would refuse every second loss.
 
 While the node is down, its second loss cannot be told from a repeat during a restart, so that still needs `--disk`. A process that is paused, or is still opening its store, answers nobody, and the operator is believed.

@@ -423,7 +423,8 @@ Two changes had not been recorded. The verifier waits for a starting node before
 moved from the coordinator to `placement`, where it tries the rule but no longer the coordinator's one call of it.
 
 That reader changed one line of `a_replacement_is_never_taken_for_the_disk_before_it`, which demanded a refusal even when the node runs on a third disk ([bug 13](../bugs/13-destroyed-hits-a-sound-disk.md#review)).
-It still demands each refusal while the node is down, and one more. That change has had no second reader.
+It still demands each refusal while the node is down, and one more. A third reader found that change **not as strict**: the old line was right, since groups still needed that disk. **Tightened:** the line is back, the command is mended,
+and it may choose only a disk that holds no replicas.
 
 ## The map without pages
 
@@ -432,6 +433,8 @@ It still demands each refusal while the node is down, and one more. That change 
 | `a_client_with_the_default_limit_gets_a_whole_map_however_many_groups_have_moved` became `a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them`. | Yes. It demanded [bug 33](../bugs/33-approximate-map.md): a map that shows groups on nodes which never had them. | Yes. On the same 524,288 spans it demands the exact map with and without pages, and beyond 64 MiB an error that names them. |
 | That test now demands the error from 4 MiB on, of a client with the default limit. Its second reader made this change. | The first change was right, but **not as strict**: it dropped the only client with the default limit, which then got an error that named no pages. | Stricter. It demands the exact map at 4 MiB, and the error at one byte more. The 524,288 spans must still be exact in pages. |
 
+A third reader agreed with the second change. Both sides of the limit are tried by a client with the default limit, and the whole reply is compared.
+
 ## Clients
 
 | Change | Was it wrong? | As strict? |
@@ -439,6 +442,8 @@ It still demands each refusal while the node is down, and one more. That change 
 | The case that showed [bug 28](../bugs/28-two-conventions.md) counts legs under `transfer/`, where it counted `sent/` and `received/`. | Yes. The example no longer writes those. | Its second reader found the same total demanded, but that it could pass with no transfer cut in two. **Tightened:** such a run does not count, and a wrong total always fails. |
 | The Rust cases that showed bugs [26](../bugs/26-another-cluster.md) and [57](../bugs/57-old-address.md) were rewritten as `addresses.rs`, for both clients. | One was. It demanded that a client pass to a restored cluster, which it now refuses on purpose. | Yes. A second reader ran the other two as first written, and they pass. The third passes, with its real restore, if it expects `OtherCluster` within 2 s. |
 | `obey.py` has 30 s to connect, apart from the timeout of its calls, and never gives up on a handshake. | No. A new test starts it beside a paused node. | Yes. Its calls have the same timeouts, and no test concerned its connecting. |
+
+Another reader agreed about `obey.py`. The 30 s also apply when it refreshes its map, which can only make a paused node cost it more.
 
 ## Backups
 
@@ -468,7 +473,7 @@ With the extra cut, the planted bug `forget-boots` fails that test at its own as
 | The simulator excuses a fifth wait: a restarted replica of a data group that lists two destroyed disks. | Such a replica must not speak without a current map and every member's answer, or it is bug 5. Seed 2927 met it before the excuse was added. | It demands less service in exactly that case, which is the fix's cost. No check of safety has changed. Second reader: agreed. |
 | The simulator's oracle ignores a sole voter's term until that is durable, and follows no process that runs on a destroyed disk after a disaster. | Neither could happen before the seeds with disasters. | Yes. No other seed has either. Second reader: agreed. The oracle excuses a committed entry only if no replica that the map lists on a surviving disk holds it durably. It does not count a replica that the map has removed, which may never serve again. |
 | The tests of notes add the sender's disk, and the coordinator's harness fills in two new fields of a log's summary. | The formats in memory and of protocol 5 have grown. | Yes. No assertion changed. Second reader: agreed. |
-| `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` expects `recover` to fail. | It demanded success for a group that could not serve, which is [bug 8](../bugs/08-groups-left-out.md#review). | Stricter. The command must also name the way out. The rest is unchanged. |
+| `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` expects `recover` to fail. | It demanded success for a group that could not serve, which is [bug 8](../bugs/08-groups-left-out.md#review). | Stricter. The command must also name the way out. The rest is unchanged. Second reader: agreed. |
 
 ## Fences
 
@@ -485,6 +490,9 @@ A second reader agreed with both, and corrected the second's description, which 
 |---|---|---|
 | Every move must be refused or acknowledge each of its removals, and with over three nodes some removal must be acknowledged. Moves that are open when the load ends are followed to their end. | Yes. A record with no removal in it passed. | Stricter. Three more lies are planted for it. |
 | A command under `must-not` has to exit with 1, and one under `may` with 0, 1 or 4. `must-not status` is given `--timeout 2s` and 30 s to exit, where it was ended after 2 s. | Yes. A command that hung or crashed passed for one that refused. | Stricter. `must-not cluster wait` is as it was, since it says no by waiting. Three more lies are planted for it. |
+
+A second reader agreed with both. No check was dropped, and the longer wait for a refusal only replaces a pass that was given for hanging.
+
 ## The store, full disks and stored replies
 
 Someone who had written none of these fixes read their changes to existing tests. Those to the ledger's and the replica's tests, the simulator and two planted bugs only follow new signatures.
@@ -493,7 +501,7 @@ Someone who had written none of these fixes read their changes to existing tests
 |---|---|---|
 | `a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes` went from all groups to one. b628c84, not recorded | Nothing shows that it was. | **No.** Snapshots no longer competed for room. **Tightened:** its first form runs beside it. |
 | The writes of `small_writes_with_large_replies_stop_no_node` have deadlines of 10 s, where they had 20. 5d5acb8, not recorded | No. | Nearly. No assertion changed, but outcomes stay for half as long. The reproduction, with 30 s, held. |
-| `chaos` remembers every node that it has told to fail a sync, where it kept only the last. | Yes. With two such faults in one episode, it reported the first node's exit as unexpected. Seed 1 met that, with few kinds of fault. | Yes. It excuses only nodes that were told to fail. This row has had no second reader. |
+| `chaos` remembers every node that it has told to fail a sync, where it kept only the last. | Yes. With two such faults in one episode, it reported the first node's exit as unexpected. Seed 1 met that, with few kinds of fault. | Yes. It excuses only nodes that were told to fail. Second reader: agreed. Each node leaves the set when it is mended, so no excuse outlasts its episode. |
 
 ## Condemned copies
 
@@ -503,3 +511,9 @@ Read by someone who had not made them. The fixes of bugs 14 to 18, 38 and 62 cha
 |---|---|---|
 | The reproduction of a dispute that hid a copy now reads each copy by `export --node`, not by draining. | It tested a procedure that the manual no longer gives. | Stricter: each node must give its own, distinct value. It fails on 7c70588, and holds now. |
 | The reproduction of a resumed transfer of a condemned copy was given longer to read its digests. | No. It allows 10 s for a reading that takes 7.5 s at best. As it stands, on a crowded machine, it once could not be staged and once held. | Yes. Only the staging's limits differ. Both forms fail on 7c70588, and hold now. |
+
+## Small disks beside a stalling one
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The black-box tests of full disks keep the other nodes' large disks in memory too, except the test of 8 GiB. | Yes. Their `put` accepts no unknown outcome, but two of three nodes shared the build's disk. When that stalls, leaders lose their majority, and the outcome is rightly unknown. Three tests failed now and then on a crowded machine. Freezing that disk for 1.5 s failed all three, with the same words, at 7c70588 as well. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. The three pass with the build's disk frozen for 6 s at a time. This row has had no second reader. |

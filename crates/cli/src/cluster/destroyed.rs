@@ -63,7 +63,9 @@ async fn survey(
     node: u32,
 ) -> (Vec<(u32, String)>, Vec<DiskView>) {
     let (mut reachable, mut disks) = (Vec::new(), BTreeMap::<u64, DiskView>::new());
-    for (address, inspection) in reach_with_starting(target, client).await {
+    let found = reach_with_starting(target, client).await;
+    let newest = found.iter().map(|(_, inspection)| inspection.map_version).max();
+    for (address, inspection) in found {
         if inspection.nodes.is_empty() {
             // Its peers may not hear it for some time yet, but it is running all the same.
             if inspection.id == node && !disks.is_empty() {
@@ -76,9 +78,10 @@ async fn survey(
         let is_peer = view.as_ref().is_some_and(|it| it.health != "unknown");
         reachable.push((inspection.id != node, !is_peer, inspection.id, address));
         for seen in view.into_iter().flat_map(|it| it.disks) {
-            let known = disks.entry(seen.id).or_insert(seen);
+            let listed = seen.listed && Some(inspection.map_version) == newest;
+            let known = disks.entry(seen.id).or_insert(DiskView { listed, ..seen });
             known.running |= seen.running;
-            known.listed |= seen.listed;
+            known.listed |= listed;
             known.destroyed |= seen.destroyed;
         }
     }
@@ -91,23 +94,23 @@ async fn survey(
 }
 
 /// The disks that the operator means. It never guesses where a wrong guess would cost a sound disk:
-/// one that is merely unmounted, or the replacement of the one that was meant, while it restarts.
+/// the replacement of the one that was meant, while it restarts or is unmounted with replicas on it.
 fn choose(node: u32, disks: &[DiskView], named: Option<u64>) -> Result<Vec<u64>> {
     ensure!(!disks.is_empty(), "there is no node {node}, or no node answers");
     let absent = disks.iter().filter(|disk| !disk.running && named.is_none_or(|id| id == disk.id));
     let (done, open): (Vec<&DiskView>, Vec<_>) = absent.partition(|disk| disk.destroyed);
     let ids = |disks: &[&DiskView]| disks.iter().map(|disk| disk.id).collect::<Vec<_>>();
-    let listed: Vec<_> = open.iter().copied().filter(|disk| disk.listed).collect();
-    // A node that runs on yet another disk is not restarting on any of these.
+    // A second loss looks just like a replacement that is restarting or unmounted. So the command
+    // chooses only once the node runs on yet another disk, and no group needs the absent ones.
     let is_down = !disks.iter().any(|disk| disk.running && !disk.destroyed);
-    let may_be_repeat = is_down && named.is_none() && disks.iter().any(|disk| disk.destroyed);
-    let may_be_restarting = is_down && open.len() > 1;
+    let may_be_needed = is_down || open.iter().any(|disk| disk.listed);
+    let may_be_repeat = named.is_none() && disks.iter().any(|disk| disk.destroyed);
     if open.is_empty() {
         let refusal = "has no such absent disk; one that is running cannot be destroyed";
         ensure!(!done.is_empty(), "node {node} {refusal}");
         return Ok(ids(&done));
     }
-    if may_be_repeat || may_be_restarting || listed.len() > 1 {
+    if may_be_needed && (may_be_repeat || open.len() > 1) {
         let why =
             if may_be_repeat { "a disk that is destroyed already" } else { "several absent disks" };
         let names: String = open.iter().map(|disk| format!(" {:016x}", disk.id)).collect();
@@ -115,7 +118,7 @@ fn choose(node: u32, disks: &[DiskView], named: Option<u64>) -> Result<Vec<u64>>
             "node {node} has {why}; if one of these is gone for good, name it with --disk:{names}"
         );
     }
-    Ok(ids(if listed.is_empty() { &open } else { &listed }))
+    Ok(ids(&open))
 }
 
 #[cfg(test)]
@@ -146,7 +149,10 @@ mod tests {
             assert_eq!(choose(4, &disks, Some(1)).unwrap(), [1]);
             assert_eq!(choose(4, &disks, Some(2)).unwrap(), [2]);
         }
-        assert_eq!(choose(4, &[destroyed, restarting, disk(3, true, true)], None).unwrap(), [2]);
+        assert!(choose(4, &[destroyed, restarting, disk(3, true, true)], None).is_err());
+        assert!(choose(4, &[gone, restarting, disk(3, true, true)], None).is_err());
+        let replaced = disk(2, false, false);
+        assert_eq!(choose(4, &[destroyed, replaced, disk(3, true, true)], None).unwrap(), [2]);
         assert!(choose(4, &[DiskView { running: true, ..destroyed }, restarting], None).is_err());
         assert_eq!(choose(4, &[destroyed, disk(2, true, true)], None).unwrap(), [1]);
     }

@@ -80,6 +80,39 @@ async fn a_second_lost_disk_needs_no_name_once_its_node_runs_on_a_third() {
 }
 
 #[tokio::test]
+async fn a_repeat_during_a_failed_mount_spares_a_replacement_that_holds_replicas() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(3).await;
+    cluster.nodes.wipe(3).await.unwrap();
+    cluster.restart(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.shell("cluster destroyed 3 --yes").await.succeeds();
+
+    // With a second node away, the unmounted disk's replicas cannot be rebuilt.
+    cluster.nodes.kill_all().await.unwrap();
+    let (mounted, unmounted) = (cluster.nodes.data_directory(3), cluster.path("unmounted"));
+    fs::rename(&mounted, &unmounted).unwrap();
+    fs::create_dir(&mounted).unwrap();
+    for node in [1, 3] {
+        cluster.nodes.restart(node).await.unwrap();
+        let address = cluster.address(node);
+        until("it answers", async || {
+            let Ok(connection) = NodeConnection::open(&address, None).await else { return false };
+            let answer = connection.admin().inspect(InspectRequest {}).await;
+            answer.is_ok_and(|it| node == 3 || !it.get_ref().nodes.is_empty())
+        })
+        .await;
+    }
+    cluster.shell("cluster destroyed 3 --yes").await.fails_with("--disk");
+
+    cluster.kill(3).await;
+    fs::remove_dir_all(&mounted).unwrap();
+    fs::rename(&unmounted, &mounted).unwrap();
+    cluster.restart_all().await;
+    cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
 async fn a_disk_is_not_destroyed_while_its_node_answers_but_has_yet_to_be_heard() {
     let mut cluster = Cluster::start(3).await;
     cluster.kill(3).await;

@@ -123,6 +123,7 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
     let map = view.map();
     Inspection {
         cluster: map.cluster().0,
+        map_version: map.version(),
         nodes: node_views(node, &view),
         groups_moving: groups_moving(map),
         rebalancer_paused: map.is_paused(),
