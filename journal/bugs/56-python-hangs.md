@@ -22,8 +22,11 @@ gRPC itself does not work in a child that was forked after its parent had used i
 
 ## Cost
 
-None.
+Importing the client turns off gRPC's handlers for a fork in the whole process, unless `GRPC_ENABLE_FORK_SUPPORT` is set.
 
 ## Review
 
 A second reader closed three clients that nine threads were using, after a series of pauses. Each `close` returned at once, and every thread ended. The case that showed it held too.
+
+The test then failed once, because gRPC's own handlers for a fork crashed the child. Of 480 children that lived for 30 ms, 174 crashed with those handlers, and none of 480 without.
+The client now turns them off, and the test forks 30 times, where it forked once.

@@ -81,3 +81,8 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 74 | [A backup's destination was not audited, was sent the node's token, and could crash it](74-backup-destination.md) | fixed |
 | 75 | [A reader can take every pipeline and every backup slot](75-reader-takes-every-place.md) | open |
 | 76 | [`Revive` with the last term crashed the survivors at every start](76-revival-in-the-last-term.md) | fixed |
+| 77 | [An old copy on a drained node never caught up in idle groups](77-old-copy-on-a-drained-node.md) | fixed |
+| 78 | [A fenced survivor could never be read, once the metadata group had no copy left](78-fenced-survivor.md) | fixed |
+| 79 | [A new node that crashed while it stored its first map could never start again](79-stray-pages.md) | fixed |
+| 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed |
+| 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | open |

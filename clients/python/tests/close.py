@@ -35,13 +35,15 @@ def has_sent_an_add(client: Client) -> bool:
 
 addresses, processes = sys.argv[1].split(","), [int(it) for it in sys.argv[2:]]
 client = Client(addresses, timeout=50)
-client.put("a", "k", "v")
-if not (child := os.fork()):
-    signal.alarm(40)
-    refused = outcome(lambda: client.get("a", "k")) == "Closed"
-    client.close()
-    os._exit(0 if refused else 1)
-assert os.waitpid(child, 0)[1] == 0
+for _ in range(30):
+    client.put("a", "k", "v")
+    if not (child := os.fork()):
+        signal.alarm(40)
+        refused = outcome(lambda: client.get("a", "k")) == "Closed"
+        client.close()
+        time.sleep(0.03)  # For any thread that gRPC has started here to do its harm.
+        os._exit(0 if refused else 1)
+    assert os.waitpid(child, 0)[1] == 0
 
 for process in processes:
     os.kill(process, signal.SIGSTOP)

@@ -209,3 +209,28 @@ fn a_member_of_the_metadata_group_that_missed_the_last_notice_asks_for_it() {
         simulation.recover_unaided();
     }
 }
+
+/// Bug 82, which is open.
+#[test]
+#[should_panic(expected = "the map never comes to rest")]
+fn a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever() {
+    for seed in (0..200).filter(|seed| seed % 8 >= 6) {
+        let nodes = [9, 12][seed as usize % 2];
+        let mut simulation = Simulation::calm_with(seed, nodes, 3 * u64::from(nodes), |it| {
+            it.repair_after = 8 * SECOND;
+        });
+        let hidden = simulation.any_node();
+        let far = simulation.nodes().filter(|&it| it != hidden && simulation.rng.percent(70));
+        let cut = cut_between(&[hidden], &far.collect::<Vec<_>>());
+        simulation.begin_absence(cut);
+        let dead = simulation.any_node();
+        simulation.run_for(seed % 3 * 4 * SECOND);
+        if dead != hidden {
+            simulation.begin_absence(Absence::Down(dead));
+        }
+        simulation.run_for(100 * SECOND);
+        let version = simulation.latest_map().version();
+        simulation.run_for(30 * SECOND);
+        assert_eq!(simulation.latest_map().version(), version, "the map never comes to rest");
+    }
+}
