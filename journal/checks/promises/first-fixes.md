@@ -27,7 +27,7 @@ A tenth of the requests had only a gRPC timeout. Removed replicas were asked for
   One record began on 7c70588 and went on after every node was killed and started as this build, with writes resent across that.
 - **L also had** a lost zone, cut and flapping links between zones, blackouts, the death of one leader of the metadata group after another, its revival, and new addresses.
 
-Shorter passes were made on b8e6fa3, 63020b6 and 73c525c before, and on 150a1d8 after (ten runs; 137,583 acknowledged writes). None found a lost write or a wrong answer.
+Shorter passes were made on b8e6fa3, 63020b6 and 73c525c before, and after it on 150a1d8 (ten runs; 137,583 acknowledged writes) and dc8fb16 (seven runs; 112,127). None found a lost write or a wrong answer.
 
 ### Bug 80
 
