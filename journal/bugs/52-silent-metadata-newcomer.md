@@ -12,7 +12,7 @@ The newcomer waited for the dead member's answer, since the map does not say whe
 
 ## Fix
 
-The metadata group's leader waits 2 s for a learner that is present. Then, if the swap drops an absent voter, and the others are a majority both before and after it, it swaps all the same.
+The metadata group's leader waits 2 s for a learner that is present, and whose node [says that it awaits an answer](83-voter-without-a-copy.md). Then, if the swap drops an absent voter, and the others are a majority both before and after it, it swaps all the same.
 The map drops the dead member, which ends the newcomer's wait. That also covers a newcomer that lacks two answers. Whose answers a replica needs has not changed, and neither has the map's format.
 
 ## Test

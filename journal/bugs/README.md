@@ -84,5 +84,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 77 | [An old copy on a drained node never caught up in idle groups](77-old-copy-on-a-drained-node.md) | fixed |
 | 78 | [A fenced survivor could never be read, once the metadata group had no copy left](78-fenced-survivor.md) | fixed |
 | 79 | [A new node that crashed while it stored its first map could never start again](79-stray-pages.md) | fixed |
+| 80 | [A clean stop just after a zone has failed leaves without its marks](80-clean-stop-as-a-zone-fails.md) | open |
 | 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed |
 | 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | open |
+| 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed |

@@ -517,3 +517,10 @@ Read by someone who had not made them. The fixes of bugs 14 to 18, 38 and 62 cha
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The black-box tests of full disks keep the other nodes' large disks in memory too, except the test of 8 GiB. | Yes. Their `put` accepts no unknown outcome, but two of three nodes shared the build's disk. When that stalls, leaders lose their majority, and the outcome is rightly unknown. Three tests failed now and then on a crowded machine. Freezing that disk for 1.5 s failed all three, with the same words, at 7c70588 as well. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. The three pass with the build's disk frozen for 6 s at a time. This row has had no second reader. |
+
+## The coordinator's stand-in for logs
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| During a move, the stand-in reports a joint consensus. It used to report every listed replica as a voter of one set. `the_cluster_recovers_and_no_node_is_stopped` failed on seed 30 once the fix of bug 83 had shifted its draws. | Yes. It gave the metadata group ten voters, six of them disks of one node, which no log can hold. Nothing counted those voters until the fix of bug 5, which rightly saw no majority in them. | Yes. The members and the newest voter are as before, and so are the seeds, faults, limits and assertions. |
+| A forked child is tried 30 times in `no_call_hangs_after_it_is_closed_or_forked`, and lives for 30 ms. | No. It had found [a real crash](../bugs/56-python-hangs.md), but only by chance. | Stricter. |

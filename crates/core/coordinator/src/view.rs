@@ -168,6 +168,10 @@ impl World for View {
         sighting.presence.filter(|_| !self.shut_out.contains(&disk) && !self.is_fenced())
     }
 
+    fn is_waiting(&self, node: NodeId) -> bool {
+        self.facts.liveness_snapshot.get(node).is_some_and(|it| it.is_waiting)
+    }
+
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool {
         let is_listed = |it: &Assignment| it.replicas().any(|listed| listed == replica);
         self.is_out_of_bounds(replica)

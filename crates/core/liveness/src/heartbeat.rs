@@ -32,6 +32,8 @@ pub(crate) struct Report {
     pub(crate) map_version: MapVersion,
     pub(crate) fitness: Fitness,
     pub(crate) is_disk_full: bool,
+    /// Whether it has restarted, and still awaits another disk's answer.
+    pub(crate) is_waiting: bool,
     /// The peers that it holds to be present.
     pub(crate) sees: Arc<[(NodeId, BootId)]>,
 }

@@ -20,6 +20,8 @@ pub struct Sighting {
     pub disk: Option<DiskId>,
     pub presence: Option<Presence>,
     pub health: Health,
+    /// Whether it is present, and says that it still awaits another disk's answer after a restart.
+    pub is_waiting: bool,
     /// Whom it reports as present. Empty unless it is present itself.
     pub sees: Arc<[(NodeId, BootId)]>,
 }

@@ -34,6 +34,7 @@ pub struct Monitor {
     reported: Option<Report>,
     /// Whether a restarted node has yet to find any peer.
     returning: bool,
+    is_waiting: bool,
     /// The first heartbeat that said that this node is leaving.
     farewell: Option<u64>,
     probe_due: bool,
@@ -46,6 +47,7 @@ impl Monitor {
             disk,
             boot,
             returning,
+            is_waiting: false,
             gate: Arc::default(),
             condition: Condition::new(),
             peers: BTreeMap::new(),
@@ -144,6 +146,11 @@ impl Monitor {
     /// Asks to be handed no leaderships for the next few seconds.
     pub fn unsettle(&mut self) {
         self.condition.unsettle(self.now);
+    }
+
+    /// Says whether a replica here is silent until another disk has answered.
+    pub fn set_waiting(&mut self, is_waiting: bool) {
+        self.is_waiting = is_waiting;
     }
 
     /// Takes in the state of the local log.
@@ -245,7 +252,7 @@ impl Monitor {
 
     /// The verdicts as of the last call to [`heartbeats`](Self::heartbeats).
     pub fn liveness_snapshot(&self) -> LivenessSnapshot {
-        let Report { fitness, is_disk_full, sees, .. } = self.report();
+        let Report { fitness, is_disk_full, is_waiting, sees, .. } = self.report();
         let (Disk { node, id }, boot) = (self.disk, self.boot);
         let own = Sighting {
             node,
@@ -256,6 +263,7 @@ impl Monitor {
                 is_disk_full,
             }),
             health: fitness.into(),
+            is_waiting,
             sees,
         };
         let mut sightings: Vec<_> =
@@ -285,6 +293,7 @@ impl Monitor {
             map_version: self.map_version,
             fitness: self.condition.fitness(self.now),
             is_disk_full: self.condition.disk.is_full,
+            is_waiting: self.is_waiting,
             sees: self.present().map(|(node, latest)| (node, latest.boot)).collect(),
         }
     }

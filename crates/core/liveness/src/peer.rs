@@ -185,6 +185,7 @@ impl Peer {
             disk: self.session.as_ref().and_then(|it| it.heard_at.and(Some(it.latest.disk))),
             presence,
             health: self.linked().map_or(Health::Down, |latest| latest.report.fitness.into()),
+            is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
             sees: self.present().map(|latest| latest.report.sees.clone()).unwrap_or_default(),
         }
     }

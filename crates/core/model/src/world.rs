@@ -31,6 +31,10 @@ pub trait World {
     /// fence between that disk and this one.
     fn presence(&self, replica: ReplicaId) -> Option<Presence>;
 
+    /// Whether `node` has restarted, and says that it still awaits another disk's answer. A change
+    /// brings no review.
+    fn is_waiting(&self, node: NodeId) -> bool;
+
     /// Whether `replica` must be ignored, as the map has dropped it from `group` or shut its disk out.
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool;
 

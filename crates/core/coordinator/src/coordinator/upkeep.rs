@@ -115,6 +115,7 @@ impl Coordinator {
         };
         let verdict = self.recovery.judge(map, self.metadata_client.confirmed);
         self.metadata_client.awaited.clone_from(&verdict.awaited);
+        self.monitor.set_waiting(verdict.awaited.iter().any(|&disk| disk != self.disk));
         if verdict.silent > 0 {
             // A leader that handed over to a silent replica would wait for it in vain.
             self.monitor.unsettle();

@@ -9,8 +9,8 @@ use quillmark_coordinator::{
 };
 use quillmark_ledger::{Batch, Ledger, MemoryData};
 use quillmark_model::{
-    Applied, BootId, ClusterId, CopyId, Data, DiskId, LogSummary, METADATA_GROUP, Membership,
-    Moment, NodeId, Position, ReplicaId, World,
+    Applied, Assignment, BootId, ClusterId, CopyId, Data, DiskId, LogSummary, METADATA_GROUP,
+    Membership, Moment, NodeId, Position, ReplicaId, Replicas, World,
 };
 use quillmark_placement::Command;
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
@@ -315,10 +315,9 @@ impl Cluster {
             }
             Action::Measure { requester, groups } => {
                 let view = process.view.as_deref().unwrap();
-                // Every listed replica is taken to be a voter.
+                // Every listed replica is taken to be a member, and to have been a voter.
                 let summarise = |group| {
-                    let committed =
-                        Membership::bootstrap(view.assignment(group).unwrap().replicas().collect());
+                    let committed = membership_of(view.assignment(group).unwrap());
                     let newest_voter = committed.members().map(ReplicaId::version).max().unwrap();
                     let latest = Membership { newest_voter, ..committed.clone() };
                     let (floor, last) = (host.floor, host.floor.last);
@@ -398,4 +397,16 @@ fn can_serve(view: &View, group: u64) -> bool {
     let wanted = &view.assignment(group).unwrap().wanted;
     let present = wanted.iter().filter(|&&id| view.presence(id).is_some()).count();
     view.own_replica(group).is_some() && view.vouched(group) && present * 2 > wanted.len()
+}
+
+/// The joint consensus between a group's oldest replicas and those that are wanted.
+fn membership_of(assignment: &Assignment) -> Membership {
+    let mut membership = Membership::bootstrap(assignment.wanted.clone());
+    if !assignment.leaving.is_empty() {
+        let mut listed: Replicas = assignment.replicas().collect();
+        listed.sort_unstable_by_key(|id| id.version());
+        membership.outgoing = listed.iter().copied().take(quillmark_placement::REPLICAS).collect();
+        membership.learners = listed.into_iter().filter(|&id| !membership.votes(id)).collect();
+    }
+    membership
 }

@@ -11,8 +11,8 @@ use quillmark_model::{MapVersion, Membership, ReplicaId, Replicas};
 pub(super) enum Readiness {
     Absent,
     Present,
-    /// Present, but it does not catch up, and the group can wait no longer. It may have restarted, and
-    /// be silent until an absent voter has answered or is gone.
+    /// Present, but it does not catch up, and the group can wait no longer. It has restarted, and
+    /// may be silent until an absent voter has answered or is gone.
     Stuck,
     /// Present, and lacking only a few entries.
     CaughtUp,

@@ -142,24 +142,26 @@ impl<T> Member<T> {
         } else if self.consensus.may_reconfigure() {
             let ready =
                 |id| id == self.id() || (turn.is_present(id) && self.consensus.is_nearby(id));
-            let step = |behind| {
+            let step = |is_stuck: &dyn Fn(ReplicaId) -> bool| {
                 let progress = |id| match ready(id) {
                     true => Readiness::CaughtUp,
-                    false if turn.is_present(id) => behind,
-                    false => Readiness::Absent,
+                    false if !turn.is_present(id) => Readiness::Absent,
+                    false if is_stuck(id) => Readiness::Stuck,
+                    false => Readiness::Present,
                 };
                 reconfigure::next_step(current, &assignment.wanted, epoch, self.id(), progress)
             };
-            if let Some(next) = step(Readiness::Present) {
+            if let Some(next) = step(&|_| false) {
                 self.consensus.propose_membership(&next);
-            } else if turn.group == METADATA_GROUP
-                && let Some(next) = step(Readiness::Stuck)
-            {
+            } else if turn.group == METADATA_GROUP && step(&|_| true).is_some() {
+                // One that is merely slow will catch up, and until then the absent voter counts for more.
                 let at = booked.unwrap_or(turn.now + PATIENCE);
-                if turn.now < at {
-                    self.lasting.move_at = Some(at);
-                    return Some(at);
-                }
+                let due = step(&|id| turn.world.is_waiting(id.node())).filter(|_| turn.now >= at);
+                let Some(next) = due else {
+                    self.lasting.move_at =
+                        Some(if turn.now < at { at } else { turn.now + PATIENCE });
+                    return self.lasting.move_at;
+                };
                 self.consensus.propose_membership(&next);
             }
         }

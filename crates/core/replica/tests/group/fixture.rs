@@ -111,6 +111,10 @@ impl World for Surroundings<'_> {
         false
     }
 
+    fn is_waiting(&self, _: NodeId) -> bool {
+        false
+    }
+
     fn sees(&self, _: NodeId, subject: NodeId, boot: BootId) -> bool {
         self.boots[subject as usize] == Some(boot)
     }

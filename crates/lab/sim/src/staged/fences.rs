@@ -234,3 +234,19 @@ fn a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever() {
         assert_eq!(simulation.latest_map().version(), version, "the map never comes to rest");
     }
 }
+
+#[test]
+fn a_newcomer_that_is_only_slow_takes_no_absent_voters_place_in_the_metadata_group() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 10);
+        assert_eq!(simulation.nodes_of(METADATA_GROUP), [1, 2, 3]);
+        simulation.starve(METADATA_GROUP, 4);
+        simulation.begin_absence(Absence::Down(3));
+        simulation.run_for(MARK_TIMEOUT);
+        let map = simulation.latest_map();
+        assert!(map.replica_on(METADATA_GROUP, 4).is_some(), "it is not moving");
+        assert!(map.replica_on(METADATA_GROUP, 3).is_some(), "a copy was dropped for none");
+        simulation.network.filters.clear();
+        simulation.recover_unaided();
+    }
+}
