@@ -250,3 +250,34 @@ fn a_newcomer_that_is_only_slow_takes_no_absent_voters_place_in_the_metadata_gro
         simulation.recover_unaided();
     }
 }
+
+/// The leader has long been waiting for it by then, and nothing but a heartbeat says that it is silent.
+#[test]
+fn a_slow_newcomer_to_the_metadata_group_that_restarts_late_holds_up_no_fence() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        simulation.begin_absence(Absence::Down(5));
+        simulation.run_for(MARK_TIMEOUT);
+        simulation.starve(METADATA_GROUP, 4);
+        simulation.end_absence(&Absence::Down(5));
+        simulation.await_state("node 4 has heard that the group grows", |it| {
+            let view = it.running(4).and_then(|process| process.view.as_ref());
+            view.is_some_and(|view| view.map().metadata().wanted.len() == 5)
+        });
+        let absent = 1 + (seed % 3) as NodeId;
+        let absence = match seed / 3 % 3 {
+            0 => Absence::Down(absent),
+            1 => Absence::Paused(absent),
+            _ => Absence::partition(&[absent], simulation.nodes()),
+        };
+        simulation.begin_absence(absence);
+        simulation.run_for(seed * 7 % 8 * 1_700 * MILLISECOND);
+        simulation.crash(4);
+        simulation.network.filters.clear();
+        simulation.run_for(2 * MARK_TIMEOUT);
+        assert!(simulation.latest_map().metadata().moving.is_none(), "it still moves");
+        assert!(simulation.record(absent).is_missing());
+        assert!(simulation.speaks(4, METADATA_GROUP));
+        simulation.recover_unaided();
+    }
+}
