@@ -21,3 +21,11 @@ A heartbeat now says whether its node still awaits another disk's answer after a
 ## Cost
 
 One byte in each heartbeat. The cost that bug 52 records remains for a newcomer that has restarted.
+
+## Review
+
+A second reader reran both stagings of bug 52 with real processes, once each, and they held.
+So did 288 variations in the simulator: four nodes or five, each old voter dead, paused or cut off, and a starved newcomer that restarted once or four times, up to 12 s later. In each the move ended, and the absent node was fenced.
+`a_slow_newcomer_to_the_metadata_group_that_restarts_late_holds_up_no_fence` keeps some like them, and fails if the leader ignores what the heartbeat says.
+
+The heartbeat speaks for the whole node. So, by the code, a restarted newcomer that waits only in a data group counts as waiting too.

@@ -516,7 +516,9 @@ Read by someone who had not made them. The fixes of bugs 14 to 18, 38 and 62 cha
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
-| The black-box tests of full disks keep the other nodes' large disks in memory too, except the test of 8 GiB. | Yes. Their `put` accepts no unknown outcome, but two of three nodes shared the build's disk. When that stalls, leaders lose their majority, and the outcome is rightly unknown. Three tests failed now and then on a crowded machine. Freezing that disk for 1.5 s failed all three, with the same words, at 7c70588 as well. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. The three pass with the build's disk frozen for 6 s at a time. This row has had no second reader. |
+| The black-box tests of full disks keep the other nodes' large disks in memory too, except the test of 8 GiB. | Yes. Their `put` accepts no unknown outcome, but two of three nodes shared the build's disk. When that stalls, leaders lose their majority, and the outcome is rightly unknown. Three tests failed now and then on a crowded machine. Freezing that disk for 1.5 s failed all three, with the same words, at 7c70588 as well. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. The three pass with the build's disk frozen for 6 s at a time. |
+
+A second reader agrees, from the diff alone: the small disk is still a mount of its own, of the same size, and `put` is unchanged. Only the test of 8 GiB can still meet such a stall.
 
 ## The coordinator's stand-in for logs
 
@@ -524,3 +526,8 @@ Read by someone who had not made them. The fixes of bugs 14 to 18, 38 and 62 cha
 |---|---|---|
 | During a move, the stand-in reports a joint consensus. It used to report every listed replica as a voter of one set. `the_cluster_recovers_and_no_node_is_stopped` failed on seed 30 once the fix of bug 83 had shifted its draws. | Yes. It gave the metadata group ten voters, six of them disks of one node, which no log can hold. Nothing counted those voters until the fix of bug 5, which rightly saw no majority in them. | Yes. The members and the newest voter are as before, and so are the seeds, faults, limits and assertions. |
 | A forked child is tried 30 times in `no_call_hangs_after_it_is_closed_or_forked`, and lives for 30 ms. | No. It had found [a real crash](../bugs/56-python-hangs.md), but only by chance. | Stricter. |
+
+A second reader agrees with both.
+
+- The old stand-in fails again when it is put back, with ten voters of which six are on node 1. A log has at most five on a side, each on its own node. The new one gives the same members and newest voter, which is all that an answer to another disk uses. It is still only a sketch: its outgoing side is the three oldest replicas, even where the metadata group had five.
+- The forked child keeps every assertion. With gRPC's handlers turned on again, the script failed in four runs of five. Without them it passed in five of five.
