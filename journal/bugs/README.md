@@ -88,3 +88,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed |
 | 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | open |
 | 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed |
+| 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | open |
+| 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | open |
