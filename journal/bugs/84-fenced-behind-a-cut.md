@@ -5,6 +5,7 @@
 ## How it showed
 
 In seed 23296 of the simulator, one of a group's three running members was fenced, and cut off from one other node. The other two elected nobody in the 30 s that were watched.
+Of the first 160,000 seeds, 123789 and 154232 fail with the same message. They have not been traced, and may have other causes.
 
 ## Cause
 
