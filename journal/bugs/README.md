@@ -90,3 +90,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed |
 | 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | open |
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | open |
+| 86 | [An earlier build did not refuse a directory that this one had written](86-old-build-opens-new-directory.md) | fixed |

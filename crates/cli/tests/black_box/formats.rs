@@ -22,4 +22,7 @@ async fn the_disks_of_version_0_2_can_still_be_read_and_written() {
     let expected = fs::read_to_string(format!("{SAMPLE}.jsonl")).unwrap();
     assert_eq!(cluster.shell("export").await.succeeds(), expected);
     assert_eq!(cluster.shell("add alice balance 1").await.succeeds().trim(), "41");
+    // Version 0.2 could not read that write, and must know so.
+    let identity = fs::read_to_string(cluster.nodes.data_directory(1).join("identity")).unwrap();
+    assert!(identity.starts_with("quillmark 6\n"), "{identity}");
 }

@@ -29,7 +29,9 @@ use std::{
 /// The node keeps this file beside its store, and it outlasts the store.
 pub const AUDIT_LOG: &str = "audit.jsonl";
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
+/// All its records can still be read. But its release cannot read those of this one.
+const EARLIER_FORMAT: u32 = 5;
 const CHECKSUM: &str = "checksum ";
 
 /// Drawn at random for each store, and written into its log and its state store.
@@ -42,6 +44,8 @@ pub(crate) struct Directory {
     pub(crate) lanes: u64,
     /// Whether the log and the state store have yet to be made.
     pub(crate) is_new: bool,
+    /// Whether its identity has the earlier format.
+    is_earlier: bool,
     _lock: File,
 }
 
@@ -52,11 +56,12 @@ impl Directory {
         aside::finish(path)?;
         let identity = read_identity(&path.join(IDENTITY))?;
         let is_new = identity.is_none();
+        let is_earlier = identity.as_deref().is_some_and(is_earlier);
         let (store, lanes) = match identity {
             None => (begin(path, options)?, options.log_lanes),
             Some(text) => identify(path, &text, options.node)?,
         };
-        Ok(Directory { path: path.to_owned(), store, lanes, is_new, _lock: lock })
+        Ok(Directory { path: path.to_owned(), store, lanes, is_new, is_earlier, _lock: lock })
     }
 
     /// Marks a new store as complete. From now on a missing part is damage.
@@ -65,6 +70,16 @@ impl Directory {
         fs::rename(self.path.join(NEW_IDENTITY), self.path.join(IDENTITY))?;
         sync_directory(&self.path)?;
         sync_directory(&self.path.join(".."))
+    }
+
+    /// Makes the earlier release refuse the store. It must come before any record is written, and
+    /// after every check, so that a store which is refused here can still be opened there.
+    pub(crate) fn upgrade(&self, node: NodeId) -> io::Result<()> {
+        if self.is_earlier {
+            write_draft(&self.path, node, self.store, self.lanes)?;
+            self.complete()?;
+        }
+        Ok(())
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -109,14 +124,9 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
         }
     }
     let store: StoreId = rand::random();
-    let mut file = File::create(draft)?;
-    let Options { node, log_lanes, .. } = options;
-    let fields = format!("quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {log_lanes}\n");
-    let checksum = crc32fast::hash(fields.as_bytes());
-    file.write_all(format!("{fields}{CHECKSUM}{checksum}\n").as_bytes())?;
-    file.sync_all()?;
+    write_draft(path, options.node, store, options.log_lanes)?;
     sync_directory(path)?;
-    for (part, marker) in parts(store, *log_lanes) {
+    for (part, marker) in parts(store, options.log_lanes) {
         let part = path.join(part);
         fs::create_dir_all(&part)?;
         File::create(part.join(marker))?;
@@ -124,6 +134,18 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     }
     sync_directory(&path.join(LOG))?;
     Ok(store)
+}
+
+fn write_draft(path: &Path, node: NodeId, store: StoreId, lanes: u64) -> io::Result<()> {
+    let mut file = File::create(path.join(NEW_IDENTITY))?;
+    let fields = format!("quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {lanes}\n");
+    let checksum = crc32fast::hash(fields.as_bytes());
+    file.write_all(format!("{fields}{CHECKSUM}{checksum}\n").as_bytes())?;
+    file.sync_all()
+}
+
+fn is_earlier(identity: &str) -> bool {
+    matches!(field(identity, "quillmark "), Ok(EARLIER_FORMAT))
 }
 
 /// The directories that make up a store, each with the name of its marker.
@@ -141,7 +163,7 @@ fn identify(path: &Path, text: &str, node: NodeId) -> Result<(StoreId, u64), Ope
         return Err(OpenError::damaged("its identity file fails its checksum"));
     }
     match field(text, "quillmark ")? {
-        FORMAT => {}
+        FORMAT | EARLIER_FORMAT => {}
         found => return Err(OpenError::UnknownFormat { found }),
     }
     let owner = field(text, "node ")?;

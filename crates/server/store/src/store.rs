@@ -62,6 +62,7 @@ impl Store {
         }
         let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
         let recovered = recover(&state, &stream, &mut checkpointer)?;
+        directory.upgrade(options.node)?;
 
         let (rebuild_bytes, room) = (aside::rebuild_bytes(directory.path())?, state.room());
         let left_bytes = room.spare_bytes().saturating_sub(rebuild_bytes.unwrap_or(0));

@@ -1,0 +1,24 @@
+# 86. An earlier build did not refuse a directory that this one had written
+
+**Status:** fixed.
+
+## How it showed
+
+The build of 7c70588 panicked on a data directory that a later build had written, where it should have said that it cannot read the format.
+
+## Cause
+
+Several fixes gave the log's entries and a copy's summary new formats, but the format in the directory's `identity` stayed 5.
+
+## Fix
+
+New directories have format 6. One of format 5 is still opened, and its identity is replaced in one step (`directory.rs`). That comes after every check and before
+the first record is written, so a directory that this build refuses can still be opened by the earlier one.
+
+## Test
+
+`an_earlier_store_gets_the_new_format_once_it_has_been_accepted`, and the last lines of `the_disks_of_version_0_2_can_still_be_read_and_written`.
+
+## Cost
+
+There is no way back to the earlier build once this one has started on a directory, other than a restore. There was none before, either.
