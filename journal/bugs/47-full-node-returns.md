@@ -21,8 +21,6 @@ A node that has no room even for deletes shows as `slow`, and hands its groups o
 A group whose snapshot is still too large after the deletes must be moved away. That is over about 5 MiB on the smallest disk, and 512 MiB on the largest.
 The replica would have to give up its copy first, which was not tried.
 
-`status` still exits 0 while a full disk stops every `Put` in its groups. `known-issues/plain/full_disk_seems_healthy.py` shows that, and is expected to fail.
-
 ## Test
 
 `a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes`, `a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left`,

@@ -114,6 +114,26 @@ async fn repair_does_not_wait_for_a_full_disk() {
 }
 
 #[tokio::test]
+async fn the_cluster_is_not_well_while_a_full_disk_stops_its_writes() {
+    let Some(cluster) = start(320).await else { return };
+    cluster.shell("cluster wait").await.succeeds();
+    let free = cluster.status(3, &[]).await.disk_free_bytes as usize;
+    let ballast = cluster.path("node-3/.other-program");
+    fs::write(&ballast, vec![1; free - (60 << 20)]).unwrap();
+    let is_told = async || {
+        let (code, body) = cluster.http_get(1, "/healthz").await;
+        code == 503 && body.contains("node 3: its disk is full")
+    };
+    until("/healthz fails", is_told).await;
+    assert!(!cluster.shell("status").await.is_success());
+    assert_eq!(cluster.http_get(1, "/readyz").await.0, 503);
+
+    fs::remove_file(ballast).unwrap();
+    cluster.shell("cluster wait").await.succeeds();
+    unmount(&cluster);
+}
+
+#[tokio::test]
 async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
     let Some(cluster) = start_with(4, 320).await else { return };
     let free = cluster.status(3, &[]).await.disk_free_bytes as usize;

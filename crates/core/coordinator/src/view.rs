@@ -51,6 +51,12 @@ impl View {
         self.disk
     }
 
+    /// Whether that disk is too full to take more data, as the other nodes are told.
+    pub fn is_disk_full(&self) -> bool {
+        let own = self.facts.liveness_snapshot.get(self.disk.node).and_then(|it| it.presence);
+        own.is_some_and(|it| it.is_disk_full)
+    }
+
     /// The map.
     pub fn map(&self) -> &Arc<Map> {
         &self.facts.map

@@ -57,7 +57,8 @@ pub fn notices(view: &View) -> Vec<String> {
     let (map, own @ Disk { node, .. }) = (view.map(), view.disk());
     let Some(record) = map.node(node) else { return Vec::new() };
     let may_return = |&id: &_| !view.is_destroyed(Disk { node, id });
-    let mut notices = Vec::new();
+    let full = "its disk is full, so its groups refuse new data (delete some, or move them away)";
+    let mut notices = Vec::from_iter(view.is_disk_full().then(|| full.to_owned()));
     if let Some(earlier) = record.predecessors(own.id).find(may_return) {
         notices.push(format!(
             "disk {} is provisional, and {} of its groups have a majority on such disks (start the \

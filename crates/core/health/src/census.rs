@@ -1,7 +1,7 @@
 //! What one node says of its replicas.
 
 use bytes::Bytes;
-use quillmark_model::{Condition, GroupId, NodeId};
+use quillmark_model::{Condition, GroupId, METADATA_GROUP, NodeId};
 use quillmark_proto::Census;
 use roaring::RoaringTreemap;
 use std::collections::BTreeMap;
@@ -44,6 +44,12 @@ pub fn census(replicas: impl IntoIterator<Item = (GroupId, Condition)>) -> Censu
         conditions: Condition::NAMES.into_iter().map(String::from).zip(counts).collect(),
         ..Census::default()
     }
+}
+
+/// Of the `replicas` on a full disk, the groups that refuse new data for it.
+pub fn without_room(replicas: impl IntoIterator<Item = (GroupId, Condition)>) -> Bytes {
+    let voters = replicas.into_iter().filter(|(_, condition)| *condition != Condition::Joining);
+    encode(voters.map(|(group, _)| group).filter(|&group| group != METADATA_GROUP).collect())
 }
 
 fn encode(mut groups: RoaringTreemap) -> Bytes {

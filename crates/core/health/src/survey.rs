@@ -15,6 +15,7 @@ const MAX_EXAMPLES: usize = 8;
 pub struct Survey {
     groups: u64,
     /// Has a majority that is led, or is ready to elect, by the word of two of its members.
+    /// None of its voters has a full disk.
     serving: RoaringTreemap,
     /// Besides, the leader knows every voter to have caught up, and every one bears it out.
     replicated: RoaringTreemap,
@@ -77,6 +78,7 @@ impl Survey {
                 serving |= word_of(other, |it| &it.leaderless, node) & decode(leaderless);
             }
         }
+        censuses.values().for_each(|census| serving -= decode(&census.without_room));
         Survey { groups, serving, replicated, rest }
     }
 
@@ -178,6 +180,17 @@ mod tests {
             censuses[strained].is_strained = true;
             assert_eq!(counts(&Survey::new(1, (1..).zip(censuses.iter().map(Some)))), (0, 1));
         }
+    }
+
+    #[test]
+    fn a_group_with_a_voter_on_a_full_disk_cannot_serve() {
+        let unavailable = |on_full_disk: Condition| {
+            let mut censuses = [LeadingShort(on([2])), Following(1), on_full_disk.clone()]
+                .map(|it| census([(0, it)]));
+            censuses[2].without_room = crate::without_room([(0, on_full_disk)]);
+            counts(&Survey::new(1, (1..).zip(censuses.iter().map(Some)))).0
+        };
+        assert_eq!([Following(1), Recovering, Joining].map(unavailable), [1, 1, 0]);
     }
 
     #[test]

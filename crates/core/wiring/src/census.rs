@@ -6,10 +6,15 @@ use quillmark_proto::Census;
 
 /// `condition_of` looks at a replica between its turns, and gives `None` if it has had none.
 pub fn census(view: &View, condition_of: impl Fn(GroupId) -> Option<Condition>) -> Census {
-    let mapped = view.map().spans_of(view.node()).flat_map(|span| span.groups.clone());
-    let own = mapped.chain([METADATA_GROUP]).filter(|&group| view.own_replica(group).is_some());
-    let conditions = own.map(|group| (group, condition_of(group).unwrap_or(Condition::Recovering)));
+    let own = || {
+        let mapped = view.map().spans_of(view.node()).flat_map(|span| span.groups.clone());
+        mapped.chain([METADATA_GROUP]).filter(|&group| view.own_replica(group).is_some())
+    };
+    let look_at = |group| (group, condition_of(group).unwrap_or(Condition::Recovering));
+    let (conditions, on_full_disk) =
+        (own().map(look_at), own().take_while(|_| view.is_disk_full()));
     Census {
+        without_room: quillmark_health::without_room(on_full_disk.map(look_at)),
         awaited: view.awaited().iter().copied().collect(),
         notices: notices(view),
         map_version: view.map().version(),
