@@ -138,6 +138,21 @@ fn a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_
 }
 
 #[test]
+fn a_disk_has_not_replaced_another_between_two_batches_of_its_rebuild() {
+    let mut cluster = Cluster::new(4, 40_000, 0);
+    let movable = |&group: &u64| cluster.map.replica_on(group, 4).is_none();
+    let scattered: Vec<_> = (0..40_000).step_by(2).filter(movable).collect();
+    cluster.run(moving(&scattered, 1, 4)).unwrap();
+    cluster.settle();
+    cluster.join(2);
+    cluster.complete_moves();
+    let new = Disk { node: 2, id: cluster.map.node(2).unwrap().disk() };
+    assert!(cluster.moves().is_empty() && !cluster.map.has_replaced_other_disks(new));
+    cluster.settle();
+    assert!(cluster.map.has_replaced_other_disks(new));
+}
+
+#[test]
 fn a_move_to_a_full_disk_is_called_off_rather_than_sent_to_a_second_provisional_one() {
     let mut cluster = five_nodes();
     for node in [1, 5] {
