@@ -5,6 +5,7 @@
 ## How it showed
 
 The build of 7c70588 panicked on a data directory that a later build had written, where it should have said that it cannot read the format.
+In another trial it changed files there, and then complained of a "format 2".
 
 ## Cause
 
@@ -18,6 +19,7 @@ the first record is written, so a directory that this build refuses can still be
 ## Test
 
 `an_earlier_store_gets_the_new_format_once_it_has_been_accepted`, and the last lines of `the_disks_of_version_0_2_can_still_be_read_and_written`.
+By hand: 7c70588 made a cluster, and this build wrote to it. 7c70588 then refused it as format 6, and changed no file.
 
 ## Cost
 
