@@ -12,7 +12,7 @@ By its map both other members were destroyed, so both were excused. A restarted 
 
 ## Fix
 
-A restarted replica whose group lists two destroyed disks is silent until its map is known to be current, and then until every other living member has answered, newcomers included. In the metadata group its own log decides whether that applies.
+A restarted replica whose group lists two destroyed disks is silent until its map is known to be current, and then until every other living member has answered, newcomers included. In the metadata group that applies to a sole voter, to a log from before a leap, and to one that knows of no majority until another member has answered (bugs [85](85-newcomer-awaits-a-revival.md) and [87](87-old-copy-and-a-laggard.md)).
 Only the metadata group can call a map current, or `recover`, once it has asked every node. A sole voter does not campaign below its floor, and sends nothing before its term is durable.
 
 ## Test

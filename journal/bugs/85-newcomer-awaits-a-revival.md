@@ -1,6 +1,6 @@
 # 85. The metadata group stops, though two of its three voters are running
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,16 +8,19 @@ In seed 90668 of the simulator, a member's disk was lost and replaced by a newco
 
 ## Cause
 
-By reading, [the fix of bug 5](05-old-copy-of-the-survivor.md). The newcomer's log had not yet committed its own promotion, and two of the three voters that it knew were destroyed. So it took the group to be in need of revival, and waited for the word of that very group.
+[The fix of bug 5](05-old-copy-of-the-survivor.md) let a metadata replica's own log decide whether the group may have been revived. The newcomer's log had not yet committed its own promotion, and two of the three voters that it knew were destroyed.
+So it waited for the word of the very group that needed its vote.
 
 ## Fix
 
-Not tried yet. It changes the recovery rule, so it must go through the model. The fix of bug 5 stays, since that bug lost data.
+The metadata group is revived only after every living node has stored a leap, and an answer counts only once its sender's map has arrived. So one answer from another living member, with no leap since the replica's last committed membership, shows that there has been no revival.
+The ordinary rule then applies. A sole voter, and a replica that nobody has answered, wait as before.
 
 ## Test
 
-`a_restarted_newcomer_votes_in_a_metadata_group_that_has_a_majority`, which is expected to fail.
+`a_restarted_newcomer_votes_in_a_metadata_group_that_has_a_majority` is staged, and fails without the fix. The seed passed with it, and so did the tests of bug 5.
+[The model](../checks/recovery-model.md#the-metadata-groups-own-clause) strands the group under the old clause, and holds under the new. It also found [bug 87](87-old-copy-and-a-laggard.md).
 
 ## Cost
 
-None yet.
+None.

@@ -1,7 +1,7 @@
 # An exhaustive model of recovery
 
-**Status:** in use. `crates/lab/recovery-model` checks the rule by which a restarted replica rejoins its group. The rule holds in all 54
-searches, which cover 470 million states. Each of their 64 *controls*, which leave out one clause or one assumption, fails as it should. On the
+**Status:** in use. `crates/lab/recovery-model` checks the rule by which a restarted replica rejoins its group. The rule holds in all 56
+searches, which cover 470 million states. Each of their 69 *controls*, which leave out one clause or one assumption, fails as it should. On the
 way the model found five ways to lose an acknowledged write in drafts of the rule, and one way to stop the metadata group for good.
 
     scripts/check-model            everything: about 15 minutes on 8 threads, and several GB
@@ -94,7 +94,7 @@ It leaves out frames that reach the one process and were meant for the other, wh
 ## A group that is revived
 
 `revival/` has a state and steps of its own, since the map has two histories there. B and C are lost, perhaps after edits that A never saw. The group is revived on A, and repaired onto D and E.
-The lost disks may start again, a node that was away may bring their map back, and A's disk may go back to any earlier state. `scripts/check-model revival` runs its four searches, which hold in 12 million states, and their nine controls.
+The lost disks may start again, a node that was away may bring their map back, and A's disk may go back to any earlier state. `scripts/check-model revival` runs its four searches, which hold in 12 million states, and their nine controls, along with those of the next section.
 
 | Control | The sequence |
 |---|---|
@@ -108,6 +108,20 @@ The lost disks may start again, a node that was away may bring their map back, a
 
 With the leap, hearing destroyed disks fails no search, since here a ghost always gets the whole map from the node that it reaches. The simulator shows why that clause is needed too.
 There is one survivor, one write after the revival, and at most two elections. The revival is one step, so the command's rounds and its choice between survivors are left to the simulator.
+
+## The metadata group's own clause
+
+That group cannot wait for its own word while it has a majority. `revival/metadata.rs` has D replace C, lets any log lag and any disks be lost, and revives the best log once every living member has stored the leap.
+One search has two restarts, and demands that no living majority is left silent. The other restores any earlier copy of the survivor, and demands that it stays silent and that the old history elects nobody. They hold in 1.8 million states.
+
+| Control | The sequence |
+|---|---|
+| `OwnLogDecides` | A restarted member's log knows of no living majority, and another's does. That is [bug 85](../bugs/85-newcomer-awaits-a-revival.md). |
+| `OwnLogDecides`, `LeapUnnoticed` | The copy's log knows of a majority with C, which lags and elects it. That is [bug 87](../bugs/87-old-copy-and-a-laggard.md). |
+| `NobodyAsked` | Every other member is destroyed, so nobody brings the copy the leap. |
+| `LeapUnspread` | C answers the copy without having stored the leap. |
+
+It has one move, three voters and no terms, so logs never diverge.
 
 ## Newcomers
 

@@ -1,6 +1,6 @@
 //! Where a group's replicas should be, and where they are.
 
-use crate::{MapVersion, ReplicaId};
+use crate::{LEAP, MapVersion, ReplicaId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -63,6 +63,13 @@ impl Membership {
     /// Whether the group has been revived from one survivor, and has yet to get other voters.
     pub fn has_sole_voter(&self) -> bool {
         self.voters.len() == 1 && self.outgoing.is_empty()
+    }
+
+    /// Whether a map of this `version` has leapt since. A leap renews the metadata group's move, so
+    /// there no later membership is taken for an earlier one.
+    pub fn predates_leap(&self, version: MapVersion) -> bool {
+        // The epoch may be of a lost map, a little later than the one that leapt.
+        version.saturating_sub(self.epoch) >= LEAP / 2
     }
 
     /// Every member, once.

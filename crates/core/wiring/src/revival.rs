@@ -129,9 +129,14 @@ fn own_log(
 fn is_in_doubt(view: &View, group: GroupId, log: Option<&LogSummary>) -> bool {
     let is_short =
         |it: &Membership| it.has_sole_voter() || !it.has_quorum(|id| is_living(view, group, id));
+    // After a restart such a replica needs a current map, and the group may need that replica.
+    let is_left_behind =
+        |it: &Membership| group == METADATA_GROUP && it.predates_leap(view.map().version());
     match view.assignment(group).map_or(0, |it| count_destroyed(view, it)) {
         0 => false,
-        1 => log.is_some_and(|log| is_short(&log.committed) || is_short(&log.latest)),
+        1 => log.is_some_and(|log| {
+            is_short(&log.committed) || is_short(&log.latest) || is_left_behind(&log.committed)
+        }),
         _ => true,
     }
 }

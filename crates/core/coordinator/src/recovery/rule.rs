@@ -151,10 +151,19 @@ impl Evidence {
     fn may_be_revived(&self, map: &Map, Subject { assignment, group }: Subject) -> bool {
         let is_destroyed = |id| map.disk_of(id).is_some_and(|disk| self.is_destroyed(map, disk));
         match &self.metadata_voters {
-            // This group must not wait for its own word while it has a majority, so its log decides.
+            // This group must not wait for its own word while it has a majority, which a log that
+            // lags may not show. But it is revived only once every living node has stored a leap,
+            // and an answer brings its sender's map. So any one answer tells whether it may have been.
             Some(known) if group == Some(METADATA_GROUP) => {
                 let is_own = |id| map.disk_of(id) == Some(self.disk);
-                known.has_quorum(is_own) || !known.has_quorum(|id| !is_destroyed(id))
+                let is_witness = |id: ReplicaId| {
+                    let has_answered = |disk| self.answers.contains_key(&disk);
+                    !is_own(id) && !is_destroyed(id) && map.disk_of(id).is_some_and(has_answered)
+                };
+                known.has_quorum(is_own)
+                    || known.predates_leap(map.version())
+                    || !known.has_quorum(|id| !is_destroyed(id))
+                        && !assignment.replicas().any(is_witness)
             }
             _ => assignment.replicas().filter(|&id| is_destroyed(id)).count() >= 2,
         }

@@ -67,7 +67,7 @@ pub struct Check {
     pub expected: Option<Failure>,
     model: Model,
     /// If this is present, it is explored in place of all the rest.
-    revival: Option<crate::revival::Model>,
+    revival: Option<revival::Search>,
     /// Steps that are taken before the search begins, so that it reaches further. The leader syncs
     /// after each.
     opening: &'static [Step],
@@ -79,7 +79,7 @@ impl Check {
     /// Explores the model on all threads of the current `rayon` pool.
     pub fn run(&self) -> Outcome {
         if let Some(revival) = &self.revival {
-            return revival.search(self.expected);
+            return revival(self.expected);
         }
         match self.walks {
             None => search(&self.model, self.start(), self.expected),

@@ -3,11 +3,15 @@
 use super::{Check, LEAST};
 use crate::{
     Failure::{self, *},
+    Outcome,
     revival::{
         Departure::{self, *},
-        Model,
+        Model, metadata,
     },
 };
+
+/// A search for the given failure, or for any.
+pub(super) type Search = Box<dyn Fn(Option<Failure>) -> Outcome>;
 
 const CALM: Model = Model {
     terms: 3,
@@ -32,6 +36,7 @@ pub(super) fn small() -> Vec<Vec<Check>> {
             &[(&[NoLeap], Lost)],
         ),
         old_copy().split_off(1),
+        metadata_group(),
     ]
 }
 
@@ -59,15 +64,44 @@ fn old_copy() -> Vec<Check> {
     )
 }
 
+fn metadata_group() -> Vec<Check> {
+    use metadata::{Departure, Departure::*, Model};
+    let check = |name: &str, model: Model, controls: &[(Departure, Failure)]| {
+        let search = |departure| -> Search {
+            Box::new(move |sought| Model { departure, ..model }.search(sought))
+        };
+        let control = |&(it, failure): &(Departure, Failure)| {
+            check_by(format!("{name}: {it:?}"), Some(failure), search(Some(it)))
+        };
+        let check = check_by(name.into(), None, search(None));
+        [check].into_iter().chain(controls.iter().map(control)).collect::<Vec<_>>()
+    };
+    let mut checks = check(
+        "revival, the metadata group restarts",
+        Model { restarts: 2, has_rollback: false, departure: None },
+        &[(OwnLogDecides, Stranded)],
+    );
+    checks.extend(check(
+        "revival, the metadata group has an old copy",
+        Model { restarts: 0, has_rollback: true, departure: None },
+        &[
+            (OwnLogDecides, Split),
+            (LeapUnnoticed, Split),
+            (NobodyAsked, Lost),
+            (LeapUnspread, Split),
+        ],
+    ));
+    checks
+}
+
+fn check_by(name: String, expected: Option<Failure>, search: Search) -> Check {
+    Check { name, expected, model: LEAST, revival: Some(search), opening: &[], walks: None }
+}
+
 /// A check of `model`, followed by its controls.
 fn check(name: &str, model: Model, controls: &[(&'static [Departure], Failure)]) -> Vec<Check> {
-    let check = |name, expected, model| Check {
-        name,
-        expected,
-        model: LEAST,
-        revival: Some(model),
-        opening: &[],
-        walks: None,
+    let check = |name, expected, model: Model| {
+        check_by(name, expected, Box::new(move |sought| model.search(sought)))
     };
     let control = |&(departures, failure): &(&'static [Departure], Failure)| {
         let names: Vec<_> = departures.iter().map(|it| format!("{it:?}")).collect();

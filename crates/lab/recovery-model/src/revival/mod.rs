@@ -11,7 +11,10 @@
 //! - A restarted member whose map lists two destroyed disks is silent until the metadata group has
 //!   called its map current, and then until every living member has answered, newcomers included.
 //! - A sole voter takes no write, and is not elected below its floor.
+//!
+//! The metadata group cannot wait for itself in that way. `metadata.rs` has its own clause.
 
+pub(crate) mod metadata;
 mod raft;
 mod state;
 mod steps;
@@ -24,6 +27,7 @@ use std::{
     iter,
 };
 use steps::Step;
+use zerocopy::{Immutable, IntoBytes};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Model {
@@ -62,33 +66,46 @@ impl Model {
         self.departures.contains(&departure)
     }
 
-    /// A breadth-first search for `sought`, or for any failure.
     pub(crate) fn search(&self, sought: Option<Failure>) -> Outcome {
-        let (start, steps) = (State::bootstrapped(), Step::all());
-        // From the fingerprint of each state to that of the one before it, and the step between.
-        let mut parents = FxHashMap::from_iter([(start.fingerprint(), None)]);
-        let mut queue = VecDeque::from([start]);
-        while let Some(state) = queue.pop_front() {
-            let key = state.fingerprint();
-            for &step in steps.iter().filter(|step| step.is_enabled(self, &state)) {
-                let mut next = state;
-                match step.take(self, &mut next) {
-                    Ok(()) => {
-                        if let Entry::Vacant(entry) = parents.entry(next.fingerprint()) {
-                            entry.insert(Some((key, step)));
-                            queue.push_back(next);
-                        }
+        let take = |step: Step, state: &mut State| {
+            step.is_enabled(self, state).then(|| step.take(self, state))
+        };
+        explore(State::bootstrapped(), &Step::all(), take, Step::describe, sought)
+    }
+}
+
+/// A breadth-first search for `sought`, or for any failure. `take` gives nothing for a step that is not enabled.
+fn explore<S: Copy + IntoBytes + Immutable, T: Copy>(
+    start: S,
+    steps: &[T],
+    take: impl Fn(T, &mut S) -> Option<Result<(), Failure>>,
+    describe: fn(T) -> String,
+    sought: Option<Failure>,
+) -> Outcome {
+    let fingerprint = |state: &S| xxhash_rust::xxh3::xxh3_64(state.as_bytes());
+    // From the fingerprint of each state to that of the one before it, and the step between.
+    let mut parents = FxHashMap::from_iter([(fingerprint(&start), None)]);
+    let mut queue = VecDeque::from([start]);
+    while let Some(state) = queue.pop_front() {
+        let key = fingerprint(&state);
+        for &step in steps {
+            let mut next = state;
+            match take(step, &mut next) {
+                Some(Ok(())) => {
+                    if let Entry::Vacant(entry) = parents.entry(fingerprint(&next)) {
+                        entry.insert(Some((key, step)));
+                        queue.push_back(next);
                     }
-                    Err(failure) if sought.is_none_or(|sought| sought == failure) => {
-                        let path = iter::successors(Some((key, step)), |(key, _)| parents[key]);
-                        let mut trace: Vec<_> = path.map(|(_, step)| step.describe()).collect();
-                        trace.reverse();
-                        return Outcome { states: parents.len(), failure: Some(failure), trace };
-                    }
-                    Err(_) => {}
                 }
+                Some(Err(failure)) if sought.is_none_or(|sought| sought == failure) => {
+                    let path = iter::successors(Some((key, step)), |(key, _)| parents[key]);
+                    let mut trace: Vec<_> = path.map(|(_, step)| describe(step)).collect();
+                    trace.reverse();
+                    return Outcome { states: parents.len(), failure: Some(failure), trace };
+                }
+                _ => {}
             }
         }
-        Outcome { states: parents.len(), failure: None, trace: Vec::new() }
     }
+    Outcome { states: parents.len(), failure: None, trace: Vec::new() }
 }

@@ -137,10 +137,6 @@ impl State {
         state
     }
 
-    pub(super) fn fingerprint(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.as_bytes())
-    }
-
     /// Whether B and C have been declared destroyed.
     pub(super) fn is_declared(&self) -> bool {
         self.is_revived() || self.members[A].disk.is_told
