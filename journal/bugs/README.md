@@ -91,3 +91,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | open |
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | open |
 | 86 | [An earlier build did not refuse a directory that this one had written](86-old-build-opens-new-directory.md) | fixed |
+| 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | fixed |
+| 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed |
+| 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed |

@@ -531,3 +531,9 @@ A second reader agrees with both.
 
 - The old stand-in fails again when it is put back, with ten voters of which six are on node 1. A log has at most five on a side, each on its own node. The new one gives the same members and newest voter, which is all that an answer to another disk uses. It is still only a sketch: its outgoing side is the three oldest replicas, even where the metadata group had five.
 - The forked child keeps every assertion. With gRPC's handlers turned on again, the script failed in four runs of five. Without them it passed in five of five.
+
+## Bugs 84 and 85
+
+| Change | Why | As strict? |
+|---|---|---|
+| The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. |

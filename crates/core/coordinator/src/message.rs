@@ -127,7 +127,8 @@ pub(crate) struct Absent {
 pub(crate) struct Needs {
     /// The disks that it has working links to, though its map has them as fenced.
     pub(crate) heard: Vec<Disk>,
-    /// The absent disks whose answers its silent replicas wait for.
+    /// The absent disks whose answers its silent replicas wait for, and the absent or fenced ones
+    /// whose floors hold up an election.
     pub(crate) awaited: Vec<Disk>,
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 /// The most disks that are named one by one.
 const MAX_NAMED: usize = 8;
 
-/// `obstructing` are the absent disks whose floors have lately held up an election.
+/// `obstructing` are the absent or fenced disks whose floors have lately held up an election.
 pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
     let mut reasons = Vec::new();
     let (verdict, mut awaited) = (view.verdict(), view.verdict().awaited.clone());

@@ -30,12 +30,18 @@ impl Map {
 
     /// Whether the node that runs on `disk` has had others, and no group lists one of them any more.
     pub fn has_replaced_other_disks(&self, Disk { node, id }: Disk) -> bool {
+        self.node(node).is_some_and(|own| own.disk() == id && own.disks().count() > 1)
+            && !self.lists_earlier_disk(node)
+    }
+
+    /// Whether some group lists a disk that `node` no longer runs on.
+    pub fn lists_earlier_disk(&self, node: NodeId) -> bool {
         // A span that still waits for its repair lists the old disk without moving. But those that
         // move are quicker to find, and usually settle the question.
         let spans = self.moving_spans().chain(self.spans_of(node)).map(|span| &span.assignment);
         let mut replicas = [&self.metadata].into_iter().chain(spans).flat_map(Assignment::replicas);
-        self.node(node).is_some_and(|own| own.disk() == id && own.disks().count() > 1)
-            && !replicas.any(|replica| replica.node() == node && !self.is_current(replica))
+        self.node(node).is_some_and(|own| own.disks().count() > 1)
+            && replicas.any(|replica| replica.node() == node && !self.is_current(replica))
     }
 
     /// How many groups, the metadata group among them, list a replica on `disk`.

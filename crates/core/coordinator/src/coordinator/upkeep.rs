@@ -114,7 +114,9 @@ impl Coordinator {
             return;
         };
         let verdict = self.recovery.judge(map, self.metadata_client.confirmed);
-        self.metadata_client.awaited.clone_from(&verdict.awaited);
+        let absent = verdict.awaited.iter().copied().filter(|&it| !self.monitor.is_present(it));
+        self.metadata_client.awaited =
+            absent.chain(self.recovery.obstructing(&self.monitor, self.now)).collect();
         self.monitor.set_waiting(verdict.awaited.iter().any(|&disk| disk != self.disk));
         if verdict.silent > 0 {
             // A leader that handed over to a silent replica would wait for it in vain.

@@ -127,7 +127,8 @@ impl Absences {
     }
 
     /// Whether `node` has a link to a neighbour that cannot count on some third node which both have
-    /// groups with. Those two may then be a group's only majority.
+    /// groups with. Those two may then be a group's only majority. Or that neighbour may itself wait
+    /// for an entry that only `node` holds.
     fn is_needed(
         &self,
         node: NodeId,
@@ -141,25 +142,31 @@ impl Absences {
             return false;
         }
         let disk = Disk { node, id: record.disk() };
+        let needs = |other| self.needs.get(&other).map(|(needs, _)| needs);
+        let hears_it = |other| needs(other).is_some_and(|it| it.heard.contains(&disk));
+        let awaits_it = |other| needs(other).is_some_and(|it| it.awaited.contains(&disk));
         let is_linked = |&&other: &&NodeId| {
-            let needs = self.needs.get(&other).map(|(needs, _)| needs);
-            let hears_it = needs.is_some_and(|it| it.heard.contains(&disk));
             // A new neighbour misses nobody at first, which is no reason to lift a fence. Nor does
             // one that has just restarted, but that says whom it waits for.
-            let awaits_it = needs.is_some_and(|it| it.awaited.contains(&disk));
-            let may_hear_it = is_live(other) && !awaits_it
+            let may_hear_it = is_live(other) && !awaits_it(other)
                 || self.reports.contains_key(&node) && !self.misses(node, other);
-            !self.misses(other, node) && if is_shut_out(record) { hears_it } else { may_hear_it }
+            !self.misses(other, node)
+                && if is_shut_out(record) { hears_it(other) } else { may_hear_it }
         };
         let neighbours = map.neighbours(node);
-        neighbours.iter().filter(is_linked).any(|&other| {
-            map.neighbours(other).intersection(&neighbours).any(|&third| {
-                self.misses(other, third)
-                    || self.needs.get(&third).is_some_and(|(it, _)| !it.awaited.is_empty())
+        let mut thirds = BTreeSet::new();
+        let has_lone_link = neighbours.iter().filter(is_linked).any(|&other| {
+            let shared = &map.neighbours(other) & &neighbours;
+            thirds.extend(&shared);
+            awaits_it(other) && hears_it(other) || shared.iter().any(|&it| self.misses(other, it))
+        });
+        has_lone_link
+            || thirds.into_iter().any(|third| {
+                needs(third).is_some_and(|it| !it.awaited.is_empty())
                     || findings.down.contains(&third)
                     || map.node(third).is_some_and(NodeRecord::is_missing)
+                    || map.lists_earlier_disk(third)
             })
-        })
     }
 
     fn misses(&self, reporter: NodeId, node: NodeId) -> bool {

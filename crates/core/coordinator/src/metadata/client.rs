@@ -41,7 +41,7 @@ pub(crate) struct MetadataClient {
     pub(crate) pending_requests: PendingRequests,
     /// A version that the metadata group called current during this boot.
     pub(crate) confirmed: Option<MapVersion>,
-    /// The disks whose answers keep replicas here silent.
+    /// The disks that replicas here wait for: see [`Needs::awaited`].
     pub(crate) awaited: BTreeSet<Disk>,
     pub(crate) witnesses: Witnesses,
     /// Why the last join failed.
@@ -292,8 +292,7 @@ impl MetadataClient {
         self.next_needs = now + ABSENCE_INTERVAL;
         let fenced = map.inactive_disks().filter(|(_, it)| matches!(it, DiskState::Fenced(_)));
         let heard: Vec<_> = fenced.map(|it| it.0).filter(|&it| monitor.is_present(it)).collect();
-        let awaited: Vec<_> =
-            self.awaited.iter().copied().filter(|&it| !monitor.is_present(it)).collect();
+        let awaited: Vec<_> = self.awaited.iter().copied().collect();
         (heard.len() + awaited.len() > 0)
             .then_some(MetadataRequest::Needs(Needs { heard, awaited }))
     }

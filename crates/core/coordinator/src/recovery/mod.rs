@@ -154,13 +154,15 @@ impl Recovery {
         }
     }
 
-    /// The absent disks whose floors have lately held up an election.
+    /// The disks whose floors have lately held up an election, and that are absent or fenced.
     pub(crate) fn obstructing(&self, monitor: &Monitor, now: Moment) -> impl Iterator<Item = Disk> {
         let recent =
             self.obstructed_at.iter().filter(move |(_, at)| now - **at < OBSTRUCTION_TIMEOUT);
         recent.map(|(&disk, _)| disk).filter(|&disk| {
-            !monitor.is_present(disk)
-                && self.verdict.as_ref().is_some_and(|it| !it.is_destroyed(disk))
+            self.verdict.as_ref().is_some_and(|it| {
+                let is_fenced = matches!(it.map.state_of(disk), Some(DiskState::Fenced(_)));
+                (is_fenced || !monitor.is_present(disk)) && !it.is_destroyed(disk)
+            })
         })
     }
 

@@ -4,7 +4,9 @@
 
 mod fences;
 mod forgetting;
+mod metadata;
 mod moves;
+mod needs;
 mod revivals;
 mod service;
 mod slow_disks;

@@ -1,0 +1,64 @@
+//! The metadata group loses two disks while its members change, and a log that lags is restarted.
+
+use super::SEEDS;
+use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
+use quillmark_model::{METADATA_GROUP, Membership};
+use quillmark_placement::Change;
+
+#[test]
+fn a_restarted_newcomer_votes_in_a_metadata_group_that_has_a_majority() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 1);
+        assert_eq!(simulation.nodes_of(METADATA_GROUP), [1, 2, 3]);
+        simulation.stop_before(METADATA_GROUP, 4, |it| !it.outgoing.is_empty());
+        simulation.lose(&[3]);
+        simulation.declare_graves();
+        simulation.await_state("node 4 has taken its place", |it| {
+            it.latest_map().replica_on(METADATA_GROUP, 3).is_none()
+        });
+        simulation.run_for(5 * SECOND);
+        simulation.lose(&[2]);
+        simulation.crash(4);
+        simulation.network.filters.clear();
+        simulation.start(4);
+        simulation.run_for(SECOND);
+        simulation.declare_graves();
+        let token = simulation.command_at(1, Change::PauseRebalancer(true).into());
+        let is_edited = simulation.run_until(30 * SECOND, |it| it.accepted.contains(&token));
+        assert!(is_edited, "the map cannot be edited");
+    }
+}
+
+/// By their own logs, the copy and the member that was being replaced are still a majority.
+#[test]
+fn an_old_copy_of_a_revived_metadata_replica_elects_nobody_with_a_member_that_lags() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 1);
+        let copy = simulation.copy_of(1);
+        simulation.starve(METADATA_GROUP, 3);
+        simulation
+            .nodes()
+            .for_each(|it| simulation.stop_before(METADATA_GROUP, it, |it| it.sealed));
+        let down = Absence::Down(3);
+        simulation.begin_absence(down.clone());
+        simulation.await_state("node 4 has the vote of node 3", |it| {
+            let is_left = |it: Membership| it.sealed && it.epoch > 1;
+            it.latest_membership(1, METADATA_GROUP).is_some_and(is_left)
+        });
+        simulation.lose(&[2, 4]);
+        simulation.network.filters.clear();
+        simulation.starve(METADATA_GROUP, 3);
+        simulation.end_absence(&down);
+        assert!(simulation.run_recover().is_ok());
+
+        simulation.begin_absence(Absence::partition(&[3], simulation.nodes()));
+        simulation.run_for(SECOND);
+        simulation.accidents.clear();
+        assert!(simulation.roll_back(1, copy));
+        simulation.absences.clone().iter().for_each(|it| simulation.end_absence(it));
+        simulation.network.filters.clear();
+        simulation.start(1);
+        simulation.run_for(30 * SECOND);
+        assert!(!simulation.speaks(1, METADATA_GROUP), "the copy speaks");
+    }
+}
