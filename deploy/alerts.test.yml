@@ -279,3 +279,18 @@ tests:
             exp_annotations:
               summary: The state store has a bad block. The node still serves, but its disk should be replaced.
               runbook: docs/operations.md#a-bad-block
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_clock_wrong{job="quillmark",instance="ill"}
+        values: 1x10
+      - series: quillmark_clock_wrong{job="quillmark",instance="well"}
+        values: 0x10
+    alert_rule_test:
+      - alertname: QuillmarkClockWrong
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: The node's clock disagrees with most others.
+              runbook: docs/operations.md#a-wrong-clock

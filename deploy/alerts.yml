@@ -83,6 +83,14 @@ groups:
           summary: The disk is full, so this node's groups refuse writes that add data.
           runbook: docs/operations.md#a-full-disk
 
+      - alert: QuillmarkClockWrong
+        expr: quillmark_clock_wrong > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node's clock disagrees with most others.
+          runbook: docs/operations.md#a-wrong-clock
+
       - alert: QuillmarkNodeOverloaded
         expr: |
           rate(quillmark_requests_shed_total{reason="node_full"}[2m])

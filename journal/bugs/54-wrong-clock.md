@@ -1,6 +1,6 @@
 # 54. One wrong clock stops that node's groups, or runs writes late, and nothing reports it
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,16 +8,31 @@ A node whose clock was 30 s behind ran writes that were sent 20 s after their de
 
 ## Cause
 
-Deadlines are judged by the leader's clock alone, and nothing compares that with another.
+Deadlines were judged by one node's clock alone, and nothing compared that with another.
 
 ## Fix
 
-Not tried yet. The plan is to put the time of day in heartbeats. A node that is far from most of its peers then hands its groups over, goes on voting, and says why in `status`.
+A heartbeat carries its sender's wall clock, and names the receiver's last heartbeat and how long that was held. That bounds the sender's clock from both sides, whatever
+the delay was. A clock that is not known to within 0.4 s is left out, so a pause, a queue or a crowded machine can raise no alarm (`liveness/clocks.rs`).
+
+A node that is over 1 s from most of the clocks that it hears goes by theirs: as leader, at its client port, when it forwards or lists, and in the metadata group. It keeps that time by its monotonic
+clock, so a wall clock that goes back is not followed even for a moment. One that steps ahead may be a machine that wakes, and is believed until a new round trip says otherwise.
+After 2 s the node hands its groups over, and keeps voting. [The manual](../../docs/operations.md#a-wrong-clock) says how that shows.
+
+Handing over alone would not do: the node would still refuse what it should forward, and would run writes late until it had handed over, or whenever it had to lead.
+
+What remains:
+
+- A clock that jumps ahead is believed for a round trip of heartbeats, in which sound requests can get `EXPIRED`.
+- A machine that was frozen with both its clocks is behind until it hears its peers.
+- Where most clocks are wrong alike, the right ones give way. Where two disagree from the start and no third is heard, each is believed, and both are reported.
 
 ## Test
 
-`known-issues/plain/wrong_clock.py`, which is expected to fail.
+`a_node_whose_clock_jumps_runs_nothing_late_and_hands_its_groups_over` and `a_node_that_starts_with_a_wrong_clock_runs_nothing_late` in the simulator, and
+`a_node_whose_clock_is_wrong_goes_by_the_others_and_health_says_so` with real processes. `liveness/tests/clocks.rs` has delays, pauses, sleep, ties, and clocks that jump together.
 
 ## Cost
 
-None yet.
+Up to about 25 bytes in each heartbeat, as part of protocol 5. A look at the view and the monotonic clock for each call and each slice of a batch, which was not measured.
+`/healthz` may have more lines after its `ok`. The Rust client's options have a `clock`.

@@ -58,7 +58,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 51 | [When the network returned, the cluster gave up on running nodes](51-network-returns.md) | fixed |
 | 52 | [A silent newcomer blocked the metadata group and the fence](52-silent-metadata-newcomer.md) | fixed |
 | 53 | [A node that had just become a dead node's peer was killed, and its group stopped for good](53-new-peer-of-a-dead-node.md) | fixed |
-| 54 | [One wrong clock stops that node's groups, or runs writes late, and nothing reports it](54-wrong-clock.md) | open |
+| 54 | [One wrong clock stops that node's groups, or runs writes late, and nothing reports it](54-wrong-clock.md) | fixed |
 | 55 | [The Python client stopped serving healthy groups while a node was paused](55-python-and-a-paused-node.md) | fixed |
 | 56 | [The blocking Python client hung after `close` or a fork](56-python-hangs.md) | fixed |
 | 57 | [Both clients kept a node's old address if another node had taken it](57-old-address.md) | fixed |

@@ -537,3 +537,9 @@ A second reader agrees with both.
 | Change | Why | As strict? |
 |---|---|---|
 | The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. |
+## Clocks
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The oracle holds a proposal's deadline against the time that its leader goes by, where it took that machine's wall clock. | No, but since [bug 54](../bugs/54-wrong-clock.md) a leader whose clock is ahead rightly proposes what that clock calls late. | The same for a right clock, and stricter for one that is behind. It trusts the node's reckoning, which the tests in `staged/clocks.rs` hold against the true time. |
+| The six heartbeats in `notes-5.hex` end with a reading of the clocks. | No. Protocol 5 had not been released. | Yes. |

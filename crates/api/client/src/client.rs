@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_proto::{
     CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request,
-    limits, refusal::Reason, unix_micros,
+    limits, refusal::Reason,
 };
 use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
@@ -159,7 +159,7 @@ impl Client {
 
     /// Like [`submit`](Client::submit), but waits: for room among those in flight, then the reply.
     pub async fn request(&self, mut request: Request) -> Reply {
-        let time_left = self.settle_deadline(&mut request, unix_micros());
+        let time_left = self.settle_deadline(&mut request, self.options.clock.0());
         let room = tokio::time::timeout(time_left, self.in_flight.clone().acquire_owned()).await;
         let writes = request.writes();
         let (sender, reply) = oneshot::channel();
@@ -191,7 +191,7 @@ impl Client {
         let Some(permit) = permit else {
             return done(Reply { tag, ..Refusal::busy(0).into() });
         };
-        let now = unix_micros();
+        let now = self.options.clock.0();
         let time_left = self.settle_deadline(&mut request, now);
         if request.request_id.is_empty() && request.writes() {
             request.request_id = rand::random::<[u8; limits::ID_BYTES]>().to_vec().into();

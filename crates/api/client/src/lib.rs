@@ -42,5 +42,5 @@ pub use client::Client;
 pub use init::{Init, InitError};
 pub use map::Map;
 pub use node::{ConnectError, NodeConnection};
-pub use options::Options;
+pub use options::{Clock, Options};
 pub use quillmark_proto::{self as proto, Credentials, Op};

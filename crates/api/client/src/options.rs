@@ -1,7 +1,7 @@
 //! What a caller may tune.
 
-use quillmark_proto::Credentials;
-use std::time::Duration;
+use quillmark_proto::{Credentials, unix_micros};
+use std::{fmt, sync::Arc, time::Duration};
 
 /// Settings for a [`Client`](crate::Client).
 #[derive(Debug, Clone)]
@@ -19,6 +19,18 @@ pub struct Options {
     pub follow_windows: bool,
     /// Credentials for mutual TLS. Without them, connections are plain.
     pub tls: Option<Credentials>,
+    /// What deadlines are worked out from.
+    pub clock: Clock,
+}
+
+/// Tells the time, in Unix microseconds. By default it is this machine's wall clock.
+#[derive(Clone)]
+pub struct Clock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
+
+impl fmt::Debug for Clock {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Clock")
+    }
 }
 
 impl Default for Options {
@@ -30,6 +42,7 @@ impl Default for Options {
             retry_busy: true,
             follow_windows: true,
             tls: None,
+            clock: Clock(Arc::new(unix_micros)),
         }
     }
 }

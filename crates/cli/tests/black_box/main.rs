@@ -8,6 +8,7 @@ mod backup_faults;
 mod backup_security;
 mod backup_series;
 mod changes;
+mod clocks;
 mod commands;
 mod custody;
 mod degraded;

@@ -9,10 +9,17 @@ use std::{fs, path::Path};
 /// Backs up the account that this returns. Then pauses a restore at the worst moment: the write of
 /// that account has its deadline, and is about to be sent.
 async fn paused_restore(path: &Path) -> (Cluster, Running, &'static str) {
+    paused_restore_into(path, async |old| replace(old, 3, GROUPS).await).await
+}
+
+async fn paused_restore_into(
+    path: &Path,
+    replace: impl AsyncFnOnce(Cluster) -> Cluster,
+) -> (Cluster, Running, &'static str) {
     let (cluster, shop) = (Cluster::start(3).await, "shop");
     cluster.client.execute(shop, [Op::put("active", "yes"), Op::put("owed", "30")]).await.unwrap();
     cluster.shell(&format!("backup {}", path.display())).await.succeeds();
-    let cluster = replace(cluster, 3, GROUPS).await;
+    let cluster = replace(cluster).await;
     let mut restore = cluster.command("restore --no-wait");
     let restore = Running::until_fault(restore.arg(path), "stop-at-send", "active").await;
     assert_eq!(cluster.client.get(shop, "owed").await.unwrap(), None);
@@ -28,6 +35,24 @@ async fn a_paused_restore_does_not_put_back_keys_that_were_deleted_after_another
     let (expected, woken) = (export(&cluster).await, first.finish().await);
     assert!(export(&cluster).await == expected, "it has written");
     woken.fails_with("another command has taken this restore over");
+}
+
+#[tokio::test]
+async fn a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back() {
+    let directory = scratch();
+    let with_clocks = async |old| {
+        drop(old);
+        Cluster::start_with_clocks(3).await
+    };
+    let (cluster, first, shop) = paused_restore_into(directory.path(), with_clocks).await;
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    cluster.client.execute(shop, [Op::delete("active"), Op::delete("owed")]).await.unwrap();
+    let (expected, map) = (export(&cluster).await, cluster.client.map());
+    let leader = map.nodes_of(map.group_of(shop.as_bytes()))[0];
+    cluster.set_clock(leader, -45);
+    first.finish().await;
+    cluster.set_clock(leader, 0);
+    assert!(export(&cluster).await == expected, "it has written");
 }
 
 #[tokio::test]

@@ -119,11 +119,11 @@ impl Coordinator {
         })
     }
 
-    /// Takes in `event`, and does whatever else is due. The wall clock is only passed on, in
-    /// deadlines and in the records of moves.
+    /// Takes in `event`, and does whatever else is due. The wall clock is compared with
+    /// the neighbours', and otherwise only passed on in deadlines.
     pub fn handle(&mut self, event: Event, now: Moment, unix_micros: u64) {
         (self.now, self.unix_micros) = (self.now.max(now), unix_micros);
-        self.monitor.advance(self.now);
+        self.monitor.advance(self.now, unix_micros);
         self.dispatch(event);
         while self.phase == Phase::Running {
             self.upkeep();
@@ -304,7 +304,7 @@ impl Coordinator {
             monitor: &self.monitor,
             outbox: &mut self.outbox,
             now: self.now,
-            unix_micros: self.unix_micros,
+            unix_micros: self.monitor.time_of_day().unix_micros(self.now, self.unix_micros),
         };
         (&mut self.placement_driver, desk)
     }

@@ -1,7 +1,7 @@
 //! What the rest of the node may know about the cluster.
 
 use crate::recovery::Verdict;
-use quillmark_liveness::{Health, LivenessSnapshot};
+use quillmark_liveness::{Health, LivenessSnapshot, TimeOfDay};
 use quillmark_model::{
     Assignment, BootId, Bootstrap, Disk, DiskId, GroupId, MapVersion, NodeId, Presence, ReplicaId,
     VoteFloor, World,
@@ -75,6 +75,11 @@ impl View {
     /// The state of any node, as far as it is known here.
     pub fn health(&self, node: NodeId) -> Health {
         self.facts.liveness_snapshot.get(node).map_or(Health::Unknown, |sighting| sighting.health)
+    }
+
+    /// What this node takes the time to be. Every deadline is set and judged by it.
+    pub fn time_of_day(&self) -> TimeOfDay {
+        self.facts.liveness_snapshot.time_of_day()
     }
 
     /// Whether `replica` is present, or would be but that its log has stalled.

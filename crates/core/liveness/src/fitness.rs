@@ -57,6 +57,7 @@ pub enum Fitness {
     Slow,
     Leaving,
     Stalled,
+    WrongClock,
 }
 
 impl Fitness {
@@ -65,7 +66,9 @@ impl Fitness {
         match self {
             Fitness::Fit => Some(Willingness::Willing),
             Fitness::Settling => Some(Willingness::Settling),
-            Fitness::Drained | Fitness::Slow | Fitness::Leaving => Some(Willingness::Unwilling),
+            Fitness::Drained | Fitness::Slow | Fitness::Leaving | Fitness::WrongClock => {
+                Some(Willingness::Unwilling)
+            }
             Fitness::Stalled => None,
         }
     }
@@ -76,6 +79,7 @@ impl Fitness {
 pub(crate) struct Condition {
     pub(crate) duty: Duty,
     pub(crate) disk: DiskReport,
+    pub(crate) is_clock_wrong: bool,
     lagging_since: Option<Moment>,
     slow_until: Moment,
     settling_until: Moment,
@@ -86,6 +90,7 @@ impl Condition {
         Condition {
             duty: Duty::Serving,
             disk: DiskReport::default(),
+            is_clock_wrong: false,
             lagging_since: None,
             slow_until: Moment(0),
             settling_until: Moment(0),
@@ -130,6 +135,7 @@ impl Condition {
             _ if self.disk.oldest_unsynced > self.stall() => Fitness::Stalled,
             Duty::Leaving => Fitness::Leaving,
             _ if now < self.slow_until => Fitness::Slow,
+            _ if self.is_clock_wrong => Fitness::WrongClock,
             Duty::Drained => Fitness::Drained,
             Duty::Serving if now < self.settling_until => Fitness::Settling,
             Duty::Serving => Fitness::Fit,

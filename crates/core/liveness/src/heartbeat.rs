@@ -1,6 +1,6 @@
 //! What neighbours tell each other ten times a second.
 
-use crate::Fitness;
+use crate::{Fitness, clocks::Reading};
 use quillmark_model::{BootId, DiskId, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -17,6 +17,7 @@ pub struct Heartbeat {
     pub(crate) recent_sync: Duration,
     pub(crate) report: Report,
     pub(crate) echo: Option<Echo>,
+    pub(crate) reading: Reading,
 }
 
 impl Heartbeat {

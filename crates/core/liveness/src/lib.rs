@@ -1,9 +1,10 @@
 //! Which peers are alive, and on which disks.
 //!
 //! Liveness is judged once per pair of nodes, so that no group needs a tick. The same heartbeats
-//! carry the handshake that tells a peer's present boot from its earlier ones. Nothing here reads a
-//! clock or does I/O.
+//! carry the handshake that tells a peer's present boot from its earlier ones, and compare the
+//! nodes' clocks. Nothing here reads a clock or does I/O.
 
+mod clocks;
 mod fitness;
 mod gate;
 mod heartbeat;
@@ -12,6 +13,7 @@ mod monitor;
 mod peer;
 mod strain;
 
+pub use clocks::{ClockTrouble, TimeOfDay};
 pub use fitness::{DiskReport, Duty, Fitness};
 pub use gate::Gate;
 pub use heartbeat::Heartbeat;

@@ -1,6 +1,6 @@
 //! The verdicts of liveness at one moment.
 
-use crate::Fitness;
+use crate::{Fitness, TimeOfDay};
 use quillmark_model::{BootId, DiskId, NodeId, Presence};
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use std::sync::Arc;
 pub struct LivenessSnapshot {
     /// Ascending by node.
     pub(crate) sightings: Vec<Sighting>,
+    pub(crate) time_of_day: TimeOfDay,
 }
 
 /// What is held true of one node.
@@ -33,6 +34,7 @@ pub enum Health {
     Healthy,
     Slow,
     Stalled,
+    WrongClock,
     Leaving,
     Down,
     /// It is not a neighbour.
@@ -44,6 +46,11 @@ impl LivenessSnapshot {
     pub fn get(&self, node: NodeId) -> Option<&Sighting> {
         let index = self.sightings.binary_search_by_key(&node, |sighting| sighting.node).ok()?;
         Some(&self.sightings[index])
+    }
+
+    /// What this node takes the time to be.
+    pub fn time_of_day(&self) -> TimeOfDay {
+        self.time_of_day
     }
 
     /// This node and its neighbours, ascending.
@@ -59,6 +66,7 @@ impl Health {
             Health::Healthy => "healthy",
             Health::Slow => "slow",
             Health::Stalled => "stalled",
+            Health::WrongClock => "wrong clock",
             Health::Leaving => "leaving",
             Health::Down => "down",
             Health::Unknown => "unknown",
@@ -71,6 +79,7 @@ impl From<Fitness> for Health {
         match fitness {
             Fitness::Fit | Fitness::Settling | Fitness::Drained => Health::Healthy,
             Fitness::Slow => Health::Slow,
+            Fitness::WrongClock => Health::WrongClock,
             Fitness::Leaving => Health::Leaving,
             Fitness::Stalled => Health::Stalled,
         }

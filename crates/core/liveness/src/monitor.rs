@@ -1,8 +1,12 @@
 //! One node's watch over itself and all its neighbours.
 
 use crate::{
-    DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot, SUSPICION, Sighting,
-    fitness::Condition, heartbeat::Report, peer::Peer,
+    ClockTrouble, DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
+    SUSPICION, Sighting, TimeOfDay,
+    clocks::{Clocks, PeerClock},
+    fitness::Condition,
+    heartbeat::Report,
+    peer::Peer,
 };
 use quillmark_model::{BootId, Disk, MapVersion, Moment, NodeId, Presence, Willingness};
 use std::{
@@ -24,6 +28,7 @@ pub struct Monitor {
     boot: BootId,
     gate: Arc<Gate>,
     condition: Condition,
+    clocks: Clocks,
     peers: BTreeMap<NodeId, Peer>,
     map_version: MapVersion,
     now: Moment,
@@ -50,6 +55,7 @@ impl Monitor {
             is_waiting: false,
             gate: Arc::default(),
             condition: Condition::new(),
+            clocks: Clocks::default(),
             peers: BTreeMap::new(),
             map_version: 0,
             now,
@@ -110,9 +116,13 @@ impl Monitor {
     }
 
     /// Moves time on. Time in which this node did not run is not held against its peers.
-    pub fn advance(&mut self, now: Moment) {
+    pub fn advance(&mut self, now: Moment, unix_micros: u64) {
         let gap = now - self.now;
         self.now = self.now.max(now);
+        if self.clocks.advance(self.now, unix_micros) {
+            self.peers.values_mut().filter_map(Peer::clock_mut).for_each(PeerClock::forget);
+            self.beat_now();
+        }
         if gap >= PAUSE {
             // One interval still counts, so that a node that is always late suspects the dead too.
             self.peers.values_mut().for_each(|peer| peer.excuse(gap - HEARTBEAT_INTERVAL));
@@ -165,12 +175,20 @@ impl Monitor {
         self.condition.disk.is_full
     }
 
+    /// What this node takes the time to be.
+    pub fn time_of_day(&self) -> TimeOfDay {
+        self.clocks.verdict
+    }
+
     /// Takes in a heartbeat.
     pub fn receive(&mut self, from: NodeId, mut heartbeat: Heartbeat) {
         heartbeat.echo.take_if(|echo| echo.boot != self.boot);
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| !peer.is_stale(&heartbeat)) {
             self.counter += 1;
             peer.meet(&heartbeat, self.counter, &self.gate);
+            if let Some(clock) = peer.clock_mut() {
+                clock.hear(heartbeat.reading, heartbeat.echo.is_some(), &self.clocks);
+            }
             peer.hear(heartbeat, self.now < self.drowsy_until, &self.gate, self.now);
         }
     }
@@ -217,6 +235,7 @@ impl Monitor {
                     recent_sync: self.condition.disk.recent_sync,
                     report: report.clone(),
                     echo,
+                    reading: self.clocks.reading(peer.clock()),
                 };
                 heartbeats.push((node, heartbeat));
             }
@@ -269,11 +288,15 @@ impl Monitor {
         let mut sightings: Vec<_> =
             self.peers.values().map(|peer| peer.sighting(self.now)).collect();
         sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
-        LivenessSnapshot { sightings }
+        LivenessSnapshot { sightings, time_of_day: self.time_of_day() }
     }
 
     fn judge(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
+        let linked = self.peers.values().filter(|peer| peer.linked().is_some());
+        self.clocks.judge(linked.filter_map(|peer| peer.clock()?.origin()));
+        self.condition.is_clock_wrong =
+            self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
         if self.returning {
             self.condition.unsettle(self.now);
             self.returning = self.peers.values().all(|peer| peer.present().is_none());

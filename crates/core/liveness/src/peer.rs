@@ -1,6 +1,8 @@
 //! One neighbour: the handshake that admits its boot, and the judgement of whether it is alive.
 
-use crate::{Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, heartbeat::Echo};
+use crate::{
+    Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, clocks::PeerClock, heartbeat::Echo,
+};
 use quillmark_model::{BootId, Moment, NodeId, Presence, Willingness};
 use std::time::Duration;
 
@@ -29,6 +31,7 @@ struct Session {
     heard_at: Option<Moment>,
     /// When it last said that it listens to this node, unless it has since said otherwise.
     confirmed_at: Option<Moment>,
+    clock: PeerClock,
 }
 
 impl Peer {
@@ -67,6 +70,7 @@ impl Peer {
             latest: heartbeat.clone(),
             heard_at: None,
             confirmed_at: None,
+            clock: PeerClock::default(),
         });
     }
 
@@ -149,6 +153,14 @@ impl Peer {
     /// Whether it has only just become a neighbour, and has had no time to be heard.
     pub(crate) fn is_new(&self, now: Moment) -> bool {
         !self.was_ever_present && self.absent_since.is_some_and(|since| now - since < SUSPICION)
+    }
+
+    pub(crate) fn clock(&self) -> Option<&PeerClock> {
+        Some(&self.session.as_ref()?.clock)
+    }
+
+    pub(crate) fn clock_mut(&mut self) -> Option<&mut PeerClock> {
+        Some(&mut self.session.as_mut()?.clock)
     }
 
     pub(crate) fn absent_since(&self) -> Option<Moment> {

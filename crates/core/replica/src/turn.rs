@@ -119,7 +119,7 @@ impl<T> Default for Effects<T> {
 pub struct Turn<'a, T> {
     pub group: GroupId,
     pub now: Moment,
-    /// The wall clock, which only deadlines depend on.
+    /// The time of day, as most clocks have it, which only deadlines depend on.
     pub unix_micros: u64,
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,

@@ -20,7 +20,7 @@ pub trait Io {
     /// The monotonic clock.
     fn now(&self) -> Moment;
 
-    /// The wall clock.
+    /// This machine's wall clock, right or wrong.
     fn unix_micros(&self) -> u64;
 
     /// The view that was last published. There is none until a map that admits this disk is durable.

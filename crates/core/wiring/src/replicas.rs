@@ -19,7 +19,8 @@ pub fn take_turn<I: Io>(
     effects: &mut Effects<Waiter<I::Ticket>>,
 ) -> Option<Moment> {
     let view = io.view().expect("no replica has a turn before there is a map");
-    let (now, unix_micros, budget) = (io.now(), io.unix_micros(), io.budget());
+    let (now, budget) = (io.now(), io.budget());
+    let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
     let is_withdrawn = |it: &_| matches!(it, Waiter::Client(ticket) if I::is_withdrawn(ticket));
     let mut turn = Turn { group, now, unix_micros, world: &*view, budget, is_withdrawn, effects };
     replica.turn(inputs.drain(..), &mut turn)

@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use quillmark_client::{Client, Options};
+use quillmark_client::{Client, Clock, Options};
 use quillmark_proto::{
     BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest, Piece,
     ReadGroupsRequest, WantedGroup,
@@ -71,6 +71,9 @@ pub trait Source: Send + Sync + 'static {
 
     /// Waits until the node can afford to have read `bytes` more.
     fn pace(&self, bytes: usize) -> impl Future<Output = ()> + Send;
+
+    /// What tells the time by which the node sets deadlines.
+    fn clock(&self) -> impl Fn() -> u64 + Send + Sync + 'static;
 
     /// The node's client address, and its credentials.
     fn own_port(&self) -> (Option<String>, Option<Credentials>);
@@ -193,7 +196,8 @@ fn busy() -> Status {
 
 async fn connect(source: &impl Source) -> anyhow::Result<Reader> {
     let (address, tls) = source.own_port();
-    let options = Options { timeout: LISTING_TIMEOUT, tls, ..Options::default() };
+    let clock = Clock(Arc::new(source.clock()));
+    let options = Options { timeout: LISTING_TIMEOUT, tls, clock, ..Options::default() };
     let client = Client::connect(address, options).await?;
     Ok(spawn_blocking(|| Reader::new(client, LISTING_TIMEOUT)).await?)
 }

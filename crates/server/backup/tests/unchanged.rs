@@ -55,6 +55,10 @@ impl Source for Node {
 
     async fn pace(&self, _: usize) {}
 
+    fn clock(&self) -> impl Fn() -> u64 + Send + Sync + 'static {
+        quillmark_proto::unix_micros
+    }
+
     fn own_port(&self) -> (Option<String>, Option<Credentials>) {
         (None, None)
     }

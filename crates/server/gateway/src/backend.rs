@@ -36,6 +36,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Hears how long the network takes to a client and back, each time that one sends quiet requests.
     fn note_round_trip(&self, _round_trip: Duration) {}
 
+    /// The time by which deadlines are set and judged. It must not block.
+    fn unix_micros(&self) -> u64 {
+        quillmark_proto::unix_micros()
+    }
+
     /// The name of the node's cluster, which is empty until it has one. It must not block.
     fn cluster(&self) -> String {
         String::new()

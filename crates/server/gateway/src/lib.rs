@@ -75,6 +75,8 @@ pub async fn serve<B: Backend>(
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
+    let node = backend.clone();
+    let clock = Arc::new(move || node.unix_micros());
     let routes = Routes::new(HealthServer::new(Readiness(backend.clone())))
         .add_service(ClusterServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(AdminServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
@@ -89,8 +91,14 @@ pub async fn serve<B: Backend>(
         .merge(pages)
         .fallback(monitoring::web::not_found);
 
-    let accepting =
-        connection::listener::accept(listener, routes, &options, &telemetry, closing.clone());
+    let accepting = connection::listener::accept(
+        listener,
+        routes,
+        clock,
+        &options,
+        &telemetry,
+        closing.clone(),
+    );
     tokio::join!(accepting, async {
         tokio::select! {
             () = shutdown => {}

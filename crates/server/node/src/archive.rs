@@ -43,6 +43,11 @@ impl Source for Node {
         self.snapshots.pace_archiving(bytes).await;
     }
 
+    fn clock(&self) -> impl Fn() -> u64 + Send + Sync + 'static {
+        let node = self.this.clone();
+        move || node.upgrade().map_or(0, |node| node.agreed_unix_micros())
+    }
+
     fn own_port(&self) -> (Option<String>, Option<Credentials>) {
         let tls = self.identity.as_ref().map(Identity::credentials);
         (self.client_address(self.settings.id), tls)

@@ -30,6 +30,10 @@ impl Backend for Front {
         average.set((average.get() * 15 + round_trip.as_micros() as u64) / 16);
     }
 
+    fn unix_micros(&self) -> u64 {
+        self.0.agreed_unix_micros()
+    }
+
     fn cluster(&self) -> String {
         self.0.cluster_name()
     }

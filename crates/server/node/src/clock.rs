@@ -1,5 +1,7 @@
 //! Turns the system's monotonic clock into the moments that decisions take.
 
+use crate::Node;
+use quillmark_coordinator::TimeOfDay;
 use quillmark_model::Moment;
 use std::time::{Duration, Instant};
 
@@ -19,5 +21,16 @@ impl Clock {
 
     pub(crate) fn instant(self, moment: Moment) -> Instant {
         self.origin + Duration::from_micros(moment.0)
+    }
+}
+
+impl Node {
+    pub(crate) fn time_of_day(&self) -> TimeOfDay {
+        self.view.load().as_ref().map(|view| view.time_of_day()).unwrap_or_default()
+    }
+
+    /// The time by which deadlines are set and judged.
+    pub(crate) fn agreed_unix_micros(&self) -> u64 {
+        self.time_of_day().unix_micros(self.clock.now(), quillmark_proto::unix_micros())
     }
 }

@@ -37,6 +37,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
         let Some(view) = node.view.load_full() else { return 0 };
         view.map().nodes().keys().filter(|&&peer| view.health(peer) == Health::Down).count() as u64
     });
+    watch("clock_wrong", "Whether this node's clock disagrees with most others", |node| {
+        node.time_of_day().trouble().is_some().into()
+    });
     watch("waiting", "Reasons why some groups here cannot serve", |node| {
         node.control.report().waiting.len() as u64
     });

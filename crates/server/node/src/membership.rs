@@ -7,7 +7,7 @@ use crate::{Node, path::Waiter, scrub::peers};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use quillmark_client::Op;
 use quillmark_model::{Data, GroupId, World};
-use quillmark_proto::{ReadMembershipRequest, Reply, Request, unix_micros};
+use quillmark_proto::{ReadMembershipRequest, Reply, Request};
 use std::time::Duration;
 use tokio::{
     sync::oneshot,
@@ -71,7 +71,7 @@ pub(crate) async fn read_here(node: &Node, group: GroupId) -> Option<Vec<u64>> {
     let request = Request {
         account: "membership".into(),
         ops: vec![Op::get("barrier")],
-        deadline_unix_micros: unix_micros() + TIMEOUT.as_micros() as u64,
+        deadline_unix_micros: node.agreed_unix_micros() + TIMEOUT.as_micros() as u64,
         ..Request::default()
     };
     let (sender, answer) = oneshot::channel::<Reply>();

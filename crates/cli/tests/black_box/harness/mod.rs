@@ -5,6 +5,7 @@ mod fsync_fault;
 mod load;
 mod probes;
 mod shell;
+mod wrong_clock;
 
 pub(crate) use browser::Browser;
 pub(crate) use fsync_fault::FsyncFault;

@@ -55,7 +55,9 @@ impl Simulation {
     }
 
     pub(super) fn take_turn(&mut self, node: NodeId, group: GroupId) {
-        let (_, unix_micros) = self.clocks(node);
+        let (now, own) = self.clocks(node);
+        let view = self.process(node).view.as_ref();
+        let unix_micros = view.map_or(own, |view| view.time_of_day().unix_micros(now, own));
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
         let mut effects = Box::<Effects<Waiter>>::default();
         let seat = self.seat(node, group);

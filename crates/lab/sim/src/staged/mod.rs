@@ -2,6 +2,7 @@
 //!
 //! `TRACE=1 cargo test -p quillmark-sim NAME` prints all that happens.
 
+mod clocks;
 mod fences;
 mod forgetting;
 mod metadata;

@@ -47,12 +47,15 @@ const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
+/// Tells the time, as [`Backend::unix_micros`](crate::Backend::unix_micros) does.
+type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 /// Serves `routes` until `closing`.
 pub(crate) async fn accept(
     listener: TcpListener,
     routes: Router,
+    clock: Clock,
     options: &Options,
     telemetry: &Telemetry,
     closing: CancellationToken,
@@ -60,7 +63,7 @@ pub(crate) async fn accept(
     let open = telemetry.gauge("client_connections", "Connections to the client port");
     let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
     let tls = options.tls.clone();
-    let server = Server { routes, tls, stall_timeout: options.stall_timeout, closing };
+    let server = Server { routes, clock, tls, stall_timeout: options.stall_timeout, closing };
     let (mut connections, lobby) = (JoinSet::new(), Lobby::default());
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
     let poller = options.poller.clone().map(Poller::new).map(Arc::new);
@@ -115,6 +118,7 @@ pub(crate) async fn accept(
 #[derive(Clone)]
 struct Server {
     routes: Router,
+    clock: Clock,
     tls: Option<Identity>,
     stall_timeout: Duration,
     closing: CancellationToken,
@@ -161,7 +165,7 @@ impl Server {
         let used = AtomicBool::new(false);
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);
-            let arrived_unix_micros = caller.roll_call.last_arrival();
+            let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
             request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
             if request.uri().path() == PIPELINE_PATH {
                 request.extensions_mut().insert(seat.clone());

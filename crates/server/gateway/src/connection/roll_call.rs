@@ -10,7 +10,6 @@ use crate::connection::{
     round_trip::since_last_data,
 };
 use futures::task::AtomicWaker;
-use quillmark_proto::unix_micros;
 use std::{
     io::{self, IoSlice},
     os::fd::RawFd,
@@ -61,9 +60,10 @@ impl RollCall {
         }
     }
 
-    /// All that has been read had reached this machine by then, in Unix microseconds.
-    pub(crate) fn last_arrival(&self) -> u64 {
-        unix_micros().saturating_sub(self.0.lag_micros.load(SeqCst))
+    /// All that has been read had reached this machine by then, if it is `now`. Both are in Unix
+    /// microseconds.
+    pub(crate) fn last_arrival(&self, now: u64) -> u64 {
+        now.saturating_sub(self.0.lag_micros.load(SeqCst))
     }
 
     /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns.

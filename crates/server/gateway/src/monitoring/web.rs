@@ -73,13 +73,19 @@ async fn probe<B: Backend>(
 ) -> (StatusCode, String) {
     let status = admin.backend.status(&[]);
     let health = if status.ready { admin.surveyor.health(max_age).await } else { None };
-    let (headline, details) = match health {
-        Some(health) if Verdict::of(&health) >= needed => return (StatusCode::OK, "ok\n".into()),
-        Some(health) => (Verdict::summary(&health), Verdict::details(&health)),
-        None => ("not ready".into(), status.waiting),
+    let failure = StatusCode::SERVICE_UNAVAILABLE;
+    let (code, headline, details) = match health {
+        Some(health) if Verdict::of(&health) == Verdict::Healthy => {
+            (StatusCode::OK, "ok".into(), Vec::new())
+        }
+        Some(health) if Verdict::of(&health) >= needed => {
+            (StatusCode::OK, "ok".into(), health.waiting)
+        }
+        Some(health) => (failure, Verdict::summary(&health), Verdict::details(&health)),
+        None => (failure, "not ready".into(), status.waiting),
     };
     let lines = [headline].into_iter().chain(details);
-    (StatusCode::SERVICE_UNAVAILABLE, lines.map(|line| line + "\n").collect())
+    (code, lines.map(|line| line + "\n").collect())
 }
 
 async fn cluster_health<B: Backend>(

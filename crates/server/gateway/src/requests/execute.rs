@@ -14,7 +14,6 @@ use crate::{
 use bytes::Bytes;
 use quillmark_proto::{
     Refusal, Reply, Request, group_of, limits::Invalid, refusal::Reason, reply::Outcome,
-    unix_micros,
 };
 use std::{
     slice,
@@ -50,7 +49,7 @@ pub(crate) async fn run<B: Backend>(
     let outline = Outline::of(&encoded).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
     // Without a timeout, the default runs from the arrival too.
     let deadline = deadline.or_default(caller.arrived_unix_micros);
-    let (began, now) = (Instant::now(), unix_micros());
+    let (began, now) = (Instant::now(), ledger.backend.unix_micros());
     let request =
         ingress::check(&outline, caller, deadline, now).map_err(|why| ledger.shared.refuse(why))?;
 

@@ -18,7 +18,6 @@ use futures::{Stream, StreamExt, stream};
 use quillmark_proto::{
     Refusal, ReplyBatch,
     limits::{BATCH_BYTES, Invalid},
-    unix_micros,
 };
 use std::{future::poll_fn, mem, sync::Arc, task::Poll, time::Instant};
 use tonic::{Code, Status, Streaming};
@@ -92,7 +91,8 @@ impl<B: Backend> Reader<B> {
         let of_call = self.deadline;
         while let Some(batch) = self.next_batch(&mut batches).await? {
             self.arrived = Instant::now();
-            self.deadline = of_call.or_default(self.caller.roll_call.last_arrival());
+            let now = self.ledger.backend.unix_micros();
+            self.deadline = of_call.or_default(self.caller.roll_call.last_arrival(now));
             let_cancellation_be_seen().await;
             self.is_oversized = batch.len() > BATCH_BYTES;
             self.work += REQUEST_OVERHEAD_BYTES;
@@ -130,7 +130,7 @@ impl<B: Backend> Reader<B> {
 
     /// Starts or refuses requests from the front of `batch`, until it is time to let others run.
     fn take_slice(&mut self, batch: &mut &[u8]) -> Result<(), Status> {
-        let (mut requests, now) = (Vec::new(), unix_micros());
+        let (mut requests, now) = (Vec::new(), self.ledger.backend.unix_micros());
         let split = self.split(batch, &mut requests, now);
         self.submit(&requests, now);
         if !self.refusals.is_empty() {

@@ -37,7 +37,8 @@ pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
 /// What the node waits for, in words.
 fn complaints(node: &Node) -> Vec<String> {
     let of_store = node.budget.strain().complaint().map(String::from);
-    of_store.into_iter().chain(node.control.report().waiting).collect()
+    let of_clock = node.time_of_day().trouble().map(|it| it.complaint().into());
+    of_store.into_iter().chain(of_clock).chain(node.control.report().waiting).collect()
 }
 
 fn describe(node: &Node, group: u64) -> ReplicaStatus {
@@ -72,7 +73,7 @@ pub(crate) fn census(node: &Node) -> Census {
         Strain::Stalled => Some(Condition::Stalled),
         _ => node.replicas.inspect(group, |it| it.condition(group, &*view)),
     };
-    let is_strained = strain != Strain::None;
+    let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
     Census { waiting, groups_moving, is_strained, ..quillmark_wiring::census(&view, condition_of) }
 }

@@ -1,0 +1,53 @@
+//! One node's clock is wrong.
+
+use crate::harness::{Cluster, GROUPS, account_in, pipeline, request, until};
+use futures::future::try_join_all;
+use quillmark_client::Op;
+use quillmark_proto::{ListAccountsRequest, Request, refusal::Reason, unix_micros};
+
+async fn await_complaint(cluster: &Cluster, complaint: &str) {
+    let says_so = async || {
+        let (code, text) = cluster.http_get(2, "/readyz").await;
+        code != 200 && text.contains(complaint)
+    };
+    until("health says so", says_so).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_wrong_goes_by_the_others_and_health_says_so() {
+    let cluster = Cluster::start_with_clocks(3).await;
+    let node = cluster.connect(1).await;
+    for (seconds, complaint) in
+        [(-120, "node 1: its clock is behind"), (120, "node 1: its clock is ahead")]
+    {
+        cluster.set_clock(1, seconds);
+        await_complaint(&cluster, complaint).await;
+        until("it leads nothing", async || cluster.status(1, &[]).await.leaders == 0).await;
+
+        let write = || request(&account_in(cluster.group_led_by(1), "shop"), [Op::put("k", "v")]);
+        let late = Request { deadline_unix_micros: unix_micros() - 20_000_000, ..write() };
+        let reply = pipeline(&node, late).await.unwrap();
+        assert_eq!(reply.refusal().map(|it| it.reason()), Some(Reason::Expired));
+        // It forwards these, and works out the second's deadline itself.
+        until("a write is forwarded", async || node.ledger().execute(write()).await.is_ok()).await;
+        let bare = || Request { deadline_unix_micros: 0, request_id: <_>::default(), ..write() };
+        until("so is a bare one", async || node.ledger().execute(bare()).await.is_ok()).await;
+        let list = async || node.accounts().list(ListAccountsRequest::default()).await.is_ok();
+        until("it lists the accounts", list).await;
+        let put = |group| cluster.client.put(account_in(group, "shop"), "k", "v");
+        try_join_all((0..GROUPS).map(put)).await.unwrap();
+
+        let says_so = async || cluster.http_get(1, "/healthz").await.1.contains(complaint);
+        until("/healthz says so", says_so).await;
+        let says_so = async || {
+            let status = cluster.shell("status").await;
+            status.is_success() && status.succeeds().contains(complaint)
+        };
+        until("status says so", says_so).await;
+        assert!(cluster.http_get(1, "/metrics").await.1.contains("quillmark_clock_wrong 1"));
+    }
+
+    cluster.set_clock(1, 0);
+    until("it leads again", async || cluster.status(1, &[]).await.leaders > 0).await;
+    cluster.shell("cluster wait").await.succeeds();
+}

@@ -1,0 +1,196 @@
+//! Whether this node's wall clock agrees with its neighbours', and what time it is if it does not.
+//!
+//! Every wall clock is described by its *origin*: what it showed when this node's monotonic clock
+//! began. So what is known of the others holds whatever this node's own wall clock does.
+
+use quillmark_model::Moment;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Clocks that are no further apart agree.
+const TOLERANCE_MICROS: u64 = 1_000_000;
+/// A clock that is known less exactly is left out, so that no delay can look like a wrong clock.
+const MAX_DOUBT_MICROS: u64 = 400_000;
+/// A step ahead by more may be a machine that wakes, whose monotonic clock has stood still.
+const STEP_MICROS: i64 = 250_000;
+/// Smaller changes of the agreed time are not worth a new view.
+const JITTER_MICROS: u64 = 20_000;
+/// Clocks that are all set anew disagree for a moment, which is no reason to hand anything over.
+const WRONG_FOR: Duration = Duration::from_secs(2);
+/// How long they must agree again.
+const RIGHT_FOR: Duration = Duration::from_secs(3);
+
+/// What a heartbeat says of the time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    /// The sender's own wall clock, right or wrong.
+    unix_micros: u64,
+    /// Its monotonic clock.
+    moment: u64,
+    /// The `moment` of the latest heartbeat that it has heard from the receiver, and how long ago that was.
+    answers: Option<(u64, u64)>,
+}
+
+/// What is known of the clock of one boot of a neighbour.
+#[derive(Debug, Default)]
+pub(crate) struct PeerClock {
+    /// The `moment` of its latest heartbeat, and when that was heard.
+    heard: Option<(u64, Moment)>,
+    /// The least and the most that its origin can be.
+    bounds: Option<(i64, i64)>,
+}
+
+impl PeerClock {
+    /// `reading` was taken after what it answers was sent and held, and before now.
+    pub(crate) fn hear(&mut self, reading: Reading, is_for_this_boot: bool, own: &Clocks) {
+        self.heard = Some((reading.moment, own.now));
+        let answers = reading.answers.filter(|it| is_for_this_boot && it.0 >= own.stepped_at.0);
+        let Some((asked, held)) = answers else { return };
+        let earliest = Moment(asked.saturating_add(held)).min(own.now);
+        let [least, most] = [own.now, earliest].map(|at| origin(reading.unix_micros, at));
+        let narrowed = self.bounds.map(|old| (old.0.max(least), old.1.min(most)));
+        self.bounds = narrowed.filter(|it| it.0 <= it.1).or(Some((least, most)));
+    }
+
+    pub(crate) fn forget(&mut self) {
+        self.bounds = None;
+    }
+
+    pub(crate) fn origin(&self) -> Option<i64> {
+        let (least, most) = self.bounds?;
+        (least.abs_diff(most) <= MAX_DOUBT_MICROS).then(|| least.midpoint(most))
+    }
+}
+
+/// What this node takes the time of day to be.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct TimeOfDay {
+    /// The origin that most clocks agree on.
+    agreed: Option<i64>,
+    /// Whether its own clock is not among those.
+    is_overruled: bool,
+    trouble: Option<ClockTrouble>,
+}
+
+/// A disagreement that has lasted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ClockTrouble {
+    /// This node's clock is later than most.
+    Ahead,
+    /// It is earlier than most.
+    Behind,
+    /// Nothing says which of the clocks is right.
+    Disputed,
+}
+
+impl TimeOfDay {
+    /// The time by which deadlines are judged, given both of the node's own clocks.
+    pub fn unix_micros(self, now: Moment, own: u64) -> u64 {
+        match self.agreed.map(|origin| now.0.saturating_add_signed(origin)) {
+            // A clock that has just gone back must run nothing late before that is noticed.
+            Some(agreed) if self.is_overruled || own < agreed.saturating_sub(TOLERANCE_MICROS) => {
+                agreed
+            }
+            _ => own,
+        }
+    }
+
+    /// What an operator should be told.
+    pub fn trouble(self) -> Option<ClockTrouble> {
+        self.trouble
+    }
+}
+
+impl ClockTrouble {
+    /// In words.
+    pub fn complaint(self) -> &'static str {
+        match self {
+            ClockTrouble::Ahead => {
+                "its clock is ahead of most others, so it goes by theirs; set it"
+            }
+            ClockTrouble::Behind => "its clock is behind most others, so it goes by theirs; set it",
+            ClockTrouble::Disputed => {
+                "its clock differs from others, and no majority agrees; set them"
+            }
+        }
+    }
+}
+
+/// This node's clocks, and its verdict on the wall clock.
+#[derive(Debug, Default)]
+pub(crate) struct Clocks {
+    now: Moment,
+    unix_micros: u64,
+    /// Only what answers a heartbeat that was sent since then counts.
+    stepped_at: Moment,
+    last_agreed: Option<i64>,
+    /// Since when the clocks have said otherwise than `verdict.trouble`.
+    changed_at: Option<Moment>,
+    pub(crate) verdict: TimeOfDay,
+}
+
+impl Clocks {
+    /// Returns whether the neighbours' clocks must be measured again.
+    pub(crate) fn advance(&mut self, now: Moment, unix_micros: u64) -> bool {
+        let step = origin(unix_micros, now).saturating_sub(origin(self.unix_micros, self.now));
+        (self.now, self.unix_micros) = (now, unix_micros);
+        if step > STEP_MICROS {
+            self.stepped_at = now;
+        }
+        step > STEP_MICROS
+    }
+
+    pub(crate) fn reading(&self, peer: Option<&PeerClock>) -> Reading {
+        let heard = peer.and_then(|it| it.heard);
+        let answers = heard.map(|(moment, at)| (moment, self.now.0.saturating_sub(at.0)));
+        Reading { unix_micros: self.unix_micros, moment: self.now.0, answers }
+    }
+
+    /// Takes the origins of the neighbours that are linked.
+    pub(crate) fn judge(&mut self, peers: impl Iterator<Item = i64>) {
+        let own = origin(self.unix_micros, self.now);
+        let mut all: Vec<_> = peers.chain([own]).collect();
+        all.sort_unstable();
+        let agreed = match all.len() {
+            1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
+            _ => self.agreement(own, &all),
+        };
+        self.last_agreed = agreed.or(self.last_agreed);
+        let is_overruled = agreed.is_some_and(|it| !agree(it, own));
+        let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
+        self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
+        self.verdict.is_overruled = is_overruled;
+        self.note(match agreed {
+            Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
+            Some(_) => is_overruled.then_some(ClockTrouble::Behind),
+            None => (all.len() > 1).then_some(ClockTrouble::Disputed),
+        });
+    }
+
+    /// The origin that most of `all` agree with. Failing that, a clock that has kept to the last such
+    /// is believed over those that have left it.
+    fn agreement(&self, own: i64, all: &[i64]) -> Option<i64> {
+        let has_majority =
+            |&one: &i64| 2 * all.iter().filter(|&&other| agree(one, other)).count() > all.len();
+        let has_kept = |&one: &i64| self.last_agreed.is_some_and(|last| agree(one, last));
+        let of_majority = [own, all[all.len() / 2]].into_iter().find(has_majority);
+        of_majority.or_else(|| [own].iter().chain(all).copied().find(has_kept))
+    }
+
+    fn note(&mut self, trouble: Option<ClockTrouble>) {
+        let patience = if trouble.is_some() { WRONG_FOR } else { RIGHT_FOR };
+        let has_changed = trouble != self.verdict.trouble;
+        self.changed_at = has_changed.then(|| self.changed_at.unwrap_or(self.now));
+        if self.changed_at.take_if(|at| self.now - *at >= patience).is_some() {
+            self.verdict.trouble = trouble;
+        }
+    }
+}
+
+fn origin(unix_micros: u64, at: Moment) -> i64 {
+    unix_micros.wrapping_sub(at.0) as i64
+}
+
+fn agree(one: i64, other: i64) -> bool {
+    one.abs_diff(other) <= TOLERANCE_MICROS
+}

@@ -1,0 +1,166 @@
+//! Monitors whose wall clocks the test sets, joined by links with a delay.
+
+use quillmark_liveness::{ClockTrouble, Health, Heartbeat, Monitor};
+use quillmark_model::{BootId, Disk, DiskId, Moment, NodeId};
+
+const MILLISECOND: u64 = 1_000;
+const SECOND: u64 = 1_000_000;
+const EPOCH: u64 = 1_800_000_000 * SECOND;
+
+struct Node {
+    monitor: Monitor,
+    /// Of its wall clock, in seconds.
+    error: i64,
+    /// How long its monotonic clock has stood still.
+    slept: u64,
+    is_paused: bool,
+    /// How long what it sends takes to arrive.
+    delay: u64,
+    inbox: Vec<(u64, NodeId, Heartbeat)>,
+}
+
+struct Nodes {
+    now: u64,
+    nodes: Vec<Node>,
+}
+
+impl Nodes {
+    fn new(errors: &[i64]) -> Nodes {
+        let ids = 0..errors.len() as NodeId;
+        let start = |(node, &error): (NodeId, _)| {
+            let mut monitor =
+                Monitor::new(Disk { node, id: DiskId(1) }, BootId(1), false, Moment(0));
+            monitor.follow_map(1, &ids.clone().filter(|&other| other != node).collect());
+            Node { monitor, error, slept: 0, is_paused: false, delay: 0, inbox: Vec::new() }
+        };
+        let mut nodes = Nodes { now: 0, nodes: ids.clone().zip(errors).map(start).collect() };
+        nodes.run(3 * SECOND);
+        nodes
+    }
+
+    fn clocks(&self, node: usize) -> (Moment, u64) {
+        let Node { error, slept, .. } = self.nodes[node];
+        (Moment(self.now - slept), (EPOCH + self.now).strict_add_signed(error * SECOND as i64))
+    }
+
+    fn run(&mut self, time: u64) {
+        self.run_checking(time, |_| {});
+    }
+
+    fn run_checking(&mut self, time: u64, check: impl Fn(&Nodes)) {
+        for _ in 0..time / (10 * MILLISECOND) {
+            self.now += 10 * MILLISECOND;
+            for index in 0..self.nodes.len() {
+                if !self.nodes[index].is_paused {
+                    self.give_turn(index);
+                }
+            }
+            check(self);
+        }
+    }
+
+    /// Takes in one heartbeat for each peer at most, so that a backlog is judged while it lasts.
+    fn give_turn(&mut self, index: usize) {
+        let ((moment, wall), peers) = (self.clocks(index), self.nodes.len() - 1);
+        let Node { monitor, inbox, delay, .. } = &mut self.nodes[index];
+        monitor.advance(moment, wall);
+        for (_, from, heartbeat) in inbox.extract_if(.., |it| it.0 <= self.now).take(peers) {
+            monitor.receive(from, heartbeat);
+        }
+        let arrival = self.now + *delay;
+        for (to, heartbeat) in monitor.heartbeats() {
+            self.nodes[to as usize].inbox.push((arrival, index as NodeId, heartbeat));
+        }
+    }
+
+    fn troubles(&self) -> Vec<Option<ClockTrouble>> {
+        self.nodes.iter().map(|it| it.monitor.time_of_day().trouble()).collect()
+    }
+
+    /// By how many whole seconds the time that `node` goes by is wrong.
+    fn error_of(&self, node: usize) -> i64 {
+        let (moment, wall) = self.clocks(node);
+        let time = self.nodes[node].monitor.time_of_day().unix_micros(moment, wall);
+        (time as i64 - (EPOCH + self.now) as i64) / SECOND as i64
+    }
+}
+
+#[test]
+fn a_minority_goes_by_the_other_clocks_until_its_own_are_set() {
+    let mut nodes = Nodes::new(&[-30, 86_400, 0, 0, 0]);
+    assert_eq!(
+        nodes.troubles()[..3],
+        [Some(ClockTrouble::Behind), Some(ClockTrouble::Ahead), None]
+    );
+    let health = nodes.nodes[2].monitor.liveness_snapshot().get(0).unwrap().health;
+    assert_eq!(health, Health::WrongClock);
+    nodes.nodes.iter_mut().for_each(|it| it.error = 0);
+    nodes.run_checking(4 * SECOND, |it| assert!((0..5).all(|node| it.error_of(node) == 0)));
+    assert_eq!(nodes.troubles(), [None; 5]);
+}
+
+#[test]
+fn a_clock_that_goes_back_is_not_followed_even_for_a_moment() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.nodes[0].error = -30;
+    assert_eq!(nodes.error_of(0), 0);
+    nodes.run_checking(3 * SECOND, |it| assert_eq!(it.error_of(0), 0));
+}
+
+#[test]
+fn clocks_that_jump_together_are_followed_without_an_alarm() {
+    let mut nodes = Nodes::new(&[7, 7, 7]);
+    for error in [86_400, -86_400, 0] {
+        for node in 0..3 {
+            nodes.nodes[node].error = error;
+            nodes.run_checking(SECOND / 2, |it| assert_eq!(it.troubles(), [None; 3]));
+        }
+        nodes.run_checking(3 * SECOND, |it| assert_eq!(it.troubles(), [None; 3]));
+        assert!((0..3).all(|node| nodes.error_of(node) == error));
+    }
+}
+
+#[test]
+fn no_delay_or_pause_makes_a_right_clock_look_wrong() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    let is_right = |it: &Nodes| {
+        assert_eq!(it.troubles(), [None; 3]);
+        assert!((0..3).all(|node| it.error_of(node) == 0));
+    };
+    for delay in [300 * MILLISECOND, 3 * SECOND, 8 * SECOND, 0] {
+        nodes.nodes[1..].iter_mut().for_each(|it| it.delay = delay);
+        nodes.run_checking(20 * SECOND, is_right);
+        for is_paused in [true, false] {
+            nodes.nodes[0].is_paused = is_paused;
+            nodes.run_checking(20 * SECOND, is_right);
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_wakes_is_not_set_back_by_what_it_knew_before_or_finds_queued() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.nodes[0].is_paused = true;
+    nodes.run(60 * SECOND);
+    (nodes.nodes[0].is_paused, nodes.nodes[0].slept) = (false, 60 * SECOND);
+    nodes.run_checking(20 * SECOND, |it| assert_eq!(it.error_of(0), 0));
+}
+
+#[test]
+fn of_two_clocks_the_one_that_did_not_jump_is_believed() {
+    for error in [-30, 30] {
+        let mut nodes = Nodes::new(&[0, 0]);
+        nodes.nodes[0].error = error;
+        nodes.run(3 * SECOND);
+        assert_eq!([nodes.error_of(0), nodes.error_of(1)], [0, 0]);
+        assert!(matches!(nodes.troubles()[..], [Some(_), None]));
+    }
+}
+
+#[test]
+fn clocks_that_have_never_agreed_are_reported_and_their_nodes_go_on_leading() {
+    let nodes = Nodes::new(&[0, 30]);
+    assert_eq!(nodes.troubles(), [Some(ClockTrouble::Disputed); 2]);
+    let snapshot = nodes.nodes[0].monitor.liveness_snapshot();
+    assert!(snapshot.iter().all(|it| it.health == Health::Healthy));
+}
