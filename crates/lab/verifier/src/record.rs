@@ -24,6 +24,8 @@ pub enum Event {
     Call(Call),
     Audit(Audit),
     Export(Export),
+    Copy(GroupCopy),
+    Probe(Probe),
     Roles(Roles),
     Removal(Removal),
     Move(Move),
@@ -33,6 +35,9 @@ pub enum Event {
         why: String,
         from: u64,
         to: u64,
+        /// The groups to which the promise does not apply.
+        #[serde(default)]
+        excused: Vec<u64>,
     },
     /// The node's process was paused throughout, and so saw nothing that was sent meanwhile.
     Paused {
@@ -44,6 +49,13 @@ pub enum Event {
     Disowned {
         node: u32,
         until: u64,
+    },
+    Cloned(Cloned),
+    /// The node's clock was set, to a wrong time or to the right one.
+    ClockSet {
+        node: u32,
+        at: u64,
+        seconds_ahead: i64,
     },
     /// A process exited when it should not have, or did not when it should.
     Misbehaved {
@@ -64,6 +76,9 @@ pub struct Call {
     pub account: usize,
     pub work: Work,
     pub deadline: u64,
+    /// The deadline was sent only as a gRPC timeout.
+    #[serde(default)]
+    pub is_relative: bool,
     pub attempts: Vec<Attempt>,
 }
 
@@ -147,7 +162,7 @@ pub struct State {
 }
 
 /// All of one account at one version, once the load has ended.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Audit {
     pub account: usize,
     pub version: u64,
@@ -169,6 +184,36 @@ pub struct Export {
     pub audits: Vec<Audit>,
     /// The accounts and keys that no posting writes.
     pub strays: Vec<String>,
+}
+
+/// One node's own copy of a group, once the load has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupCopy {
+    pub node: u32,
+    pub group: u64,
+    /// The group's accounts in their order, or why they could not be read. Others' keys are left out.
+    pub audits: Result<Vec<Audit>, String>,
+}
+
+/// A request for a node's copy of a group that was once removed from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub node: u32,
+    pub group: u64,
+    pub sent: u64,
+    pub received: u64,
+    pub was_served: bool,
+}
+
+/// A second process of `node` ran on a copy of its disk, and is in the record as `alias`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cloned {
+    pub node: u32,
+    pub alias: u32,
+    pub from: u64,
+    /// When the original had exited.
+    pub ousted: u64,
+    pub to: u64,
 }
 
 /// The replicas that one node said it had, as sorted pairs of group and replica id.

@@ -1,15 +1,12 @@
 //! Compares what each posting was told with what the account holds in the end.
 
-use super::{Promise, Report, history::History};
+use super::{Promise, Report, history::History, timing::Timing};
 use crate::record::{
     Attempt, Audit, Call, FULL_GROUP_BYTES, Outcome, Posting, Token, Work, digest, entry_value,
 };
 use std::collections::HashMap;
 
-/// How far a leader's clock may be behind the recorder's.
-const MAX_CLOCK_SKEW: u64 = 200_000;
-
-pub(super) fn check(history: &History, pauses: &[(u32, u64, u64)], report: &mut Report) {
+pub(super) fn check(history: &History, timing: &Timing, report: &mut Report) {
     let account = history.account;
     for attempt in history.calls.iter().flat_map(|call| &call.attempts) {
         let is_sound = !matches!(attempt.outcome, Outcome::Malformed(_));
@@ -30,7 +27,7 @@ pub(super) fn check(history: &History, pauses: &[(u32, u64, u64)], report: &mut 
             posting,
             call,
             runs.get(&posting.token).copied().unwrap_or(0),
-            pauses,
+            timing,
             report,
         );
     }
@@ -59,13 +56,7 @@ impl Call {
     }
 }
 
-fn check_posting(
-    posting: Posting,
-    call: &Call,
-    runs: u64,
-    pauses: &[(u32, u64, u64)],
-    report: &mut Report,
-) {
+fn check_posting(posting: Posting, call: &Call, runs: u64, timing: &Timing, report: &mut Report) {
     let breach = || format!("ran {runs} times: {call:?}");
     if call.acknowledged().is_some() {
         report.require(Promise::Durable, runs > 0, breach);
@@ -88,14 +79,12 @@ fn check_posting(
     if live.is_empty() || call.attempts.iter().any(was_aborted) {
         report.require(Promise::RefusalsHaveNoEffect, runs == 0, breach);
     }
-    let is_late = |attempt: &Attempt| {
-        let pause = pauses
-            .iter()
-            .find(|&&(node, from, to)| node == attempt.node && (from..to).contains(&attempt.sent));
-        pause.map_or(attempt.sent, |&(_, _, resumed)| resumed) > call.deadline + MAX_CLOCK_SKEW
-    };
+    let is_late = |attempt: &Attempt| timing.is_late(call, attempt);
     if call.attempts.iter().any(is_late) && live.iter().all(|attempt| is_late(attempt)) {
         report.require(Promise::Deadlines, runs == 0, breach);
+        if call.is_relative && call.first_sent() < call.deadline {
+            report.count("postings whose gRPC timeout passed on their way", 1);
+        }
     }
     if runs > 0 {
         report.count("postings that ran", 1);

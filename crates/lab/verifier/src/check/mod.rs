@@ -1,5 +1,6 @@
 //! Judges a record against each promise. It does no I/O and no search.
 
+mod copies;
 mod effects;
 mod exports;
 mod history;
@@ -8,20 +9,25 @@ mod order;
 mod removals;
 mod report;
 mod service;
+mod timing;
 
 pub use report::{Promise, Report};
 
 use crate::record::Event;
 use history::by_group;
+use timing::Timing;
+
+/// How many copies a group has.
+const REPLICAS: usize = 3;
 
 /// Checks a whole record.
 pub fn check(events: &[Event]) -> Report {
     let mut report = Report::default();
-    let (groups, pauses) = (by_group(events), pauses(events));
+    let (groups, timing) = (by_group(events), Timing::new(events));
     report.require(Promise::Service, !groups.is_empty(), || "the record is empty".into());
     for (&group, histories) in &groups {
         for history in histories {
-            effects::check(history, &pauses, &mut report);
+            effects::check(history, &timing, &mut report);
             order::check_account(history, &mut report);
         }
         order::check_group(group, histories, &mut report);
@@ -31,16 +37,9 @@ pub fn check(events: &[Event]) -> Report {
             exports::check(&groups, export, &mut report);
         }
     }
+    copies::check(&groups, events, &mut report);
     moves::check(events, &mut report);
     removals::check(&groups, events, &mut report);
     service::check(&groups, events, &mut report);
     report
-}
-
-fn pauses(events: &[Event]) -> Vec<(u32, u64, u64)> {
-    let pause = |event: &Event| match *event {
-        Event::Paused { node, from, to } => Some((node, from, to)),
-        _ => None,
-    };
-    events.iter().filter_map(pause).collect()
 }

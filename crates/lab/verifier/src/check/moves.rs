@@ -1,12 +1,9 @@
 //! Moves end, and acknowledge their removals. Without those, nothing shows that a removal is final.
 
-use super::{Promise::MovesEnd, Report};
+use super::{Promise::MovesEnd, REPLICAS, Report};
 use crate::record::{Ending, Event};
 use crate::recorder::FIRST_CLONE_ID;
 use std::collections::HashSet;
-
-/// A cluster with no more nodes than this has nowhere to move a replica.
-const REPLICAS: usize = 3;
 
 pub(super) fn check(events: &[Event], report: &mut Report) {
     let (mut nodes, mut removed, mut moves) = (HashSet::new(), HashSet::new(), Vec::new());

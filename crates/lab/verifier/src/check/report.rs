@@ -21,6 +21,8 @@ pub enum Promise {
     Deadlines,
     /// A replica whose removal was acknowledged never answers or takes a role again.
     RemovalsAreFinal,
+    /// Every copy of a group ends up holding what its leader answers.
+    CopiesAgree,
     /// A move ends once its nodes run, and acknowledges the removal of each of its replicas.
     MovesEnd,
     /// An export or a backup holds every earlier write, and each group as of one moment.

@@ -19,7 +19,7 @@ pub(super) fn check(groups: &Groups, events: &[Event], report: &mut Report) {
     let mut demands = Vec::new();
     for event in events {
         match event {
-            Event::Demand { why, from, to } => demands.push((why, *from, *to)),
+            Event::Demand { why, from, to, excused } => demands.push((why, *from, *to, excused)),
             Event::Misbehaved { at, what } => {
                 report.require(Promise::Processes, false, || format!("at {at}: {what}"))
             }
@@ -40,7 +40,7 @@ pub(super) fn check(groups: &Groups, events: &[Event], report: &mut Report) {
     let (mut slowest, mut longest) = (0, 0);
     for (group, histories) in groups {
         let writes = writes(histories);
-        for &(why, from, to) in &demands {
+        for &(why, from, to, _) in demands.iter().filter(|demand| !demand.3.contains(group)) {
             let served = writes.iter().filter(|write| write.0 >= from).map(|write| write.1).min();
             report.require(Promise::Service, served.is_some_and(|at| at <= to), || {
                 format!("group {group} took no write from {from} to {to}, {why}")

@@ -19,6 +19,8 @@ pub(super) struct Node {
     pub(super) user: Option<u32>,
     pub(super) process: Option<Child>,
     pub(super) paused_since: Option<u64>,
+    /// The library that gives it a clock of its own.
+    pub(super) clock_library: Option<PathBuf>,
 }
 
 impl Node {
@@ -36,6 +38,9 @@ impl Node {
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).arg("--data").arg(data);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).kill_on_drop(true);
+        if let Some(library) = &self.clock_library {
+            command.env("LD_PRELOAD", library).env("CLOCK_FILE", self.beside("clock"));
+        }
         user.map(|user| command.uid(user));
         command.spawn().with_context(|| format!("cannot run {}", self.command[0]))
     }
@@ -50,8 +55,12 @@ impl Node {
     /// Starts this node unless it runs, and says if it then exits with an error.
     pub(super) async fn is_refused(&mut self) -> Result<bool> {
         self.start()?;
-        let exit =
-            timeout(EXIT_TIMEOUT, self.process.as_mut().context("not running")?.wait()).await;
+        self.gives_up_within(EXIT_TIMEOUT).await
+    }
+
+    /// Says if the process exits with an error in time. Either way it has then ended.
+    pub(super) async fn gives_up_within(&mut self, limit: Duration) -> Result<bool> {
+        let exit = timeout(limit, self.process.as_mut().context("not running")?.wait()).await;
         self.kill().await?;
         Ok(matches!(exit, Ok(Ok(status)) if status.code() == Some(1)))
     }
@@ -120,7 +129,19 @@ impl Node {
         Ok(fs::rename(self.beside("kept"), &self.data)?)
     }
 
-    fn beside(&self, extension: &str) -> PathBuf {
+    /// Makes that directory this node's disk, in place of the present one.
+    pub(super) async fn take_disk(&self, disk: &Path) -> Result<()> {
+        let _ = fs::remove_dir_all(&self.data);
+        fs::rename(disk, &self.data)?;
+        if let Some(user) = self.user {
+            let chown =
+                Command::new("chown").args(["-R", &user.to_string()]).arg(&self.data).status();
+            ensure!(chown.await?.success(), "cannot hand over {}", self.data.display());
+        }
+        Ok(())
+    }
+
+    pub(super) fn beside(&self, extension: &str) -> PathBuf {
         self.data.with_extension(extension)
     }
 }

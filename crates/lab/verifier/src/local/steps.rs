@@ -1,6 +1,6 @@
 //! The steps that an episode is made of.
 
-use super::{Cluster, NODES};
+use super::{CLONE, Cluster, NODES};
 use crate::record::Event;
 use crate::recorder::now;
 use anyhow::{Context, Result, bail};
@@ -19,6 +19,27 @@ impl Cluster {
         match (verb, &nodes[..]) {
             ("sleep", _) => sleep(Duration::from_secs_f64(rest.parse()?)).await,
             ("serve", _) => self.recorder.demand("with a majority of every group connected").await,
+            ("hold", _) => {
+                self.recorder.hold_moves().await;
+                self.placement = self.recorder.placement().await?;
+            }
+            ("serve-unless-on", [_, ..]) => {
+                let is_on_all = |on: &[u32]| nodes.iter().all(|node| on.contains(node));
+                let excused = self.placement.iter().filter(|it| is_on_all(&it.1)).map(|it| it.0);
+                self.recorder.demand_except(step, excused.collect()).await
+            }
+            ("timeouts", _) => self.recorder.send_timeouts(true),
+            ("clock", &[node, ..]) => {
+                let seconds_ahead = rest.rsplit(' ').next().unwrap_or_default().parse()?;
+                self.recorder.log(&Event::ClockSet { node, at: now(), seconds_ahead });
+                self.nodes[node as usize - 1].set_clock(seconds_ahead)?;
+            }
+            ("clone", &[node]) => self.prepare_clone(node).await?,
+            ("ousted", _) => {
+                let gave_up = self.await_ousting().await?;
+                self.expect(gave_up, step);
+            }
+            ("end-clone", _) => self.end_clone().await?,
             ("settle", _) => drop(self.recorder.settle().await),
             ("export", _) => self.recorder.export().await?,
             ("must", _) => self.command(rest, Some(true), COMMAND_TIMEOUT).await,
@@ -35,7 +56,7 @@ impl Cluster {
                 let [node, owner] = [node, owner].map(|id| &self.nodes[id as usize - 1]);
                 self.expect(node.refuses_disk_of(owner).await?, step);
             }
-            ("cut" | "isolate" | "heal", _) => self.change_network(verb, &nodes)?,
+            ("cut" | "isolate" | "split" | "heal", _) => self.change_network(verb, &nodes)?,
             (_, []) => bail!("no such step"),
             _ => {
                 for &id in &nodes {
@@ -86,6 +107,14 @@ impl Cluster {
                 (1..=NODES).filter(|&other| other != node).try_for_each(|other| {
                     network.cut(node, other)?;
                     network.cut(other, node)
+                })
+            }
+            ("split", side) => {
+                (1..=CLONE).filter(|other| !side.contains(other)).try_for_each(|other| {
+                    side.iter().try_for_each(|&node| {
+                        network.cut(node, other)?;
+                        network.cut(other, node)
+                    })
                 })
             }
             _ => network.heal(),

@@ -10,13 +10,30 @@ const MAX_ATTEMPTS: usize = 6;
 /// How long after its deadline an answer is still awaited, since a late one must be right too.
 const LATE_ANSWER_TIMEOUT: u64 = SECOND;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Pipeline,
+    Execute,
+    /// With a gRPC timeout in place of the deadline.
+    ExecuteWithTimeout,
+}
+
 impl Recorder {
     /// Sends copies of one request until one is answered, records them, and returns the version if
     /// it was done. A write without an id is sent again only after a refusal.
     pub(super) async fn call(&self, account: usize, work: Work, deadline: u64) -> Option<u64> {
         let request = self.request(account, work, deadline);
         let may_repeat = !matches!(work, Work::Post(posting) if !posting.has_id);
-        let attempt = || self.attempt(account, work, &request, self.route(account));
+        let is_relative = !may_repeat && self.sends_timeouts.load(Relaxed) && rand::random();
+        let attempt = || {
+            let (link, direct) = self.route(account);
+            let way = match (is_relative, direct) {
+                (true, _) => Way::ExecuteWithTimeout,
+                (false, true) => Way::Pipeline,
+                (false, false) => Way::Execute,
+            };
+            self.attempt(account, work, &request, (link, way))
+        };
         let mut attempts = Vec::new();
         while attempts.len() < MAX_ATTEMPTS {
             if may_repeat && rand::random_bool(0.05) {
@@ -45,7 +62,7 @@ impl Recorder {
                 self.accounts[account].deletable.lock().push(posting.token);
             }
         }
-        self.log(&Event::Call(Call { account, work, deadline, attempts }));
+        self.log(&Event::Call(Call { account, work, deadline, is_relative, attempts }));
         version
     }
 
@@ -69,12 +86,13 @@ impl Recorder {
     pub(super) async fn read_from(&self, account: usize, link: &Link) {
         let (work, deadline) = (Work::READ, now() + SECOND);
         let request = self.request(account, work, deadline);
-        let attempts = vec![self.attempt(account, work, &request, (link, true)).await];
-        self.log(&Event::Call(Call { account, work, deadline, attempts }));
+        let attempts = vec![self.attempt(account, work, &request, (link, Way::Pipeline)).await];
+        self.log(&Event::Call(Call { account, work, deadline, is_relative: false, attempts }));
     }
 
-    /// Records all of an account. The checker takes a missing audit for a broken promise.
-    pub(super) async fn audit(&self, account: usize) {
+    /// Records all of an account, and returns its version. The checker takes a missing audit for a
+    /// broken promise.
+    pub(super) async fn audit(&self, account: usize) -> Option<u64> {
         let until = now() + self.options.settle_timeout.as_micros() as u64;
         let (mut audit, mut start) = (Audit { account, ..Audit::default() }, Vec::new());
         while now() < until {
@@ -97,9 +115,11 @@ impl Recorder {
                 start = [&entry.key[..], &[0]].concat();
             }
             if !page.more {
-                return self.log(&Event::Audit(audit));
+                self.log(&Event::Audit(audit));
+                return Some(version);
             }
         }
+        None
     }
 
     async fn scan(&self, account: usize, start: Vec<u8>) -> Option<(u64, api::OpResult)> {
@@ -130,9 +150,9 @@ impl Recorder {
     /// Mostly the supposed leader, but any node must give a right answer or none.
     fn route(&self, account: usize) -> (&Link, bool) {
         if rand::random_bool(0.7) {
-            return (&self.links[self.accounts[account].leader.load(Relaxed) as usize], true);
+            return (&self.all_links[self.accounts[account].leader.load(Relaxed) as usize], true);
         }
-        (&self.links[rand::random_range(0..self.links.len())], rand::random())
+        (self.any_link(), rand::random())
     }
 
     async fn attempt(
@@ -140,18 +160,24 @@ impl Recorder {
         account: usize,
         work: Work,
         request: &api::Request,
-        (link, direct): (&Link, bool),
+        (link, way): (&Link, Way),
     ) -> Attempt {
-        let sent = now();
-        let mut wait = request.deadline_unix_micros.saturating_sub(sent) + LATE_ANSWER_TIMEOUT;
+        let (sent, direct) = (now(), way == Way::Pipeline);
+        let left = request.deadline_unix_micros.saturating_sub(sent);
+        let mut wait = left + LATE_ANSWER_TIMEOUT;
         if !request.request_id.is_empty() && rand::random() {
             wait = wait.min(SECOND / 2); // Leaves time to resend it while this copy is in doubt.
         }
         let send = async {
-            if direct {
-                link.pipeline(request.clone()).await
-            } else {
-                link.execute(request.clone()).await
+            match way {
+                Way::Pipeline => link.pipeline(request.clone()).await,
+                Way::ExecuteWithTimeout if left > 0 => {
+                    let bare = api::Request { deadline_unix_micros: 0, ..request.clone() };
+                    let mut call = tonic::Request::new(bare);
+                    call.set_timeout(Duration::from_micros(left));
+                    link.execute(call).await
+                }
+                _ => link.execute(request.clone()).await,
             }
         };
         let reply = timeout(Duration::from_micros(wait), send).await.ok().flatten();
@@ -166,8 +192,8 @@ impl Recorder {
             None => 0,
         };
         if direct {
-            let known = self.links.iter().position(|link| link.id == leader);
-            let next = known.unwrap_or_else(|| rand::random_range(0..self.links.len()));
+            let known = self.links().iter().position(|link| link.id == leader);
+            let next = known.unwrap_or_else(|| rand::random_range(0..self.links().len()));
             self.accounts[account].leader.store(next as u32, Relaxed);
         }
         Attempt { node: link.id, direct, sent, received, outcome: wire::outcome(work, reply) }

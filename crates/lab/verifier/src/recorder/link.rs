@@ -1,11 +1,13 @@
 //! A connection to one node, which sends one copy of a request and never retries.
 
+use crate::api::archive_client::ArchiveClient;
 use crate::api::{self, cluster_client::ClusterClient, ledger_client::LedgerClient, reply};
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
+use tonic::IntoRequest;
 use tonic::transport::{Channel, Endpoint};
 
 const MAX_UNSENT: usize = 4096;
@@ -36,8 +38,15 @@ impl Link {
         ClusterClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
 
+    pub(super) fn archive(&self) -> ArchiveClient<Channel> {
+        ArchiveClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
+    }
+
     /// Sends the request through `Execute`. No reply means an unknown outcome.
-    pub(super) async fn execute(&self, request: api::Request) -> Option<api::Reply> {
+    pub(super) async fn execute(
+        &self,
+        request: impl IntoRequest<api::Request>,
+    ) -> Option<api::Reply> {
         match LedgerClient::new(self.channel.clone()).execute(request).await {
             Ok(reply) => Some(reply.into_inner()),
             Err(status) => {

@@ -1,13 +1,16 @@
 //! Loads a cluster, moves its replicas, watches it, and writes down all that it says.
 
 mod calls;
+mod copies;
 mod export;
 mod link;
 mod load;
+mod options;
 mod watch;
 mod wire;
 
 pub use export::read_export;
+pub use options::Options;
 
 use crate::api;
 use crate::record::{Command, Event, SECOND, Token, Work};
@@ -18,9 +21,9 @@ use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{ExitStatus, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tokio::{task::JoinHandle, time::sleep, time::timeout};
@@ -31,44 +34,6 @@ pub(crate) const FIRST_CLONE_ID: u32 = 1000;
 /// How many are read together, before the load and after it.
 const ACCOUNTS_AT_ONCE: usize = 128;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// What the recorder does to a cluster.
-#[derive(Clone, clap::Args)]
-pub struct Options {
-    /// The `quillmark` binary.
-    #[arg(long, default_value = "target/release/quillmark")]
-    pub quillmark: PathBuf,
-    /// How many of the cluster's groups are written to, moved and watched.
-    #[arg(long, default_value_t = 60)]
-    pub used_groups: u64,
-    /// How many of those are filled to 2 MiB.
-    #[arg(long, default_value_t = 8)]
-    pub full_groups: usize,
-    /// How many of those are kept hot throughout.
-    #[arg(long, default_value_t = 0)]
-    pub hot_groups: usize,
-    /// The most requests a second to each hot group.
-    #[arg(long, default_value_t = 1000)]
-    pub hot_rate: u32,
-    /// Client addresses at which a clone of a node may come up. They are asked like any node.
-    #[arg(long, value_delimiter = ',')]
-    pub clones: Vec<String>,
-    /// The most groups in one move. A move begins every second or so.
-    #[arg(long, default_value_t = 4)]
-    pub groups_per_move: usize,
-    /// Requests a second, besides the bursts.
-    #[arg(long, default_value_t = 500)]
-    pub rate: u32,
-    /// How many postings are sent to one account at once, every five seconds.
-    #[arg(long, default_value_t = 1500)]
-    pub burst: usize,
-    /// How long every group has to take a write, when service is promised.
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
-    pub service_timeout: Duration,
-    /// How long `cluster wait` may take, once every fault has been mended.
-    #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
-    pub settle_timeout: Duration,
-}
 
 struct Account {
     name: String,
@@ -85,13 +50,20 @@ struct Account {
 pub struct Recorder {
     options: Options,
     addresses: String,
-    links: Vec<Link>,
+    /// Those of the nodes, and then of their clones.
+    all_links: Vec<Link>,
+    /// How many of those are in use.
+    link_count: AtomicUsize,
     groups: Vec<u64>,
     accounts: Vec<Account>,
     next_token: AtomicU64,
     stopping: AtomicBool,
     /// No new move begins meanwhile, since `cluster wait` waits for every one.
     settling: AtomicBool,
+    /// Whether some requests have only a gRPC timeout.
+    sends_timeouts: AtomicBool,
+    /// The node and group of each removal that was acknowledged.
+    removed: Mutex<Vec<(u32, u64)>>,
     tasks: Mutex<Vec<JoinHandle<()>>>,
     file: Mutex<BufWriter<File>>,
 }
@@ -113,18 +85,22 @@ impl Recorder {
         let used = options.used_groups.min(map.groups);
         let groups: Vec<u64> = (0..used).map(|index| index * map.groups / used).collect();
         let nodes = map.nodes.iter().map(|node| (node.id, &node.client_address));
-        let links = (nodes.chain((FIRST_CLONE_ID..).zip(&options.clones)))
+        let clones = options.clones.iter().chain(&options.spare_address);
+        let all_links: Vec<Link> = (nodes.chain((FIRST_CLONE_ID..).zip(clones)))
             .map(|(id, address)| Link::new(id, address))
             .collect::<Result<_>>()?;
         let recorder = Arc::new(Self {
-            options,
             addresses: addresses.join(","),
-            links,
+            link_count: AtomicUsize::new(map.nodes.len() + options.clones.len()),
+            options,
+            all_links,
             accounts: groups.iter().flat_map(|&group| accounts_in(group, map.groups)).collect(),
             groups,
             next_token: AtomicU64::new(1),
             stopping: AtomicBool::new(false),
             settling: AtomicBool::new(false),
+            sends_timeouts: AtomicBool::new(false),
+            removed: Mutex::default(),
             tasks: Mutex::default(),
             file: Mutex::new(BufWriter::new(File::create(record)?)),
         });
@@ -139,9 +115,11 @@ impl Recorder {
             tokio::spawn(recorder.clone().bursts()),
             tokio::spawn(recorder.clone().moves()),
             tokio::spawn(recorder.clone().watch_status()),
+            tokio::spawn(recorder.clone().probe_removed()),
         ];
         tasks.extend(
-            (0..recorder.links.len()).map(|link| tokio::spawn(recorder.clone().watch_roles(link))),
+            (0..recorder.all_links.len())
+                .map(|link| tokio::spawn(recorder.clone().watch_roles(link))),
         );
         *recorder.tasks.lock() = tasks;
         Ok(recorder)
@@ -156,7 +134,7 @@ impl Recorder {
         Ok(())
     }
 
-    /// Ends the load, demands a healthy cluster, and reads back every account.
+    /// Ends the load, demands a healthy cluster, and reads back every account, and every copy of it.
     pub async fn finish(&self) -> Result<()> {
         self.stopping.store(true, Relaxed);
         let tasks = std::mem::take(&mut *self.tasks.lock());
@@ -165,7 +143,9 @@ impl Recorder {
         }
         self.settle().await;
         let accounts = stream::iter(0..self.accounts.len());
-        accounts.for_each_concurrent(ACCOUNTS_AT_ONCE, |account| self.audit(account)).await;
+        let audits = accounts.map(|account| self.audit(account)).buffered(ACCOUNTS_AT_ONCE);
+        let versions: Vec<Option<u64>> = audits.collect().await;
+        self.read_copies(&versions).await;
         self.log(&Event::End);
         Ok(self.file.lock().flush()?)
     }
@@ -187,11 +167,16 @@ impl Recorder {
 
     /// Writes to every group until each has taken a write, or its time is up.
     pub async fn demand(&self, why: &str) {
+        self.demand_except(why, Vec::new()).await
+    }
+
+    pub(crate) async fn demand_except(&self, why: &str, excused: Vec<u64>) {
         let from = now();
         let to = from + self.options.service_timeout.as_micros() as u64;
         let accounts = (0..self.accounts.len()).step_by(ACCOUNTS_PER_GROUP);
+        let accounts = accounts.filter(|&account| !excused.contains(&self.accounts[account].group));
         join_all(accounts.map(|account| self.insist(account, || self.deposit(), to))).await;
-        self.log(&Event::Demand { why: why.into(), from, to });
+        self.log(&Event::Demand { why: why.into(), from, to, excused });
     }
 
     /// Runs a `quillmark` command against the cluster. One that outlasts `limit` has failed.
@@ -231,6 +216,20 @@ impl Recorder {
     pub(crate) fn log(&self, event: &Event) {
         let line = serde_json::to_string(event).expect("every event is valid JSON");
         writeln!(self.file.lock(), "{line}").expect("the record's disk has room");
+    }
+
+    /// Begins or ceases to ask at the spare address, and returns its id in the record.
+    pub(crate) fn use_spare_address(&self, is_used: bool) -> u32 {
+        self.link_count.store(self.all_links.len() - usize::from(!is_used), Relaxed);
+        FIRST_CLONE_ID + self.options.clones.len() as u32
+    }
+
+    pub(crate) fn send_timeouts(&self, is_on: bool) {
+        self.sends_timeouts.store(is_on, Relaxed);
+    }
+
+    fn links(&self) -> &[Link] {
+        &self.all_links[..self.link_count.load(Relaxed)]
     }
 
     fn is_running(&self) -> bool {

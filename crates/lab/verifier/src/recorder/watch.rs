@@ -3,12 +3,14 @@
 use super::{ACCOUNTS_PER_GROUP, Recorder, link::Link, now};
 use crate::api::{self, replica_status::Role};
 use crate::record::{Ending, Event, Move, Removal, Roles};
+use anyhow::{Context, Result};
 use futures::future::join_all;
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const MOVE_TIMEOUT: Duration = Duration::from_secs(4);
+const MAP_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Recorder {
     pub(super) async fn watch_status(self: Arc<Self>) {
@@ -20,7 +22,9 @@ impl Recorder {
 
     pub(super) async fn watch_roles(self: Arc<Self>, link: usize) {
         while self.is_running() {
-            let _ = timeout(Duration::from_secs(2), self.ask_roles(&self.links[link])).await;
+            if let Some(link) = self.links().get(link) {
+                let _ = timeout(Duration::from_secs(2), self.ask_roles(link)).await;
+            }
             sleep(Duration::from_millis(100)).await;
         }
     }
@@ -28,7 +32,7 @@ impl Recorder {
     /// Waits until a node has a map that admits its disk, or has been answering for a while without
     /// one, as on an empty directory that cannot be admitted yet.
     pub(crate) async fn await_map(&self, node: u32) {
-        let Some(link) = self.links.iter().find(|link| link.id == node) else { return };
+        let Some(link) = self.link(node) else { return };
         let mut answers = 0;
         for _ in 0..600 {
             if let Ok(status) = link.cluster().get_status(api::GetStatusRequest::default()).await {
@@ -41,7 +45,7 @@ impl Recorder {
         }
     }
 
-    async fn ask_roles(&self, link: &Link) -> Option<()> {
+    pub(super) async fn ask_roles(&self, link: &Link) -> Option<()> {
         let sent = now();
         let request = api::GetStatusRequest { groups: self.groups.clone() };
         let status = link.cluster().get_status(request).await.ok()?.into_inner();
@@ -95,10 +99,7 @@ impl Recorder {
     async fn draw_move(&self) -> Option<api::MoveRequest> {
         let [asked, from] = [(); 2].map(|()| self.any_link());
         let map = asked.cluster().get_map(api::GetMapRequest::default()).await.ok()?.into_inner();
-        let is_there = |group: &u64| {
-            let span = map.spans.get(map.spans.partition_point(|span| span.end <= *group));
-            span.is_some_and(|span| span.nodes.contains(&from.id))
-        };
+        let is_there = |&group: &u64| holders(&map, group).contains(&from.id);
         let mut groups: Vec<u64> = self.groups.iter().copied().filter(is_there).collect();
         groups.shuffle(&mut rand::rng());
         groups.truncate(self.options.groups_per_move);
@@ -132,8 +133,9 @@ impl Recorder {
             let acknowledged = now();
             for (&group, &bound) in removed.groups.iter().zip(&removed.replicas) {
                 self.log(&Event::Removal(Removal { node, group, bound, asked, acknowledged }));
+                self.removed.lock().push((node, group));
             }
-            let Some(link) = self.links.iter().find(|link| link.id == node) else { continue };
+            let Some(link) = self.link(node) else { continue };
             let indexes =
                 removed.groups.iter().filter_map(|group| self.groups.binary_search(group).ok());
             let reads =
@@ -142,7 +144,28 @@ impl Recorder {
         }
     }
 
-    fn any_link(&self) -> &Link {
-        self.links.choose(&mut rand::rng()).expect("a cluster has nodes")
+    /// The nodes of each group, by the newest map that any node has.
+    pub(crate) async fn placement(&self) -> Result<Vec<(u64, Vec<u32>)>> {
+        let maps = join_all(self.links().iter().map(async |link| {
+            let mut cluster = link.cluster();
+            let map = timeout(MAP_TIMEOUT, cluster.get_map(api::GetMapRequest::default()));
+            Some(map.await.ok()?.ok()?.into_inner())
+        }));
+        let newest = maps.await.into_iter().flatten().max_by_key(|map| map.version);
+        let map = newest.filter(|map| map.groups > 0).context("no node gave a map")?;
+        Ok(self.groups.iter().map(|&group| (group, holders(&map, group).to_vec())).collect())
     }
+
+    pub(super) fn link(&self, node: u32) -> Option<&Link> {
+        self.links().iter().find(|link| link.id == node)
+    }
+
+    pub(super) fn any_link(&self) -> &Link {
+        self.links().choose(&mut rand::rng()).expect("a cluster has nodes")
+    }
+}
+
+fn holders(map: &api::ClusterMap, group: u64) -> &[u32] {
+    let span = map.spans.get(map.spans.partition_point(|span| span.end <= group));
+    span.map_or(&[], |span| &span.nodes)
 }

@@ -1,5 +1,7 @@
 //! Plants lies in a true record, one at a time, to show that each check can fail.
 
+mod processes;
+
 use crate::check::{Promise, Promise::*, check};
 use crate::record::{
     Attempt, Audit, Call, Command, Ending, Event, Export, Move, Outcome, Removal, Roles, SECOND,
@@ -77,7 +79,8 @@ const LIES: &[(&str, Promise, Lie)] = &[
         let account = accounts(events, group).next()?;
         let (sent, outcome) = (acknowledged + 1, Outcome::Overdrawn { version: 0, balance: 0 });
         let attempts = vec![Attempt { node, direct: true, sent, received: sent, outcome }];
-        events.push(Event::Call(Call { account, work: Work::READ, deadline: sent, attempts }));
+        let (work, deadline) = (Work::READ, sent);
+        events.push(Event::Call(Call { account, work, deadline, is_relative: false, attempts }));
         Some(())
     }),
     ("a removed replica came back", RemovalsAreFinal, |events| {
@@ -163,7 +166,7 @@ pub fn plant_each(events: &[Event]) -> Vec<(&'static str, Option<bool>)> {
                 .map(|()| check(&doctored).breaches(promise) > truth.breaches(promise)),
         )
     };
-    LIES.iter().map(plant).collect()
+    LIES.iter().chain(processes::LIES).map(plant).collect()
 }
 
 fn calls(events: &mut [Event]) -> impl Iterator<Item = &mut Call> {
