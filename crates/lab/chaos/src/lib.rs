@@ -145,7 +145,9 @@ async fn storm(
     run.say("load has ended");
     let seconds = start.elapsed().as_secs_f64();
     if let Some(nemesis) = nemesis {
-        nemesis.await_whole().await;
+        if nemesis.await_whole().await {
+            nemesis.confirm_removals().await?;
+        }
     } else if tokio::time::timeout(run.patience(), movers.join_all()).await.is_err() {
         run.report(Violation::Stuck, "a move was never acknowledged");
     }

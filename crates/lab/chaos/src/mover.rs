@@ -4,7 +4,8 @@ use crate::clients::{nodes::briefly, routing::holders};
 use crate::{Violation, removals::newest_id, run::Run};
 use quillmark_proto::MoveRequest;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
+use std::time::{Duration, Instant};
+use std::{collections::BTreeSet, iter, sync::Arc};
 use tonic::{Code, Status};
 
 /// Several, so that moves go on while one of them waits for a node that is down.
@@ -64,14 +65,20 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
     let mut waiting: BTreeSet<u64> = request.groups.iter().copied().collect();
     // Whatever id the cluster reports, nothing that was on `from` before this is a successor.
     let least_id = newest_id(&run.routing.map(), *from);
-    let mut asked_before = false;
+    let (began, mut asked_before, mut acknowledged) = (Instant::now(), false, BTreeSet::new());
     while !waiting.is_empty() {
         let node = run.routing.any_node(random);
-        let unreported = waiting.len();
-        let error = ask(run, node, &request, least_id, &mut waiting).await.err();
-        if waiting.len() < unreported {
-            // Its map shows what it has reported. An older one would pass for a repair.
-            run.learn_map(node).await;
+        let unreported = waiting.clone();
+        let note = |group, replica: u64| {
+            if acknowledged.insert(group) {
+                run.removals.lock().acknowledge(group, *from, replica.max(least_id), run.now());
+                run.count("removals acknowledged", 1);
+            }
+        };
+        let error = ask(run, node, &request, &mut waiting, note).await.err();
+        // Its map shows what it has reported. An older one would pass for a repair.
+        if waiting != unreported && !run.learn_map(node).await {
+            waiting = unreported;
         }
         if let Some(status) = error.filter(is_refusal) {
             run.note(format_args!("the move of {groups:?} was refused: {}", status.message()));
@@ -85,6 +92,22 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
         tokio::time::sleep(PAUSE / 3).await;
     }
     run.count("moves finished", 1);
+    if acknowledged.len() < groups.len() {
+        run.unconfirmed.lock().push((request, began));
+    }
+}
+
+/// Asks for a move again, and says if each of its removals is then acknowledged in time.
+pub(crate) async fn is_confirmed(run: &Run, request: &MoveRequest) -> bool {
+    let (end, mut random) = (Instant::now() + run.patience(), SmallRng::seed_from_u64(run.seed));
+    let all = || BTreeSet::from_iter(request.groups.iter().copied());
+    let mut unconfirmed = all();
+    while !unconfirmed.is_empty() && Instant::now() < end {
+        let node = run.routing.any_node(&mut random);
+        _ = ask(run, node, request, &mut all(), |group, _| _ = unconfirmed.remove(&group)).await;
+        tokio::time::sleep(PAUSE / 3).await;
+    }
+    unconfirmed.is_empty()
 }
 
 fn is_refusal(status: &Status) -> bool {
@@ -95,8 +118,8 @@ async fn ask(
     run: &Run,
     node: u32,
     request: &MoveRequest,
-    least_id: u64,
     waiting: &mut BTreeSet<u64>,
+    mut acknowledge: impl FnMut(u64, u64),
 ) -> Result<(), Status> {
     let node = run.nodes.get(node).ok_or_else(|| Status::unavailable("no address"))?;
     let mut reports = briefly(node.cluster().r#move(request.clone())).await?;
@@ -110,8 +133,7 @@ async fn ask(
         }
         let removals = iter::zip(removed.groups, removed.replicas);
         for (group, replica) in removals.filter(|(group, _)| waiting.remove(group)) {
-            run.removals.lock().acknowledge(group, request.from, replica.max(least_id), run.now());
-            run.count("removals acknowledged", 1);
+            acknowledge(group, replica);
         }
     }
     if run.lost_disks.lock().contains(&request.from) {

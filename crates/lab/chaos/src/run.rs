@@ -5,7 +5,7 @@ use crate::history::{History, Micros, Record};
 use crate::{Findings, Options, Subject, Violation, heat::Heat, removals::Removals};
 use anyhow::Result;
 use parking_lot::Mutex;
-use quillmark_proto::ClusterMap;
+use quillmark_proto::{ClusterMap, MoveRequest};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -32,6 +32,8 @@ pub(crate) struct Run {
     /// The nodes that have lost a disk since the cluster was last whole. That disk cannot give its
     /// word, so their replicas may be voted out and never reported as removed.
     pub(crate) lost_disks: Mutex<BTreeSet<u32>>,
+    /// The moves that ended so, each with the time at which it was first asked for.
+    pub(crate) unconfirmed: Mutex<Vec<(MoveRequest, Instant)>>,
     timeline: File,
     start: Instant,
     numbers: AtomicU64,
@@ -65,6 +67,7 @@ impl Run {
             findings: Mutex::default(),
             moves: RwLock::new(()),
             lost_disks: Mutex::default(),
+            unconfirmed: Mutex::default(),
             timeline: File::create(directory.join("timeline.txt"))?,
             start: Instant::now(),
             numbers: AtomicU64::new(1),
@@ -114,14 +117,13 @@ impl Run {
         self.findings.lock().count(name, amount);
     }
 
-    /// Adopts the map of node `id`, if it answers with a newer one.
-    pub(crate) async fn learn_map(&self, id: u32) {
-        if let Some(node) = self.nodes.get(id)
-            && let Ok(map) = node.map().await
-        {
-            self.nodes.learn(&map);
-            self.routing.offer(map);
-        }
+    /// Adopts the map of node `id`, if it answers with a newer one. Returns whether it answered.
+    pub(crate) async fn learn_map(&self, id: u32) -> bool {
+        let Some(node) = self.nodes.get(id) else { return false };
+        let Ok(map) = node.map().await else { return false };
+        self.nodes.learn(&map);
+        self.routing.offer(map);
+        true
     }
 
     pub(crate) fn report(&self, kind: Violation, detail: impl Display) {

@@ -4,13 +4,16 @@
 //! so it may wait for that disk until `quillmark cluster destroyed` says that it is gone.
 
 use super::{Loss, Nemesis};
-use crate::Violation;
+use crate::{Violation, mover};
 use anyhow::Result;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
 /// A node that restarted this recently may still have been waiting for the disk's answer.
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
+
+/// The cluster knows a move's id for an hour. After that a repeat would be a new move.
+const MOVE_REMEMBERED: Duration = Duration::from_secs(50 * 60);
 
 impl Nemesis {
     pub(super) fn note_loss(&mut self, nodes: &[u32]) {
@@ -47,6 +50,25 @@ impl Nemesis {
         }
     }
 
+    /// Declares each lost disk destroyed that has yet to give its word for a removal, and then
+    /// demands the acknowledgement.
+    pub(crate) async fn confirm_removals(&mut self) -> Result<()> {
+        let run = self.run.clone();
+        let moves = std::mem::take(&mut *run.unconfirmed.lock());
+        for node in BTreeSet::from_iter(moves.iter().map(|(request, _)| request.from)) {
+            self.declare_destroyed(node).await?;
+        }
+        for (request, _) in moves.iter().filter(|(_, began)| began.elapsed() < MOVE_REMEMBERED) {
+            if !mover::is_confirmed(&run, request).await {
+                let detail = format!("{request:?} is unacknowledged, though the disk is destroyed");
+                run.report(Violation::Stuck, detail);
+                break;
+            }
+            run.count("moves acknowledged once a lost disk was declared destroyed", 1);
+        }
+        Ok(())
+    }
+
     async fn is_anyone_waiting(&self) -> bool {
         for node in self.members.iter().filter_map(|&id| self.run.nodes.get(id)) {
             if !node.status(Vec::new()).await.is_ok_and(|it| it.ready && it.waiting.is_empty()) {
@@ -76,7 +98,7 @@ impl Nemesis {
         while Instant::now() < end {
             // Until the node is up, its present disk would pass for the absent one.
             if let Some(node) = self.run.nodes.get(id)
-                && node.status(Vec::new()).await.is_ok()
+                && (!self.members.contains(&id) || node.status(Vec::new()).await.is_ok())
                 && let Some(lost) = self.lost_disks_of(id).await
             {
                 refusal.clear();
