@@ -94,3 +94,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | fixed |
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed |
 | 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed |
+| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | open |
