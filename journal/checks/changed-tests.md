@@ -543,3 +543,23 @@ A second reader agrees with both.
 |---|---|---|
 | The oracle holds a proposal's deadline against the time that its leader goes by, where it took that machine's wall clock. | No, but since [bug 54](../bugs/54-wrong-clock.md) a leader whose clock is ahead rightly proposes what that clock calls late. | The same for a right clock, and stricter for one that is behind. It trusts the node's reckoning, which the tests in `staged/clocks.rs` hold against the true time. |
 | The six heartbeats in `notes-5.hex` end with a reading of the clocks. | No. Protocol 5 had not been released. | Yes. |
+## Copies, clones, clocks and timeouts
+
+None of these follows a failure, and no episode has lost a demand or changed its steps. The verifier's [new episodes](../../crates/lab/verifier/src/local/later-episodes.txt) follow the shuffled ones, so a seed draws what it drew before.
+
+| Change | As strict? |
+|---|---|
+| In every run the verifier ends by reading each copy of each group, and meanwhile asks removed replicas for theirs, about ten times a second. | Stricter. Those probes are a little more load. On 7c70588 they catch [bug 18](../bugs/18-removed-replica-is-read.md). |
+| A clone is held to its node's removals. While both processes run, a removal does not take the other's role. | New. The excuse is [the documented one](../../docs/guarantees.md#two-processes-for-one-node), and covers no data. |
+| Late writes are excused for 10 s after a clock is set back. | New, and only in episodes that set a clock. |
+| `chaos` ends by declaring destroyed each lost disk that left a removal unacknowledged, and then demands the acknowledgement. It passes over moves that are more than 50 minutes old, whose ids the cluster may forget. | Stricter. |
+| If the mover of `chaos` cannot fetch the map of the node that reported a removal, it asks for the move again. | Stricter. An older map can no longer pass for a repair that undid the removal. |
+
+So, of the tests of real processes that had been narrowed:
+
+| Test | What it had ceased to demand | Now |
+|---|---|---|
+| `chaos`, removals | An acknowledgement after `cluster destroyed`; a removal whose reporter gave no map | Restored, as above. |
+| `two-failed-mounts`, in both | Safety while moves and the rebalancer run | Restored in dff1573. |
+| `two-long-deaths` | Service while one of the two is away | Restored by `two-deaths-spare-the-rest`, for every group that is not on both nodes. Moves are held back there, so that those groups are known. The others cannot serve: a restarted replica may have forgotten what only the absent one knows. |
+| `destroyed-wakes` | That a removed replica shows no role before its node exits | Impossible. The acknowledgement rests on the operator's word, and a process that is cut off cannot learn of that. It could only drop its roles on a timer, and no timer is sure to run first. Its answers are judged, and now its copies too. |
