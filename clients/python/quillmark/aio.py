@@ -95,7 +95,8 @@ class AsyncClient:
                 raise _aborted(reply)
             is_unknown = refusal.reason == refusal.OUTCOME_UNKNOWN or not reply and was_sent
             may_have_run |= is_write and is_unknown
-            was_busy = refusal.reason == refusal.BUSY
+            is_lost = not reply or refusal.reason == refusal.NOT_LEADER
+            was_busy = refusal.reason == refusal.BUSY or is_lost and self._has_busy_node(request)
             # A refusal speaks only for this copy of the request.
             if refusal.reason == refusal.INVALID and not may_have_run:
                 raise errors.Invalid(refusal.message)
@@ -147,6 +148,12 @@ class AsyncClient:
             self._suspect_stale()
         return reply, attempt.was_sent
 
+    def _has_busy_node(self, request: wire.Request) -> bool:
+        """Whether a node that may lead the request's group has no room for this client's stream."""
+        routes = cast(Map, self._map)
+        nodes = routes.candidates(routes.group_of(request.account))
+        return any(node in self._links and self._links[node].is_busy for node in nodes)
+
     def _is_usable(self, node: int, routes: Map) -> bool:
         """Whether the node should get requests now. Asking is what connects, and reconnects."""
         link, address = self._links.get(node), routes.addresses.get(node)
@@ -154,7 +161,8 @@ class AsyncClient:
             return False
         if link is None or link.retry_at is not None and link.retry_at <= time.monotonic():
             connection = Node(address, self._credentials, routes.cluster)
-            link = self._links[node] = Link(connection, is_trusted=link is None)
+            is_busy = link is not None and link.is_busy
+            link = self._links[node] = Link(connection, is_trusted=link is None, is_busy=is_busy)
         return link.is_trusted
 
     def _adopt(self, routes: Map) -> None:

@@ -35,8 +35,9 @@ class Attempt:
 class Link:
     """A link that is not trusted should get no requests. It probes its node until it is, or ends."""
 
-    def __init__(self, node: Node, is_trusted: bool):
+    def __init__(self, node: Node, is_trusted: bool, is_busy: bool = False):
         self.node, self.is_trusted = node, is_trusted
+        self.is_busy = is_busy  # Whether the node had no room for the latest stream.
         self.retry_at: float | None = None  # Once it has ended.
         self._tags = itertools.count(1)
         self._ready: deque[Attempt] = deque()
@@ -100,6 +101,7 @@ class Link:
         try:
             call = await self.node.pipeline()
         except grpc.RpcError:
+            self.is_busy = False
             return
         finally:
             doubt.cancel()
@@ -110,7 +112,9 @@ class Link:
                 tasks.create_task(self._watch())
         except* (grpc.RpcError, asyncio.InvalidStateError, EOFError):
             # A stream that is refused, as by another cluster, is refused unread.
-            if call.done() and REFUSAL_TRAILER in dict(tuple(await call.trailing_metadata() or ())):
+            trailers = dict(tuple(await call.trailing_metadata() or ())) if call.done() else {}
+            self.is_busy = trailers.get(REFUSAL_TRAILER) == "BUSY"
+            if REFUSAL_TRAILER in trailers:
                 for attempt in self._sent.values():
                     attempt.was_sent = False
         finally:
@@ -162,6 +166,7 @@ class Link:
     async def _read(self, call: grpc.aio.StreamStreamCall) -> None:
         async for batch in call:
             self._hear()
+            self.is_busy = False
             for window in batch.windows:
                 self._windows[window.group] = (window.requests, time.monotonic() + WINDOW_SECONDS)
             for reply in batch.replies:

@@ -162,7 +162,11 @@ impl Dispatcher {
         } else {
             self.hints.set(call.group, leader);
             if !self.links.usable(leader, &self.map.load(), now) {
-                // Its peers will soon give up on that leader too.
+                call.found_busy = self.links.is_busy(leader);
+                if call.found_busy && !self.waits_out_busy(&call) {
+                    return call.refuse(Refusal::busy(0));
+                }
+                // Unless it is only busy, its peers will soon give up on that leader too.
                 let pause = call.poll_interval(now);
                 return self.pause(id, call, Route::Leader, pause, now);
             }
@@ -178,7 +182,7 @@ impl Dispatcher {
     }
 
     fn handle_closure(&mut self, node: u32, closure: &Closure, now: Instant) {
-        self.links.closed(node, now);
+        self.links.closed(node, matches!(closure, Closure::Busy), now);
         if matches!(closure, Closure::Stranger) {
             self.map.note_stranger();
         }
@@ -268,6 +272,12 @@ impl Dispatcher {
         self.map.suspect_stale();
         if self.map.is_supplanted(now) {
             return call.refuse(Refusal::new(Reason::NotLeader, OTHER_CLUSTER));
+        }
+        if self.map.load().nodes_of(call.group).iter().any(|&node| self.links.is_busy(node)) {
+            call.found_busy = true;
+            if !self.waits_out_busy(&call) {
+                return call.refuse(Refusal::busy(0));
+            }
         }
         let pause = call.poll_interval(now);
         self.pause(id, call, Route::Leader, pause, now);

@@ -31,6 +31,8 @@ pub(crate) enum Event {
 pub(crate) enum Closure {
     /// No request left this process, or the node refused the stream unread, for now.
     Unreachable,
+    /// The node had no room for the stream, and refused it unread.
+    Busy,
     /// A node of another cluster refused the stream unread.
     Stranger,
     /// The node refused the stream, and so ran nothing.
@@ -138,6 +140,7 @@ fn refused(status: Status) -> Closure {
     match status.code() {
         Code::PermissionDenied | Code::Unauthenticated => Closure::Denied(status.message().into()),
         _ if status.metadata().contains_key(CLUSTER_HEADER) => Closure::Stranger,
+        _ if status.metadata().get(REFUSAL_TRAILER).is_some_and(|it| it == "BUSY") => Closure::Busy,
         _ if status.metadata().contains_key(REFUSAL_TRAILER) => Closure::Unreachable,
         _ => Closure::Broken,
     }

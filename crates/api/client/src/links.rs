@@ -5,7 +5,7 @@ use crate::{
     link::{Event, Link},
     wire::Tagged,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{mem, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -30,13 +30,15 @@ enum State {
 
 pub(crate) struct Links {
     nodes: FxHashMap<u32, State>,
+    /// The nodes that had no room for the latest link.
+    busy: FxHashSet<u32>,
     options: Arc<Options>,
     events: mpsc::Sender<(u32, Event)>,
 }
 
 impl Links {
     pub(crate) fn new(options: Arc<Options>, events: mpsc::Sender<(u32, Event)>) -> Links {
-        Links { nodes: FxHashMap::default(), options, events }
+        Links { nodes: FxHashMap::default(), busy: FxHashSet::default(), options, events }
     }
 
     /// Whether `node` should get requests now. Asking is what connects to it, and reconnects.
@@ -71,6 +73,7 @@ impl Links {
     }
 
     pub(crate) fn heard_from(&mut self, node: u32) {
+        self.busy.remove(&node);
         let Some(state) = self.nodes.get_mut(&node) else { return };
         *state = match mem::replace(state, State::Closing) {
             State::Trusted { link, .. } | State::Doubted(link) => {
@@ -80,7 +83,12 @@ impl Links {
         };
     }
 
-    pub(crate) fn closed(&mut self, node: u32, now: Instant) {
+    pub(crate) fn is_busy(&self, node: u32) -> bool {
+        self.busy.contains(&node)
+    }
+
+    pub(crate) fn closed(&mut self, node: u32, as_busy: bool, now: Instant) {
+        _ = if as_busy { self.busy.insert(node) } else { self.busy.remove(&node) };
         self.nodes.insert(node, State::Closed { retry_at: now + RECONNECT_PAUSE });
     }
 

@@ -164,6 +164,18 @@ async fn a_node_that_was_never_reached_leaves_no_doubt() {
 }
 
 #[tokio::test]
+async fn a_leader_that_has_no_room_for_a_pipeline_is_busy() {
+    for full in [vec![1], vec![1, 2, 3]] {
+        let (cluster, _) = cluster(|node, _| led_by(1, node));
+        *cluster.full.lock() = full;
+        let client = cluster.client(Options { retry_busy: false, ..patient() }).await;
+        assert_eq!(write(&client).await, Err(Error::Busy));
+        cluster.full.lock().clear();
+        assert_eq!(write(&cluster.client(patient()).await).await, Ok(1));
+    }
+}
+
+#[tokio::test]
 async fn an_unanswered_read_is_unavailable_rather_than_unknown() {
     let (cluster, _) = cluster(|_, _| Act::Ignore);
     let client = cluster.client(impatient()).await;

@@ -13,6 +13,10 @@ pub const OPERATIONS: usize = 256;
 pub const REQUEST_BYTES: usize = 256 << 10;
 /// The largest batch, in either direction.
 pub const BATCH_BYTES: usize = 1 << 20;
+/// The most messages or strings in the lists of any other call's request.
+pub const LISTED_MESSAGES: usize = 16_384;
+/// The most groups that one status describes.
+pub const DESCRIBED_GROUPS: usize = 100_000;
 /// The length of a request id or a move id.
 pub const ID_BYTES: usize = 16;
 /// How far ahead a deadline may be.
@@ -32,6 +36,10 @@ pub enum Invalid {
     TooLarge,
     #[error("a batch must be at most {BATCH_BYTES} bytes")]
     Batch,
+    #[error("a message must be at most {BATCH_BYTES} bytes")]
+    Message,
+    #[error("a message must list at most {LISTED_MESSAGES} others")]
+    Messages,
     #[error("operation {0} is of no known kind")]
     UnknownOperation(usize),
     #[error("operation {0}: a key must be 1 to {NAME_BYTES} bytes")]

@@ -18,6 +18,7 @@ mod examples;
 mod exit_codes;
 mod formats;
 mod full_disk;
+mod greed;
 mod harness;
 mod health;
 mod init;

@@ -170,6 +170,11 @@ async fn no_call_hangs_after_it_is_closed_or_forked() {
     run(&mut command).await.succeeds();
 }
 
+#[tokio::test]
+async fn a_leader_that_has_no_room_for_its_pipeline_is_busy() {
+    run(&mut python("clients/python/tests/busy.py")).await.succeeds();
+}
+
 /// The counts order a counter's history, so checking it takes no search.
 fn check_counter(calls: Vec<Call>) {
     assert_eq!(calls.last().unwrap().2, "done", "the last read");

@@ -1,6 +1,10 @@
 //! Sending a node's copy of one group, unless the caller has its contents already.
 
-use crate::{Pieces, Source, block::BlockBuilder};
+use crate::{
+    Pieces, Source,
+    block::BlockBuilder,
+    freezer::{Freezer, Frozen},
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_ledger::{Cursor, Scanner, revision};
 use quillmark_proto::{Block, Piece, Revision, WantedGroup, piece::Kind};
@@ -24,11 +28,12 @@ pub(crate) struct Call {
 
 pub(crate) async fn send_group<S: Source>(
     source: Arc<S>,
+    freezer: Freezer,
     WantedGroup { group, min_version, known }: WantedGroup,
     call: Call,
 ) -> Result<Pieces, Status> {
     source.pace(SEEK_BYTES).await;
-    let copy = block_in_place(|| source.freeze(group));
+    let copy = freezer.freeze(source.clone(), group).await?;
     let copy = copy
         .filter(|copy| block_in_place(|| source.may_serve(group, copy)))
         .ok_or_else(|| absent(group))?;
@@ -70,7 +75,7 @@ pub(crate) fn absent(group: u64) -> Status {
 fn pieces<S: Source>(
     source: Arc<S>,
     group: u64,
-    copy: Arc<S::Copy>,
+    copy: Arc<Frozen<S::Copy>>,
     revision: Revision,
     Call { first_hash, names_only, .. }: Call,
 ) -> Pieces {

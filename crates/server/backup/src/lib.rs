@@ -21,6 +21,7 @@ mod claim;
 mod contents;
 mod copies;
 mod export;
+mod freezer;
 mod listing;
 mod local;
 mod pack;
@@ -38,6 +39,7 @@ mod walk;
 
 pub use bookmark::Bookmark;
 pub use export::{export, export_copy};
+pub use freezer::Room;
 pub use listing::list_accounts;
 pub use reader::Reader;
 pub use repository::Repository;

@@ -4,6 +4,7 @@ use crate::{
     Pieces, Reader, Repository,
     bucket::Intake,
     copies::{Call, absent, send_group},
+    freezer::{Freezer, Room, Turns},
     list_accounts,
     pack::pack,
     patience::Patience,
@@ -26,11 +27,11 @@ use tokio::{
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-const MAX_READS: usize = 256;
-/// Of those, how many may be filling a part in memory. The rest wait.
+/// How many calls may be filling a part in memory. The rest wait.
 const MAX_PACKERS: usize = 4;
 /// For each call. They are reads, and compete with clients.
 const CONFIRMATIONS_AHEAD: usize = 16;
+/// Further ones wait, since those whose callers have left still count.
 const MAX_LISTINGS: usize = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A frozen copy holds up cleanup, so a caller that stops reading is dropped.
@@ -54,6 +55,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// Whether `copy` may leave the node now, which a removed or condemned one may not. May block.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;
+
+    /// Roughly the memory that `copy` holds.
+    fn memory_bytes(_copy: &Self::Copy) -> usize {
+        0
+    }
 
     /// Differs for each copy of a group that this node has had.
     fn id(copy: &Self::Copy) -> u64;
@@ -90,7 +96,7 @@ pub struct Server {
     /// A random number.
     process: u64,
     patience: Patience,
-    reads: Arc<Semaphore>,
+    turns: Turns,
     packers: Arc<Semaphore>,
     listings: Arc<Semaphore>,
     reader: Arc<OwnReader>,
@@ -114,19 +120,28 @@ impl OwnReader {
 impl Server {
     /// `runtime` must have threads of its own.
     pub fn new(runtime: Handle) -> Server {
-        let [reads, packers, listings] =
-            [MAX_READS, MAX_PACKERS, MAX_LISTINGS].map(|count| Arc::new(Semaphore::new(count)));
+        let [packers, listings] =
+            [MAX_PACKERS, MAX_LISTINGS].map(|count| Arc::new(Semaphore::new(count)));
         let (process, patience) = (rand::random(), Patience::new());
-        Server { runtime, process, patience, reads, packers, listings, reader: Arc::default() }
+        Server {
+            runtime,
+            process,
+            patience,
+            turns: Turns::new(),
+            packers,
+            listings,
+            reader: Arc::default(),
+        }
     }
 
-    /// `Archive.ReadGroups`.
+    /// `Archive.ReadGroups`. The work ends when the stream is dropped.
     pub fn read_groups(
         &self,
         source: Arc<impl Source>,
         request: ReadGroupsRequest,
+        room: Room,
     ) -> Result<Pieces, Status> {
-        let room = self.reads.clone().try_acquire_owned().map_err(|_| busy())?;
+        let freezer = Freezer { turns: self.turns.clone(), room };
         let ReadGroupsRequest { groups, first_hash, names_only, destination } = request;
         let call = Call { process: self.process, first_hash, names_only };
         let asker = source.clone();
@@ -140,7 +155,7 @@ impl Server {
         };
         let groups = stream::iter(groups).map(confirm).buffered(CONFIRMATIONS_AHEAD);
         let groups = groups.then(move |(it, is_member)| {
-            let sent = send_group(source.clone(), it, call);
+            let sent = send_group(source.clone(), freezer.clone(), it, call);
             async move { if is_member { sent.await } else { Err(absent(it.group)) } }
         });
         let mut pieces = groups.try_flatten().boxed();
@@ -150,7 +165,6 @@ impl Server {
         }
         let (sender, receiver) = mpsc::channel(2);
         self.runtime.spawn(async move {
-            let _held_until_the_call_ends = room;
             let heartbeat = || Some(Ok(Piece::default()));
             while let Some(piece) =
                 timeout(HEARTBEAT_INTERVAL, pieces.next()).await.unwrap_or_else(|_| heartbeat())
@@ -176,7 +190,7 @@ impl Server {
             Err(_) => return Err(Status::invalid_argument("that is not a page token")),
         };
         let limit = if limit == 0 { DEFAULT_PAGE_ACCOUNTS } else { limit.min(MAX_PAGE_ACCOUNTS) };
-        let room = self.listings.clone().try_acquire_owned().map_err(|_| busy())?;
+        let room = self.listings.clone().acquire_owned().await;
         let reader = self.reader.clone();
         let listed = self.runtime.spawn(async move {
             let _held_even_if_the_caller_leaves = room;
@@ -188,10 +202,6 @@ impl Server {
         let next_page_token = next.iter().flat_map(|hash| hash.to_be_bytes()).collect();
         Ok(ListAccountsReply { accounts, next_page_token })
     }
-}
-
-fn busy() -> Status {
-    Status::resource_exhausted("this node is reading as many groups as it may")
 }
 
 async fn connect(source: &impl Source) -> anyhow::Result<Reader> {

@@ -67,7 +67,8 @@ impl Source for Node {
 /// The last piece that `node` sends.
 async fn read(server: &Server, node: Node, known: Option<Revision>) -> Kind {
     let groups = vec![WantedGroup { group: 0, min_version: 0, known }];
-    let pieces = server.read_groups(Arc::new(node), ReadGroupsRequest { groups, ..<_>::default() });
+    let request = ReadGroupsRequest { groups, ..<_>::default() };
+    let pieces = server.read_groups(Arc::new(node), request, Arc::new(|_| Some(Box::new(()))));
     let pieces: Vec<_> = pieces.unwrap().try_collect().await.unwrap();
     pieces.into_iter().filter_map(|piece| piece.kind).next_back().unwrap()
 }

@@ -1,8 +1,8 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Removals, archive::Destinations, connection::caller::Caller,
-    monitoring::latency_history::LatencyHistory, monitoring::process,
+    Backend, Options, Removals, archive::Destinations, connection::caller::Caller,
+    group_reads::GroupReads, monitoring::latency_history::LatencyHistory, monitoring::process,
     monitoring::surveyor::Surveyor, shared::Shared,
 };
 use futures::StreamExt;
@@ -12,8 +12,11 @@ use quillmark_proto::{
     Digest, ExamineCopyRequest, GetCensusRequest, GetDigestRequest, GetHealthRequest,
     GetMapRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
     InspectRequest, Inspection, ListSurvivorsRequest, MoveRequest, NodeStatus, ReadMembershipReply,
-    ReadMembershipRequest, Refusal, ReviveReply, ReviveRequest, Survivors, admin_server::Admin,
-    cluster_server::Cluster, limits::ID_BYTES, refusal::Reason,
+    ReadMembershipRequest, Refusal, ReviveReply, ReviveRequest, Survivors,
+    admin_server::Admin,
+    cluster_server::Cluster,
+    limits::{DESCRIBED_GROUPS, ID_BYTES},
+    refusal::Reason,
 };
 use std::{
     fmt::Debug,
@@ -42,6 +45,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) history: LatencyHistory,
     pub(crate) destinations: Destinations,
+    pub(crate) group_reads: GroupReads,
     started: Instant,
     describers: Arc<Semaphore>,
     open_commands: Arc<Semaphore>,
@@ -52,6 +56,7 @@ impl<B: Backend> AdminService<B> {
         backend: Arc<B>,
         shared: Arc<Shared>,
         surveyor: Arc<Surveyor<B>>,
+        options: &Options,
     ) -> AdminService<B> {
         let describers = Arc::new(Semaphore::new(DESCRIBERS));
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
@@ -61,6 +66,7 @@ impl<B: Backend> AdminService<B> {
             surveyor,
             history: LatencyHistory::default(),
             destinations: Destinations::default(),
+            group_reads: GroupReads::new(options),
             started: Instant::now(),
             describers,
             open_commands,
@@ -104,9 +110,7 @@ impl<B: Backend> AdminService<B> {
 
     pub(crate) fn require_admin<T: Debug>(&self, call: Request<T>) -> Result<T, Status> {
         if !Caller::of(&call).may_give(call.get_ref()) {
-            return Err(self
-                .shared
-                .refuse(Refusal::new(Reason::Denied, "this needs the admin role")));
+            return Err(self.shared.not_an_admin());
         }
         Ok(call.into_inner())
     }
@@ -145,6 +149,10 @@ impl<B: Backend> Cluster for AdminService<B> {
 
     async fn get_status(&self, call: Request<GetStatusRequest>) -> Outcome<NodeStatus> {
         let groups = call.into_inner().groups;
+        if groups.len() > DESCRIBED_GROUPS {
+            let message = format!("a status describes at most {DESCRIBED_GROUPS} groups");
+            return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
+        }
         self.describe(move |backend, _| backend.status(&groups)).await.map(Response::new)
     }
 }

@@ -4,7 +4,8 @@ use crate::{Backend, Pieces, admin::AdminService, connection::caller::Caller};
 use parking_lot::Mutex;
 use quillmark_proto::{
     BackupDestination, BeginBackupReply, BeginBackupRequest, InitRequest, ListAccountsReply,
-    ListAccountsRequest, ReadGroupsRequest, accounts_server::Accounts, archive_server::Archive,
+    ListAccountsRequest, ReadGroupsRequest, Refusal, accounts_server::Accounts,
+    archive_server::Archive,
 };
 use std::{collections::HashSet, hash::BuildHasher};
 use tonic::{Request, Response, Status};
@@ -49,13 +50,22 @@ fn without_user(url: &str) -> String {
     [&url[..start], &url[start + authority.rfind('@').map_or(0, |at| at + 1)..]].concat()
 }
 
+impl<B> AdminService<B> {
+    fn too_many_reads(&self) -> Status {
+        let message = "this node is reading as many groups as it may".into();
+        self.shared.refuse(Refusal { message, ..Refusal::busy(1_000_000) })
+    }
+}
+
 #[tonic::async_trait]
 impl<B: Backend> Accounts for AdminService<B> {
     async fn list(
         &self,
         call: Request<ListAccountsRequest>,
     ) -> Result<Response<ListAccountsReply>, Status> {
-        self.backend.list_accounts(call.into_inner()).await.map(Response::new)
+        let listing = self.backend.list_accounts(call.get_ref().clone());
+        let listed = self.group_reads.list(Caller::of(&call), listing).await;
+        listed.ok_or_else(|| self.too_many_reads())?.map(Response::new)
     }
 }
 
@@ -83,6 +93,9 @@ impl<B: Backend> Archive for AdminService<B> {
         {
             return Err(Status::permission_denied("this needs the admin role"));
         }
-        self.backend.read_groups(call.into_inner()).map(Response::new)
+        let place =
+            self.group_reads.enter(Caller::of(&call)).ok_or_else(|| self.too_many_reads())?;
+        let pieces = self.backend.read_groups(call.into_inner(), place.room())?;
+        Ok(Response::new(place.relay(pieces)))
     }
 }

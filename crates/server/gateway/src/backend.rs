@@ -8,7 +8,7 @@ use quillmark_proto::{
     ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus, Piece,
     ReadGroupsRequest, Removed, Request, ReviveRequest, Survivors,
 };
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tonic::Status;
 
 /// The removals of one move, as they are acknowledged.
@@ -16,6 +16,9 @@ pub type Removals = BoxStream<'static, Result<Removed, Status>>;
 
 /// The contents of some groups.
 pub type Pieces = BoxStream<'static, Result<Piece, Status>>;
+
+/// Takes so many bytes for a frozen copy, if it can, until what it returns is dropped.
+pub type Room = Arc<dyn Fn(usize) -> Option<Box<dyn Send + Sync>> + Send + Sync>;
 
 /// A request that has been let in.
 #[derive(Debug)]
@@ -101,8 +104,9 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Streams whole groups from this node's copies. The work must be done on other threads.
-    fn read_groups(&self, _: ReadGroupsRequest) -> Result<Pieces, Status> {
+    /// Streams whole groups from this node's copies. The work must be done on other threads, and
+    /// end when the stream is dropped.
+    fn read_groups(&self, _: ReadGroupsRequest, _: Room) -> Result<Pieces, Status> {
         Err(Status::unimplemented(""))
     }
 

@@ -1,8 +1,8 @@
 //! Everything on a node's client port: gRPC and HTTP on one listener, plain or under mutual TLS.
 //!
 //! ```text
-//! connection -+-> requests -> admission -> Backend::submit -> replies (Ticket::reply)
-//!             +-> admin, archive, monitoring
+//! connection -> calls -+-> requests -> admission -> Backend::submit -> replies (Ticket::reply)
+//!                      +-> admin, archive, monitoring
 //! ```
 //!
 //! `seat` decides which thread does this for each connection.
@@ -13,7 +13,9 @@ mod admin;
 mod admission;
 mod archive;
 mod backend;
+mod calls;
 mod connection;
+mod group_reads;
 mod monitoring;
 mod options;
 mod peers;
@@ -23,7 +25,7 @@ mod shared;
 mod strangers;
 
 pub use admission::Credits;
-pub use backend::{Admitted, Backend, Pieces, Removals};
+pub use backend::{Admitted, Backend, Pieces, Removals, Room};
 pub use options::Options;
 pub use replies::ticket::Ticket;
 
@@ -46,6 +48,9 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
+/// The longest question that reflection takes.
+const QUESTION_BYTES: usize = 4 << 10;
+
 /// Serves the client port until `shutdown` completes. Then it takes no more requests, allows a
 /// second for the last replies to leave, and returns.
 pub async fn serve<B: Backend>(
@@ -57,13 +62,13 @@ pub async fn serve<B: Backend>(
 ) {
     monitoring::process::register(&telemetry, options.tls.as_ref());
     let closing = CancellationToken::new();
-    let shared = Shared::new(options.credits, telemetry.clone());
+    let shared = Shared::new(&options, telemetry.clone());
     let node = backend.clone();
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let surveyor = Surveyor::new(backend.clone(), peers.clone(), telemetry.clone());
     let ledger =
         LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
-    let admin = Arc::new(AdminService::new(backend.clone(), shared, surveyor));
+    let admin = Arc::new(AdminService::new(backend.clone(), shared.clone(), surveyor, &options));
 
     let is_plain_loopback = options.tls.is_none()
         && listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
@@ -82,23 +87,29 @@ pub async fn serve<B: Backend>(
         .add_service(AdminServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(AccountsServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(ArchiveServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
-        .add_service(reflection().build_v1().expect("the descriptors are valid"))
-        .add_service(reflection().build_v1alpha().expect("the descriptors are valid"))
+        .add_service(
+            reflection()
+                .build_v1()
+                .expect("the descriptors are valid")
+                .max_decoding_message_size(QUESTION_BYTES),
+        )
+        .add_service(
+            reflection()
+                .build_v1alpha()
+                .expect("the descriptors are valid")
+                .max_decoding_message_size(QUESTION_BYTES),
+        )
         .into_axum_router()
         .merge(ledger.routes())
-        .route_layer(axum::middleware::from_fn_with_state(backend, strangers::turn_away::<B>))
+        .route_layer(from_fn_with_state(shared.clone(), calls::intake::check))
+        .route_layer(from_fn_with_state(backend, strangers::turn_away::<B>))
         .route_layer(from_fn(guard_calls))
         .merge(pages)
-        .fallback(monitoring::web::not_found);
+        .fallback(monitoring::web::not_found)
+        .layer(from_fn_with_state(shared.clone(), calls::meter::count));
 
-    let accepting = connection::listener::accept(
-        listener,
-        routes,
-        clock,
-        &options,
-        &telemetry,
-        closing.clone(),
-    );
+    let accepting =
+        connection::listener::accept(listener, routes, clock, &options, shared, closing.clone());
     tokio::join!(accepting, async {
         tokio::select! {
             () = shutdown => {}

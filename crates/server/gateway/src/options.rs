@@ -12,9 +12,18 @@ pub struct Options {
     pub tls: Option<Identity>,
     /// How much work it lets in.
     pub credits: Credits,
-    /// A further connection takes the place of one whose handshake is unfinished, or else is closed.
+    /// The memory for open calls: their requests, and what HTTP/2 holds of their replies.
+    pub call_bytes: u64,
+    /// The memory for replies that wait their turn on `Pipeline` streams.
+    pub unsent_bytes: u64,
+    /// The memory for the frozen copies that `ReadGroups` calls send.
+    pub frozen_bytes: u64,
+    /// How many such calls there may be. Further ones are treated as further pipelines are.
+    pub group_reads: usize,
+    /// A further connection takes the place of one whose handshake is unfinished, or whose caller
+    /// has many more, or else is closed.
     pub connections: usize,
-    /// Further `Pipeline` calls are refused as busy.
+    /// A further `Pipeline` call takes the place of one whose caller has many more, or else is busy.
     pub pipelines: usize,
     /// For a handshake, a connection's first request, a request's headers, or the answer to a ping.
     pub stall_timeout: Duration,
@@ -29,6 +38,10 @@ impl Default for Options {
         Options {
             tls: None,
             credits: Credits::default(),
+            call_bytes: 1 << 30,
+            unsent_bytes: 256 << 20,
+            frozen_bytes: 256 << 20,
+            group_reads: 256,
             connections: 4_096,
             pipelines: 4_096,
             stall_timeout: Duration::from_secs(20),

@@ -22,6 +22,10 @@ impl Source for Node {
         self.may_show(group, copy.applied()).is_ok()
     }
 
+    fn memory_bytes(copy: &SnapshotReader) -> usize {
+        copy.memory_bytes()
+    }
+
     fn id(copy: &SnapshotReader) -> u64 {
         copy.applied().copy.0
     }

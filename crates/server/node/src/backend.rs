@@ -2,7 +2,7 @@
 
 use crate::admin::{changes, init, moves, revival, status};
 use crate::{Node, path::Waiter};
-use quillmark_gateway::{Admitted, Backend, Pieces, Removals};
+use quillmark_gateway::{Admitted, Backend, Pieces, Removals, Room};
 use quillmark_model::{Assignment, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
@@ -94,8 +94,8 @@ impl Backend for Front {
         revival::revive(&self.0, order)
     }
 
-    fn read_groups(&self, request: ReadGroupsRequest) -> Result<Pieces, Status> {
-        self.0.archive.read_groups(self.0.clone(), request)
+    fn read_groups(&self, request: ReadGroupsRequest, room: Room) -> Result<Pieces, Status> {
+        self.0.archive.read_groups(self.0.clone(), request, room)
     }
 
     async fn list_accounts(

@@ -16,6 +16,8 @@ pub enum Error {
     Store { path: PathBuf, cause: OpenError },
     #[error(transparent)]
     Limit(OpenError),
+    #[error("{0}")]
+    Memory(String),
     #[error(transparent)]
     Tls(#[from] quillmark_tls::Error),
     #[error(transparent)]

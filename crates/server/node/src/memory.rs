@@ -1,6 +1,6 @@
 //! How the memory that a node may use is found, and divided among its parts.
 
-use quillmark_gateway::Credits;
+use quillmark_gateway::{Credits, Options};
 use quillmark_replica::Limits;
 use std::{fs, path::Path};
 
@@ -9,6 +9,11 @@ const MIB: u64 = 1 << 20;
 pub const MIN_MEMORY: u64 = 256 * MIB;
 /// A parked replica, with its mailboxes and its place in the tables that find it.
 const REPLICA_BYTES: u64 = 2 << 10;
+/// A client's connection without its calls, and a read of whole groups without its frozen copy.
+const CONNECTION_BYTES: u64 = 64 << 10;
+const GROUP_READ_BYTES: u64 = 512 << 10;
+/// Up to this a node may be given more than its machine has, as when settings are shared.
+const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
 
 /// The most that each part of a node may hold. What they leave is for the program itself, and for
 /// the allocator's slack.
@@ -33,8 +38,23 @@ impl Shares {
         Limits { entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
     }
 
+    /// For calls, unsent replies, connections, and reads of whole groups: a like part for each.
+    pub(crate) fn client_port(self) -> Options {
+        let most = Options::default();
+        let part = (32 * MIB + self.spare / 32).min(self.spare / 8).max(32 * MIB);
+        Options {
+            credits: self.requests(),
+            call_bytes: most.call_bytes.min(part),
+            unsent_bytes: most.unsent_bytes.min(part),
+            connections: most.connections.min((part / CONNECTION_BYTES) as usize),
+            frozen_bytes: most.frozen_bytes.min(part / 2),
+            group_reads: most.group_reads.min((part / 2 / GROUP_READ_BYTES) as usize),
+            ..most
+        }
+    }
+
     /// For requests that have been admitted.
-    pub(crate) fn requests(self) -> Credits {
+    fn requests(self) -> Credits {
         let most = Credits::default();
         Credits { node_bytes: most.node_bytes.min(self.spare / 32), ..most }
     }
@@ -54,6 +74,20 @@ impl Shares {
 /// rest is for the kernel, and for the log's pages. The state store's files bypass the page cache.
 pub fn default_memory() -> u64 {
     (available(Path::new("/")).unwrap_or(0) / 4 * 3).max(MIN_MEMORY)
+}
+
+/// Why a node with so many replicas cannot run in `memory`, if it cannot.
+pub(crate) fn check(memory: u64, replicas: u64) -> Result<(), String> {
+    let (given, least) = (memory / MIB, (replicas * REPLICA_BYTES).div_ceil(MIB));
+    match available(Path::new("/")) {
+        Some(most) if memory > most.max(MAX_UNBACKED_MEMORY) => {
+            Err(format!("--memory is {given} MiB, and this machine has only {} MiB", most / MIB))
+        }
+        _ if given < least => {
+            Err(format!("--memory is {given} MiB, and {replicas} replicas alone need {least} MiB"))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn available(root: &Path) -> Option<u64> {
@@ -105,6 +139,12 @@ mod tests {
         assert_eq!(available_with(&[v2, unlimited, above]), Some(4096));
         let container = ("sys/fs/cgroup/memory/memory.limit_in_bytes", "2048\n");
         assert_eq!(available_with(&[v1, container]), Some(2048));
+    }
+
+    #[test]
+    fn memory_that_cannot_work_is_refused() {
+        assert!(check(MIN_MEMORY, 1_000).is_ok() && check(16 << 30, 240_000).is_ok());
+        assert!(check(MIN_MEMORY, 240_000).is_err() && check(1_000 << 40, 1_000).is_err());
     }
 
     #[test]

@@ -52,6 +52,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     {
         return Err(Error::Insecure(exposed.clone()));
     }
+    crate::memory::check(settings.memory, settings.replicas()).map_err(Error::Memory)?;
     let descriptors = Descriptors::claim();
     descriptors.check_cluster(settings.cluster.nodes.len()).map_err(Error::Limit)?;
     let telemetry = Arc::new(Telemetry::new());
@@ -88,11 +89,10 @@ pub fn run(settings: Settings) -> Result<(), Error> {
 
     let runtimes = (0..threads(3)).map(|_| start_alone("gateway")).collect::<Result<_, _>>()?;
     single_threaded("admin")?.block_on(async {
-        let usual = quillmark_gateway::Options::default();
+        let usual = node.settings.shares().client_port();
         let options = quillmark_gateway::Options {
             connections: usual.connections.min(descriptors.clients()),
             tls: node.identity.clone(),
-            credits: node.settings.shares().requests(),
             runtimes,
             poller: Some(poller),
             ..usual

@@ -24,13 +24,20 @@ pub(crate) struct FakeCluster {
     pub(crate) map: Arc<Mutex<ClusterMap>>,
     /// Sent with every batch of replies.
     pub(crate) windows: Arc<Mutex<Vec<GroupWindow>>>,
+    /// The nodes that have no room for a pipeline.
+    pub(crate) full: Arc<Mutex<Vec<u32>>>,
     script: Arc<Script>,
 }
 
 impl FakeCluster {
     pub(crate) fn start(script: impl Fn(u32, &Request) -> Act + Send + Sync + 'static) -> Self {
         let map = Arc::new(Mutex::new(ClusterMap { groups: 1000, ..ClusterMap::default() }));
-        let cluster = FakeCluster { map, windows: Arc::default(), script: Arc::new(script) };
+        let cluster = FakeCluster {
+            map,
+            windows: Arc::default(),
+            full: Arc::default(),
+            script: Arc::new(script),
+        };
         for id in 1..=4 {
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
             let client_address = incoming.local_addr().unwrap().to_string();
@@ -98,6 +105,9 @@ impl ledger_server::Ledger for FakeNode {
         &self,
         batches: tonic::Request<Streaming<RequestBatch>>,
     ) -> Answer<Self::PipelineStream> {
+        if self.cluster.full.lock().contains(&self.id) {
+            return Err(Refusal::busy(1_000_000).into());
+        }
         let node = self.clone();
         let answer = move |batch: Result<_, _>| {
             std::future::ready(batch.and_then(|batch| node.answer(batch)).transpose())

@@ -1,8 +1,14 @@
 //! Who is on the other end of a connection.
 
-use crate::connection::roll_call::RollCall;
+use crate::{connection::roll_call::RollCall, shared::pool::Owner};
 use quillmark_tls::{Holder, Role, audit};
-use std::{fmt::Debug, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    fmt::Debug,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 /// The listener attaches this to every call.
 #[derive(Debug, Clone)]
@@ -20,6 +26,14 @@ pub(crate) struct Caller {
 impl Caller {
     pub(crate) fn of<T>(call: &tonic::Request<T>) -> &Caller {
         call.extensions().get().expect("the listener names the caller")
+    }
+
+    /// Whom its holdings count against. A renewed certificate counts as the old one.
+    pub(crate) fn owner(&self) -> Owner {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let holder =
+            self.holder.as_ref().map(|it| (it.role.to_string(), &it.name, it.is_read_only));
+        [hasher.hash_one(holder), hasher.hash_one(self.address.ip()), self.connection]
     }
 
     pub(crate) fn may_write(&self) -> bool {

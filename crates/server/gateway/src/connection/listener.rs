@@ -6,6 +6,7 @@ use crate::{
     connection::caller::Caller,
     connection::roll_call::RollCall,
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
+    shared::{Shared, pool::Pool},
 };
 use axum::Router;
 use hyper::{Request, body::Incoming, service::service_fn};
@@ -13,7 +14,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
-use quillmark_telemetry::Telemetry;
+use quillmark_telemetry::Counter;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
     error::Error,
@@ -38,9 +39,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-/// Room for two of the largest batches, so that flow control never paces a healthy stream.
-const STREAM_WINDOW: u32 = 2 << 20;
-const CONNECTION_WINDOW: u32 = 8 << 20;
+/// A connection's window, in those of its streams.
+const WINDOWS_PER_CONNECTION: u32 = 4;
+/// One in so many places is kept for newcomers, who must be known before anyone gives way to them.
+const PLACES_PER_NEWCOMER: usize = 16;
+const HTTP1_BUFFER_BYTES: usize = 32 << 10;
 const STREAMS_PER_CONNECTION: u32 = 1_024;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// Failing to accept usually means no file descriptors, which retrying at once will not cure.
@@ -57,13 +60,24 @@ pub(crate) async fn accept(
     routes: Router,
     clock: Clock,
     options: &Options,
-    telemetry: &Telemetry,
+    shared: Arc<Shared>,
     closing: CancellationToken,
 ) {
+    let telemetry = &shared.telemetry;
     let open = telemetry.gauge("client_connections", "Connections to the client port");
     let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
-    let tls = options.tls.clone();
-    let server = Server { routes, clock, tls, stall_timeout: options.stall_timeout, closing };
+    let server = Server {
+        routes,
+        clock,
+        tls: options.tls.clone(),
+        stall_timeout: options.stall_timeout,
+        closing,
+        places: Pool::new((options.connections - options.connections / PLACES_PER_NEWCOMER) as u64),
+        refused: refused.clone(),
+        evicted: telemetry
+            .counter("client_connections_evicted_total", "Closed for holding the most"),
+        shared,
+    };
     let (mut connections, lobby) = (JoinSet::new(), Lobby::default());
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
     let poller = options.poller.clone().map(Poller::new).map(Arc::new);
@@ -122,6 +136,10 @@ struct Server {
     tls: Option<Identity>,
     stall_timeout: Duration,
     closing: CancellationToken,
+    places: Arc<Pool>,
+    refused: Counter,
+    evicted: Counter,
+    shared: Arc<Shared>,
 }
 
 impl Server {
@@ -161,12 +179,20 @@ impl Server {
         caller: Caller,
         seat: Seat,
     ) -> Result<(), Failure> {
+        let evicted = CancellationToken::new();
+        let place = self.places.lease(caller.owner(), &evicted);
+        if !place.try_grow(1) {
+            self.refused.add(1);
+            return Ok(());
+        }
+        let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
         let stream = caller.roll_call.attend(stream, descriptor);
         let used = AtomicBool::new(false);
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);
             let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
             request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
+            request.extensions_mut().insert(memory.clone());
             if request.uri().path() == PIPELINE_PATH {
                 request.extensions_mut().insert(seat.clone());
             } else {
@@ -181,26 +207,37 @@ impl Server {
                 pending().await
             }
         };
-        let protocols = protocols(self.stall_timeout, seat.clone());
+        let protocols =
+            protocols(self.stall_timeout, self.shared.stream_window as u32, seat.clone());
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
-        tokio::select! {
-            ended = connection.as_mut() => return ended,
-            () = self.closing.cancelled() => {}
-            () = never_used => {}
-        }
-        connection.as_mut().graceful_shutdown();
-        connection.await
+        let served = async {
+            tokio::select! {
+                ended = connection.as_mut() => return ended,
+                () = self.closing.cancelled() => {}
+                () = never_used => {}
+            }
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        };
+        evicted.run_until_cancelled(served).await.unwrap_or_else(|| {
+            self.evicted.add(1);
+            Err("it held the most, and had to give way".into())
+        })
     }
 }
 
-fn protocols(stall_timeout: Duration, seat: Seat) -> Builder<Seat> {
+fn protocols(stall_timeout: Duration, stream_window: u32, seat: Seat) -> Builder<Seat> {
     let mut builder = Builder::new(seat);
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(stall_timeout);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(stall_timeout)
+        .max_buf_size(HTTP1_BUFFER_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_stream_window_size(stream_window)
+        .initial_connection_window_size(stream_window * WINDOWS_PER_CONNECTION)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         // After a pause, every call that timed out meanwhile arrives already cancelled.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)

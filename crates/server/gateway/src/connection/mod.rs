@@ -8,4 +8,5 @@ pub(crate) mod roll_call;
 pub(crate) mod round_trip;
 pub(crate) mod seat;
 
+pub(crate) const EXECUTE_PATH: &str = "/quillmark.v1.Ledger/Execute";
 pub(crate) const PIPELINE_PATH: &str = "/quillmark.v1.Ledger/Pipeline";

@@ -47,6 +47,7 @@ struct Shared {
     answered: watch::Sender<u64>,
     connection: AtomicWaker,
     lag_micros: AtomicU64,
+    received: AtomicU64,
 }
 
 impl RollCall {
@@ -64,6 +65,11 @@ impl RollCall {
     /// microseconds.
     pub(crate) fn last_arrival(&self, now: u64) -> u64 {
         now.saturating_sub(self.0.lag_micros.load(SeqCst))
+    }
+
+    /// How many bytes have been read from the connection.
+    pub(crate) fn received(&self) -> u64 {
+        self.0.received.load(SeqCst)
     }
 
     /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns.
@@ -164,6 +170,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         self.note_lag();
+        self.shared.received.fetch_add((buffer.filled().len() - before) as u64, SeqCst);
         self.look_for_answer(&mut buffer.filled_mut()[before..]);
         Poll::Ready(Ok(()))
     }

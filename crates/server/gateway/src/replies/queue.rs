@@ -26,9 +26,10 @@ use tonic::Status;
 
 /// With this much unsent, the stream's requests are left unread.
 const PAUSE_BYTES: usize = 4 << 20;
-/// Requests already let in can still bring large results. Past this, those are dropped.
-const MAX_BYTES: usize = 64 << 20;
-const SMALL_REPLY_BYTES: usize = 1 << 10;
+/// Requests already let in can still bring large results. Those are dropped once the stream holds
+/// one such part of what all streams may.
+const PARTS: u64 = 4;
+pub(crate) const SMALL_REPLY_BYTES: usize = 1 << 10;
 /// Batches stop growing here, so that a quiet reply never waits behind a long one.
 const FULL_BATCH_BYTES: usize = 64 << 10;
 /// An empty queue keeps room for this many replies, whatever it once held.
@@ -144,7 +145,7 @@ impl ReplyQueue {
     fn queue(&self, contents: &mut Contents, answers: &mut Vec<Answer>) {
         let mut bytes = contents.bytes;
         let reasons = answers.drain(..).filter_map(|mut answer| {
-            let size = make_fit(&mut answer, bytes > MAX_BYTES);
+            let size = make_fit(&mut answer, bytes as u64 > self.shared.unsent.limit / PARTS);
             let reason = answer.reply.refusal().map(Refusal::reason);
             if !contents.abandoned {
                 bytes += size + size_of::<Answer>();

@@ -4,19 +4,22 @@ use crate::{
     Backend,
     connection::caller::Caller,
     peers::FORWARDED_HEADER,
-    replies::ticket::Destination,
+    replies::{queue::SMALL_REPLY_BYTES, ticket::Destination},
     requests::deadline::CallDeadline,
     requests::ingress::{self, expired, invalid},
     requests::outline::Outline,
     requests::redirect_policy::{RedirectPolicy, Step, unknown},
     requests::service::LedgerService,
+    shared::claim::Claim,
 };
 use bytes::Bytes;
+use prost::Message;
 use quillmark_proto::{
-    Refusal, Reply, Request, group_of, limits::Invalid, refusal::Reason, reply::Outcome,
+    Refusal, Reply, Request, group_of, refusal::Reason, reply::Outcome,
 };
 use std::{
     slice,
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -24,7 +27,7 @@ use tokio::{
     task::yield_now,
     time::{sleep, timeout},
 };
-use tonic::{Code, Response, Status, Streaming};
+use tonic::{Response, Status};
 
 /// An attempt may run this far past the deadline, so that its own, more exact answer can arrive.
 const GRACE: Duration = Duration::from_millis(100);
@@ -35,18 +38,14 @@ const CALL_BYTES: u32 = 16 << 10;
 
 pub(crate) async fn run<B: Backend>(
     ledger: &LedgerService<B>,
-    mut call: tonic::Request<Streaming<Bytes>>,
+    call: tonic::Request<Bytes>,
 ) -> Result<Response<Reply>, Status> {
-    let encoded = match call.get_mut().message().await {
-        Err(status) if status.code() == Code::OutOfRange => {
-            return Err(ledger.shared.refuse(invalid(Invalid::TooLarge)));
-        }
-        message => message?.unwrap_or_default(),
-    };
+    let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
     let deadline = CallDeadline::of(&call);
-    let outline = Outline::of(&encoded).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
+    let outline =
+        Outline::of(call.get_ref()).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
     // Without a timeout, the default runs from the arrival too.
     let deadline = deadline.or_default(caller.arrived_unix_micros);
     let (began, now) = (Instant::now(), ledger.backend.unix_micros());
@@ -63,16 +62,21 @@ pub(crate) async fn run<B: Backend>(
     yield_now().await;
 
     let call = Call { ledger, caller, outline, request, deadline: began + allowed };
-    if forwarded {
+    match if forwarded { call.try_here().await } else { call.redirect_policy().await } {
         // The forwarding node does the redirecting, so it needs the refusal whole, hint and all.
-        return Ok(Response::new(call.try_here().await));
-    }
-    match call.redirect_policy().await {
-        Reply { outcome: Some(Outcome::Refusal(refusal)), .. } => {
+        Reply { outcome: Some(Outcome::Refusal(refusal)), .. } if !forwarded => {
             Err(ledger.shared.refuse(refusal))
         }
+        // Only a read can truthfully be refused after it has run.
+        reply if !call.outline.writes && !fits(&reply, claim) => Err(ledger.shared.out_of_memory()),
         reply => Ok(Response::new(reply)),
     }
+}
+
+/// It is counted for good as it is encoded.
+fn fits(reply: &Reply, claim: &Claim) -> bool {
+    let bytes = reply.encoded_len();
+    bytes <= SMALL_REPLY_BYTES || claim.another().try_grow(bytes)
 }
 
 struct Call<'a, B> {
@@ -135,7 +139,7 @@ impl<B: Backend> Call<'_, B> {
         self.ledger.submit(vec![(grant, self.request.clone())], Instant::now(), destination);
         match timeout(self.time_left() + GRACE, answer).await {
             Ok(Ok(answer)) => answer.depart(&self.ledger.shared.telemetry, Instant::now()),
-            _ => unknown("the node did not answer in time"),
+            _ => Refusal::unanswered(self.outline.writes, "the node did not answer in time").into(),
         }
     }
 

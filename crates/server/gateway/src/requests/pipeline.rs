@@ -3,6 +3,7 @@
 use crate::{
     Backend,
     admission::Refused,
+    calls::messages::Messages,
     connection::caller::Caller,
     connection::seat::{HEAVY_STAY, Seat},
     replies::queue::ReplyQueue,
@@ -12,36 +13,54 @@ use crate::{
     requests::outline::Outline,
     requests::service::LedgerService,
     requests::wire,
+    shared::claim::Claim,
 };
+use axum::body::Body;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, stream};
 use quillmark_proto::{
     Refusal, ReplyBatch,
     limits::{BATCH_BYTES, Invalid},
 };
-use std::{future::poll_fn, mem, sync::Arc, task::Poll, time::Instant};
-use tonic::{Code, Status, Streaming};
+use std::{
+    future::poll_fn,
+    mem,
+    pin::pin,
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
 
 /// A batch beyond its limit is still read up to this size, so that its requests can be refused.
 /// It is also what gRPC takes by default.
-pub(crate) const MAX_READ_BYTES: usize = 4 << 20;
+const MAX_READ_BYTES: usize = 4 << 20;
 /// A reader lets other tasks run after this much work, which takes under 100 µs.
 const SLICE_BYTES: usize = 128 << 10;
 /// The work of a request apart from its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 9;
 
+/// After this, a client that has not answered a roll call is taken to have filled its window.
+const PROMPT_ANSWER: Duration = Duration::from_millis(100);
+
 pub(crate) fn open<B: Backend>(
     ledger: Arc<LedgerService<B>>,
-    call: tonic::Request<Streaming<Bytes>>,
+    call: tonic::Request<Body>,
 ) -> Result<impl Stream<Item = Result<ReplyBatch, Status>>, Status> {
-    let Ok(permit) = ledger.pipelines.clone().try_acquire_owned() else {
+    let (caller, evicted) = (Caller::of(&call).clone(), CancellationToken::new());
+    let seat: Seat = call.extensions().get().cloned().expect("the listener names the seat");
+    let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
+    let place = ledger.pipelines.lease(caller.owner(), &evicted);
+    if !place.try_grow(1) {
+        seat.go_home(HEAVY_STAY);
         let message = "this node has too many pipelines open".into();
         return Err(ledger.shared.refuse(Refusal { message, ..Refusal::busy(1_000_000) }));
     };
     let replies = Arc::new(ReplyQueue::new(ledger.shared.clone()));
-    let seat: Seat = call.extensions().get().cloned().expect("the listener names the seat");
     let reader = Reader {
-        caller: Caller::of(&call).clone(),
+        caller: caller.clone(),
         seat: seat.clone(),
         arrived: Instant::now(),
         is_oversized: false,
@@ -50,11 +69,14 @@ pub(crate) fn open<B: Backend>(
         ledger,
         work: 0,
         refusals: Vec::new(),
+        batch: claim.another(),
+        backlog: claim.another(),
     };
-    let reading = seat.spawn(reader.run(call.into_inner()));
+    let reading =
+        seat.spawn(reader.run(Messages::new(call.into_inner(), caller.roll_call), evicted));
     let listening = replies.listen();
     Ok(stream::poll_fn(move |cx| {
-        let _kept_while_the_client_listens = (&permit, &reading, &listening);
+        let _kept_while_the_client_listens = (&place, &reading, &listening);
         replies.poll_batch(cx)
     }))
 }
@@ -72,20 +94,32 @@ struct Reader<B> {
     work: usize,
     /// Gathered for a slice, so that a flood does not wake the sender for each one.
     refusals: Vec<Answer>,
+    /// The memory of the batch being read, and of what HTTP/2 holds behind it.
+    batch: Claim,
+    backlog: Claim,
 }
 
 impl<B: Backend> Reader<B> {
-    async fn run(mut self, batches: Streaming<Bytes>) {
+    /// Whatever ends it, the requests that it has started are still answered.
+    async fn run(mut self, batches: Messages, evicted: CancellationToken) {
         let closing = self.ledger.closing.clone();
-        let end = closing.run_until_cancelled(self.read(batches)).await;
-        self.replies
-            .finish(end.unwrap_or_else(|| Err(Status::unavailable("the node is stopping"))));
+        let end = tokio::select! {
+            biased;
+            () = closing.cancelled() => Err(Status::unavailable("the node is stopping")),
+            () = evicted.cancelled() => Err(Status::unavailable("its caller has too many pipelines")),
+            end = self.read(batches) => end,
+        };
+        self.replies.finish(end);
     }
 
     /// An error here is no refusal: it says nothing about the requests of the stream.
-    async fn read(&mut self, mut batches: Streaming<Bytes>) -> Result<(), Status> {
+    async fn read(&mut self, mut batches: Messages) -> Result<(), Status> {
         if matches!(self.deadline, CallDeadline::Relative(_)) {
-            self.caller.roll_call.take().await;
+            let mut answered = pin!(self.caller.roll_call.take());
+            if timeout(PROMPT_ANSWER, &mut answered).await.is_err() {
+                self.backlog.set(self.ledger.shared.stream_window);
+                answered.await;
+            }
             tokio::task::yield_now().await;
         }
         let of_call = self.deadline;
@@ -100,7 +134,7 @@ impl<B: Backend> Reader<B> {
             loop {
                 self.take_slice(&mut rest)?;
                 if self.work >= SLICE_BYTES {
-                    self.rest().await;
+                    self.rest(batches.backlog()).await;
                 }
                 if rest.is_empty() {
                     break;
@@ -110,22 +144,26 @@ impl<B: Backend> Reader<B> {
         Ok(())
     }
 
-    async fn next_batch(
-        &mut self,
-        batches: &mut Streaming<Bytes>,
-    ) -> Result<Option<Bytes>, Status> {
-        let next = poll_fn(|cx| {
-            let next = batches.poll_next_unpin(cx);
-            // Waiting lets others run too, but is no reason to overlook a full queue.
-            if next.is_pending() && !self.replies.is_full() {
-                self.work = 0;
+    async fn next_batch(&mut self, batches: &mut Messages) -> Result<Option<Bytes>, Status> {
+        self.batch.set(0);
+        let mut next = pin!(async {
+            let Some(length) = batches.next_length().await? else { return Ok(None) };
+            if length > MAX_READ_BYTES {
+                return Err(Status::invalid_argument(Invalid::Batch.to_string()));
+            }
+            self.batch.set(length);
+            batches.read(length).await.map(Some)
+        });
+        poll_fn(|cx| {
+            let next = next.as_mut().poll(cx);
+            if next.is_pending() {
+                self.backlog.set(0);
+                // Waiting lets others run too, but is no reason to overlook a full queue.
+                self.work = if self.replies.is_full() { self.work } else { 0 };
             }
             next
-        });
-        next.await.transpose().map_err(|status| match status.code() {
-            Code::OutOfRange => Status::invalid_argument(Invalid::Batch.to_string()),
-            _ => status,
         })
+        .await
     }
 
     /// Starts or refuses requests from the front of `batch`, until it is time to let others run.
@@ -198,10 +236,13 @@ impl<B: Backend> Reader<B> {
         }
     }
 
-    async fn rest(&mut self) {
+    async fn rest(&mut self, backlog: usize) {
+        let window = self.ledger.shared.stream_window;
         self.work = 0;
+        self.backlog.set(backlog.min(window));
         tokio::task::yield_now().await;
         while self.replies.is_full() {
+            self.backlog.set(window);
             self.replies.drained().await;
             // This wait was the client's doing, and must not pass for the node's own delay.
             self.arrived = Instant::now();

@@ -2,7 +2,8 @@
 
 use crate::{
     Backend,
-    connection::PIPELINE_PATH,
+    calls::messages::respond,
+    connection::{EXECUTE_PATH, PIPELINE_PATH},
     requests::{execute, pipeline, service::LedgerService, wire::Undecoded},
 };
 use axum::{
@@ -12,26 +13,24 @@ use axum::{
     routing::post,
 };
 use quillmark_proto::limits::BATCH_BYTES;
-use std::{future, sync::Arc};
+use std::sync::Arc;
 use tower::service_fn;
 
 impl<B: Backend> LedgerService<B> {
     pub(crate) fn routes(self) -> Router {
         Router::new()
-            .route("/quillmark.v1.Ledger/Execute", post(Self::execute))
+            .route(EXECUTE_PATH, post(Self::execute))
             .route(PIPELINE_PATH, post(Self::pipeline))
             .with_state(Arc::new(self))
     }
 
     async fn execute(State(ledger): State<Arc<Self>>, request: Request) -> impl IntoResponse {
-        // Read as a stream, so that an oversized request can be refused in our own words.
         let service = service_fn(|call| execute::run(&ledger, call));
-        Undecoded::grpc(BATCH_BYTES).client_streaming(service, request).await
+        Undecoded::grpc(BATCH_BYTES).unary(service, request).await
     }
 
     async fn pipeline(State(ledger): State<Arc<Self>>, request: Request) -> impl IntoResponse {
-        let open = |call| pipeline::open(ledger.clone(), call).map(tonic::Response::new);
-        let service = service_fn(|call| future::ready(open(call)));
-        Undecoded::grpc(pipeline::MAX_READ_BYTES).streaming(service, request).await
+        let call = tonic::Request::from_http(request);
+        pipeline::open(ledger, call).map_or_else(tonic::Status::into_http, respond)
     }
 }

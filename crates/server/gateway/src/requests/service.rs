@@ -1,6 +1,10 @@
 //! What the calls of the `Ledger` service share.
 
-use crate::{Backend, Options, peers::Peers, shared::Shared};
+use crate::{
+    Backend, Options,
+    peers::Peers,
+    shared::{Shared, pool::Pool},
+};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -9,7 +13,7 @@ pub(crate) struct LedgerService<B> {
     pub(crate) backend: Arc<B>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) peers: Arc<Peers>,
-    pub(crate) pipelines: Arc<Semaphore>,
+    pub(crate) pipelines: Arc<Pool>,
     /// Bytes, for calls that are looking for a leader and so hold no credits.
     pub(crate) redirecting: Semaphore,
     pub(crate) closing: CancellationToken,
@@ -27,7 +31,7 @@ impl<B: Backend> LedgerService<B> {
             backend,
             shared,
             peers,
-            pipelines: Arc::new(Semaphore::new(options.pipelines)),
+            pipelines: Pool::new(options.pipelines as u64),
             redirecting: Semaphore::new(options.credits.node_bytes as usize),
             closing,
         }

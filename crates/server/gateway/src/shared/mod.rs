@@ -1,27 +1,41 @@
-//! What all connections share: the credits, the counters, and the budget for unsent replies.
+//! What all connections share: the credits, the counters, and the budgets of memory.
 
+pub(crate) mod claim;
+pub(crate) mod pool;
 mod tally;
 pub(crate) mod unsent;
 
-use crate::admission::{Admission, Credits};
+use crate::{Options, admission::Admission};
 use parking_lot::Mutex;
-use quillmark_proto::Refusal;
+use pool::Pool;
+use quillmark_proto::{Refusal, refusal::Reason};
 use quillmark_telemetry::Telemetry;
 use std::{sync::Arc, time::Instant};
 use tally::Tally;
 use tonic::Status;
 use unsent::Unsent;
 
+/// Room for two of the largest batches, so that flow control never paces a healthy stream.
+const MAX_STREAM_WINDOW: u64 = 2 << 20;
+const MIN_STREAM_WINDOW: u64 = 128 << 10;
+/// The memory for calls is to hold so many full windows.
+const WINDOWS: u64 = 128;
+const MEMORY_RETRY_MICROS: u32 = 100_000;
+
 pub(crate) struct Shared {
     pub(crate) admission: Arc<Mutex<Admission>>,
     pub(crate) telemetry: Arc<Telemetry>,
     pub(crate) tally: Tally,
     pub(crate) unsent: Unsent,
+    /// Bytes, with a lease for each connection.
+    pub(crate) calls: Arc<Pool>,
+    /// How much a client may send on a stream before the node reads it.
+    pub(crate) stream_window: usize,
 }
 
 impl Shared {
-    pub(crate) fn new(credits: Credits, telemetry: Arc<Telemetry>) -> Arc<Shared> {
-        let admission = Arc::new(Mutex::new(Admission::new(credits, Instant::now())));
+    pub(crate) fn new(options: &Options, telemetry: Arc<Telemetry>) -> Arc<Shared> {
+        let admission = Arc::new(Mutex::new(Admission::new(options.credits, Instant::now())));
         let gauge = |name, help, read: fn(&Admission) -> u64| {
             let admission = admission.clone();
             telemetry.gauge_with(name, help, move || read(&admission.lock()));
@@ -32,10 +46,16 @@ impl Shared {
             "Requests in flight at which shedding is full",
             Admission::window,
         );
+        let calls = Pool::with_reserve(options.call_bytes, options.call_bytes / 2);
+        let pool = calls.clone();
+        telemetry.gauge_with("open_call_bytes", "Memory held by open calls", move || pool.held());
+        let window = (options.call_bytes / WINDOWS).clamp(MIN_STREAM_WINDOW, MAX_STREAM_WINDOW);
         Arc::new(Shared {
+            calls,
+            stream_window: window as usize,
             admission,
             tally: Tally::new(&telemetry),
-            unsent: Unsent::new(&telemetry),
+            unsent: Unsent::new(options.unsent_bytes, &telemetry),
             telemetry,
         })
     }
@@ -44,5 +64,14 @@ impl Shared {
     pub(crate) fn refuse(&self, refusal: Refusal) -> Status {
         self.tally.refused([refusal.reason()]);
         refusal.into()
+    }
+
+    pub(crate) fn out_of_memory(&self) -> Status {
+        let message = "this caller's open calls hold as much memory as they may".into();
+        self.refuse(Refusal { message, ..Refusal::busy(MEMORY_RETRY_MICROS) })
+    }
+
+    pub(crate) fn not_an_admin(&self) -> Status {
+        self.refuse(Refusal::new(Reason::Denied, "this needs the admin role"))
     }
 }

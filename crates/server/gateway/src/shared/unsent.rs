@@ -7,10 +7,6 @@ use parking_lot::Mutex;
 use quillmark_telemetry::{Counter, Gauge, Telemetry};
 use std::{sync::Weak, time::Instant};
 
-const MAX_BYTES: u64 = 256 << 20;
-/// Enough is freed at once that the search of all streams is rare.
-const RELIEVED_BYTES: u64 = MAX_BYTES / 4 * 3;
-
 /// A stream's unsent replies.
 pub(crate) trait Holder: Send + Sync {
     /// Since when replies have waited without any leaving. `None` if there are none.
@@ -23,13 +19,15 @@ pub(crate) trait Holder: Send + Sync {
 pub(crate) struct Unsent {
     /// Each holder keeps its part of this up to date.
     pub(crate) bytes: Gauge,
+    pub(crate) limit: u64,
     abandoned: Counter,
     holders: Mutex<Vec<Weak<dyn Holder>>>,
 }
 
 impl Unsent {
-    pub(crate) fn new(telemetry: &Telemetry) -> Unsent {
+    pub(crate) fn new(limit: u64, telemetry: &Telemetry) -> Unsent {
         Unsent {
+            limit,
             bytes: telemetry.gauge("unsent_reply_bytes", "Replies waiting for clients to read"),
             abandoned: telemetry
                 .counter("pipelines_abandoned_total", "Ended to free their unread replies"),
@@ -45,7 +43,7 @@ impl Unsent {
 
     /// Call this after adding bytes, with no holder locked.
     pub(crate) fn enforce_limit(&self) {
-        if self.bytes.get() <= MAX_BYTES {
+        if self.bytes.get() <= self.limit {
             return;
         }
         // Whoever has the lock is already seeing to it, or the next reply will.
@@ -53,7 +51,9 @@ impl Unsent {
         let open = holders.iter().filter_map(Weak::upgrade);
         let mut unread: Vec<_> = open.filter_map(|it| Some((it.unread_since()?, it))).collect();
         unread.sort_unstable_by_key(|(since, _)| *since);
-        for (_, holder) in unread.iter().take_while(|_| self.bytes.get() > RELIEVED_BYTES) {
+        // Enough is freed at once that the search of all streams is rare.
+        let relieved = self.limit / 4 * 3;
+        for (_, holder) in unread.iter().take_while(|_| self.bytes.get() > relieved) {
             holder.abandon();
             self.abandoned.add(1);
         }

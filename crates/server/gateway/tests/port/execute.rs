@@ -1,5 +1,6 @@
 use crate::harness::*;
 use prost::Message;
+use quillmark_gateway::{Credits, Options};
 use quillmark_proto::{
     Op, Refusal, Reply, Request, ledger_client::LedgerClient, limits, refusal::Reason::*,
     unix_micros,
@@ -103,6 +104,18 @@ async fn a_read_never_ends_as_an_unknown_outcome() {
     pipeline.send([read]);
     drop(port.take().await);
     assert_eq!(pipeline.next().await.unwrap().unwrap().refusal().unwrap().reason(), NotLeader);
+}
+
+#[tokio::test]
+async fn a_read_with_no_room_to_look_for_a_leader_does_not_end_as_an_unknown_outcome() {
+    let credits = Credits { node_bytes: 8 << 10, ..Credits::default() };
+    let port = Port::with(Options { credits, ..Options::default() }).await;
+    while port.submitted.is_empty() {
+        let deadline_unix_micros = unix_micros() + 500_000;
+        let read = Request { ops: vec![Op::get("k")], deadline_unix_micros, ..write(1, "a") };
+        let reason = refusal(soon(execute(port.channel(), read)).await.unwrap());
+        assert_eq!(reason, Some(if port.submitted.is_empty() { Expired } else { Busy }));
+    }
 }
 
 #[tokio::test]

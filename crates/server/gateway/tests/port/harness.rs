@@ -2,14 +2,14 @@
 
 use futures::{StreamExt, channel::mpsc as outgoing, stream};
 use parking_lot::Mutex;
-use quillmark_gateway::{Admitted, Backend, Options, Removals, Ticket};
+use quillmark_gateway::{Admitted, Backend, Options, Pieces, Removals, Room, Ticket};
 use quillmark_proto::{ledger_client::LedgerClient, refusal::Reason, reply::Outcome, *};
 use quillmark_telemetry::Telemetry;
 use std::{
     collections::VecDeque,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -34,6 +34,8 @@ pub(crate) struct FakeNode {
     /// The other nodes that hold every group.
     pub(crate) holders: Mutex<Vec<u32>>,
     pub(crate) ready: AtomicBool,
+    /// The room of each read of groups that has not been dropped.
+    pub(crate) reads: Mutex<Vec<Weak<Room>>>,
     pub(crate) spans: Mutex<Vec<quillmark_proto::Span>>,
 }
 
@@ -83,6 +85,21 @@ impl Backend for FakeNode {
         Ok(stream::pending().boxed())
     }
 
+    /// So does this.
+    fn read_groups(&self, _: ReadGroupsRequest, room: Room) -> Result<Pieces, Status> {
+        let room = Arc::new(room);
+        self.reads.lock().push(Arc::downgrade(&room));
+        Ok(stream::pending().inspect(move |_| _ = Arc::strong_count(&room)).boxed())
+    }
+
+    /// Only the first page ever comes.
+    async fn list_accounts(&self, page: ListAccountsRequest) -> Result<ListAccountsReply, Status> {
+        if !page.page_token.is_empty() {
+            std::future::pending::<()>().await;
+        }
+        Ok(ListAccountsReply::default())
+    }
+
     async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {
         Ok(ChangeReply::default())
     }
@@ -120,6 +137,7 @@ impl Port {
             cluster: Mutex::default(),
             holders: Mutex::default(),
             spans: Mutex::default(),
+            reads: Mutex::default(),
             ready: true.into(),
         };
         let (node, telemetry) = (Arc::new(node), Arc::new(Telemetry::new()));
@@ -136,11 +154,14 @@ impl Port {
     }
 
     pub(crate) async fn pipeline(&self) -> Pipeline {
+        self.pipeline_on(self.channel()).await.unwrap()
+    }
+
+    pub(crate) async fn pipeline_on(&self, channel: Channel) -> Result<Pipeline, Status> {
         let (batches, outgoing) = outgoing::unbounded();
-        let mut client =
-            LedgerClient::new(self.channel()).max_decoding_message_size(limits::BATCH_BYTES);
-        let replies = client.pipeline(outgoing).await.unwrap().into_inner();
-        Pipeline { batches, replies, received: VecDeque::new(), windows: Vec::new() }
+        let mut client = LedgerClient::new(channel).max_decoding_message_size(limits::BATCH_BYTES);
+        let replies = client.pipeline(outgoing).await?.into_inner();
+        Ok(Pipeline { batches, replies, received: VecDeque::new(), windows: Vec::new() })
     }
 
     /// The next request to reach the node.

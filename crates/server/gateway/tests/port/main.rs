@@ -3,7 +3,9 @@
 mod cancelled;
 mod cross_site;
 mod execute;
+mod greed;
 mod harness;
 mod operators;
 mod pipeline;
 mod strangers;
+mod wire;

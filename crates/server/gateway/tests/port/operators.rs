@@ -114,17 +114,21 @@ async fn commands_beyond_the_limit_are_busy_until_one_ends() {
 }
 
 async fn secure_port(certificates: &Path, node: u32) -> Port {
-    quillmark_tls::generate(certificates, [node]).unwrap();
-    let tls = Some(Identity::load(certificates, Role::Node(node)).unwrap());
-    Port::with(Options { tls, ..Options::default() }).await
+    secure_port_with(certificates, node, Options::default()).await
 }
 
-fn dial(port: &Port, tls: Credentials) -> Channel {
+pub(crate) async fn secure_port_with(certificates: &Path, node: u32, options: Options) -> Port {
+    quillmark_tls::generate(certificates, [node]).unwrap();
+    let tls = Some(Identity::load(certificates, Role::Node(node)).unwrap());
+    Port::with(Options { tls, ..options }).await
+}
+
+pub(crate) fn dial(port: &Port, tls: Credentials) -> Channel {
     let timeout = std::time::Duration::from_secs(60);
     endpoint(&port.address.to_string(), Some(&tls), timeout).unwrap().connect_lazy()
 }
 
-fn dial_as(port: &Port, certificates: &Path, role: Role) -> Channel {
+pub(crate) fn dial_as(port: &Port, certificates: &Path, role: Role) -> Channel {
     dial(port, Identity::load(certificates, role).unwrap().credentials())
 }
 

@@ -1,0 +1,56 @@
+"""A leader that refuses the client's stream as busy makes a request end as `Busy`."""
+
+import asyncio
+
+import grpc
+
+from quillmark import AsyncClient, Busy, NotRun, ops
+from quillmark import quillmark_pb2 as wire
+
+cluster = wire.ClusterMap(version=1, groups=1, spans=[wire.Span(start=0, end=1, nodes=[1, 2])])
+
+
+async def refuse(_, context):
+    await context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "full", (("quillmark-refusal", "BUSY"),))
+
+
+async def redirect(batches, _):
+    refusal = wire.Refusal(reason=wire.Refusal.NOT_LEADER, leader=1)
+    async for batch in batches:
+        yield wire.ReplyBatch(replies=[wire.Reply(tag=it.tag, refusal=refusal) for it in batch.requests])
+
+
+async def start(node: int, pipeline) -> grpc.aio.Server:
+    def answer(message):
+        return grpc.unary_unary_rpc_method_handler(lambda *_: message.SerializeToString())
+
+    codec = wire.RequestBatch.FromString, wire.ReplyBatch.SerializeToString
+    services = {
+        "Cluster": {"GetMap": answer(cluster), "GetStatus": answer(wire.NodeStatus(map_version=1))},
+        "Ledger": {"Pipeline": grpc.stream_stream_rpc_method_handler(pipeline, *codec)},
+    }
+    server = grpc.aio.server(
+        handlers=[grpc.method_handlers_generic_handler(f"quillmark.v1.{name}", it) for name, it in services.items()]
+    )
+    cluster.nodes.add(id=node, client_address=f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
+    await server.start()
+    return server
+
+
+async def main() -> None:
+    servers = [await start(1, refuse), await start(2, redirect)]
+    async with AsyncClient([cluster.nodes[0].client_address], timeout=30) as client:
+        # A crowded machine may need longer to hear the refusal at all.
+        for timeout in 1, 3, 9, 27:
+            try:
+                await client.execute("alice", [ops.get("key")], timeout)
+            except Busy:
+                break
+            except NotRun:
+                continue
+        else:
+            raise AssertionError("it never ended as Busy")
+    await asyncio.gather(*(server.stop(None) for server in servers))
+
+
+asyncio.run(main())

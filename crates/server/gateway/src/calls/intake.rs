@@ -1,0 +1,112 @@
+//! Lets a call's request be read only if its caller may make it, and decoded only if that fits.
+
+use crate::{
+    calls::{
+        messages::{Messages, prefix},
+        turn_down,
+    },
+    connection::{EXECUTE_PATH, PIPELINE_PATH, caller::Caller},
+    requests::{
+        ingress::invalid,
+        wire::{Field, take_field},
+    },
+    shared::{Shared, claim::Claim},
+};
+use axum::{
+    body::Body,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use bytes::Bytes;
+use futures::stream;
+use quillmark_proto::limits::{BATCH_BYTES, Invalid, LISTED_MESSAGES};
+use std::{convert::Infallible, iter, sync::Arc};
+use tonic::Status;
+
+/// What needs no role. Every other method is a command.
+const QUESTIONS: [&str; 9] = [
+    "Ledger/Execute",
+    "Ledger/Pipeline",
+    "Cluster/GetMap",
+    "Cluster/GetStatus",
+    "Admin/Inspect",
+    "Admin/GetCensus",
+    "Admin/GetHealth",
+    "Accounts/List",
+    "Archive/ReadGroups",
+];
+/// So much is read of a command whose caller may not give it, for the sake of the audit log.
+const REFUSED_COMMAND_BYTES: usize = 1 << 10;
+/// What every call is counted as covers a request of this size.
+const TINY_BYTES: usize = 32;
+/// A request is held as it came, decoded, and once more for each attempt.
+const COPIES: usize = 3;
+/// In the lists of other calls, a byte can decode to a number, and two to a whole message.
+const BYTES_PER_BYTE: usize = 8;
+const BYTES_PER_MESSAGE: usize = 256;
+
+pub(crate) async fn check(
+    State(shared): State<Arc<Shared>>,
+    call: Request,
+    next: Next,
+) -> Response {
+    let (head, body) = call.into_parts();
+    let caller: &Caller = head.extensions.get().expect("the listener names the caller");
+    let claim: &Arc<Claim> = head.extensions.get().expect("every call is counted");
+    let path = head.uri.path();
+    let body = if path == PIPELINE_PATH {
+        body
+    } else if path.starts_with("/grpc.reflection.") {
+        // It reads a stream of questions, and only as fast as its answers are read.
+        if !claim.try_grow(shared.stream_window) {
+            return shared.out_of_memory().into_http();
+        }
+        body
+    } else {
+        let mut messages = Messages::new(body, caller.roll_call.clone());
+        match only_message(&shared, &mut messages, path, caller, claim).await {
+            Ok(message) => message,
+            Err(status) => return turn_down(messages.into_body(), claim, status).await,
+        }
+    };
+    next.run(Request::from_parts(head, body)).await
+}
+
+async fn only_message(
+    shared: &Shared,
+    messages: &mut Messages,
+    path: &str,
+    caller: &Caller,
+    claim: &Claim,
+) -> Result<Body, Status> {
+    let Some(length) = messages.next_length().await? else { return Ok(Body::empty()) };
+    let command = path.strip_prefix("/quillmark.v1.").filter(|it| !QUESTIONS.contains(it));
+    if let Some(command) = command.filter(|_| !caller.is_admin() && length > REFUSED_COMMAND_BYTES)
+    {
+        caller.may_give(format_args!("{command}, of {length} bytes"));
+        return Err(shared.not_an_admin());
+    }
+    let is_execute = path == EXECUTE_PATH;
+    if length > BATCH_BYTES {
+        let why = if is_execute { Invalid::TooLarge } else { Invalid::Message };
+        return Err(shared.refuse(invalid(why)));
+    }
+    let make_room = |bytes| match length <= TINY_BYTES || claim.try_grow(bytes) {
+        true => Ok(()),
+        false => Err(shared.out_of_memory()),
+    };
+    make_room(length * COPIES)?;
+    let message = messages.read(length).await?;
+    if !is_execute {
+        let mut rest = &message[..];
+        let fields = iter::from_fn(|| take_field(&mut rest));
+        let listed = fields.filter(|(_, field)| matches!(field, Field::Bytes(_))).count();
+        if listed > LISTED_MESSAGES {
+            return Err(shared.refuse(invalid(Invalid::Messages)));
+        }
+        make_room(length * BYTES_PER_BYTE + listed * BYTES_PER_MESSAGE)?;
+    }
+    let parts = [Bytes::copy_from_slice(&prefix(length)), message];
+    Ok(Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>))))
+}

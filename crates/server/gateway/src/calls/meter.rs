@@ -1,0 +1,111 @@
+//! Counts each call, and each piece of its reply until that has left.
+
+use crate::{
+    calls::turn_down,
+    connection::{PIPELINE_PATH, caller::Caller, cross_site::is_grpc},
+    shared::{Shared, claim::Claim, pool::Lease},
+};
+use axum::{
+    body::{Body, HttpBody},
+    extract::{Request, State},
+    http::{HeaderName, HeaderValue, StatusCode},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use hyper::body::{Frame, SizeHint};
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+/// About what an open call takes, with its task and the buffers of its codec.
+const CALL_BYTES: usize = 24 << 10;
+/// What a header, or a piece of a reply, takes beyond its own bytes.
+const HEADER_BYTES: usize = 128;
+const PIECE_BYTES: usize = 512;
+/// How nodes learn that others are well. These share a connection with what the caller forwards,
+/// and a refusal would make a busy node look dead.
+const SURVEYS: [&str; 3] = [
+    "/grpc.health.v1.Health/Check",
+    "/quillmark.v1.Admin/GetCensus",
+    "/quillmark.v1.Admin/GetHealth",
+];
+
+/// Gives the call a [`Claim`], among its extensions, which lasts until its reply has left.
+pub(crate) async fn count(
+    State(shared): State<Arc<Shared>>,
+    mut call: Request,
+    next: Next,
+) -> Response {
+    let lease: Arc<Lease> = call.extensions_mut().remove().expect("the listener gives a lease");
+    let claim = Arc::new(Claim::on(lease));
+    let header = |(name, value): (&HeaderName, &HeaderValue)| {
+        HEADER_BYTES + name.as_str().len() + value.len()
+    };
+    let target = call.uri().path_and_query().map_or(0, |it| it.as_str().len());
+    let bytes = CALL_BYTES + target + call.headers().iter().map(header).sum::<usize>();
+    let caller: &Caller = call.extensions().get().expect("the listener names the caller");
+    if caller.is_admin() && SURVEYS.contains(&call.uri().path()) {
+        claim.set(bytes);
+    } else if !claim.try_grow(bytes) {
+        if !is_grpc(call.headers()) {
+            return StatusCode::SERVICE_UNAVAILABLE.into_response();
+        }
+        // The requests of a pipeline have no end to wait for.
+        if call.uri().path() == PIPELINE_PATH {
+            return shared.out_of_memory().into_http();
+        }
+        return turn_down(call.into_body(), &claim, shared.out_of_memory()).await;
+    }
+    call.extensions_mut().insert(claim.clone());
+    next.run(call).await.map(|body| Body::new(Counted { body, claim }))
+}
+
+struct Counted {
+    body: Body,
+    claim: Arc<Claim>,
+}
+
+impl HttpBody for Counted {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(cx);
+        frame.map_ok(|frame| frame.map_data(|data| Piece::counted(data, &self.claim)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// HTTP/2 drops this when it has sent the last of its bytes, which may be long after the call has ended.
+struct Piece {
+    data: Bytes,
+    _claim: Claim,
+    _of_call: Arc<Claim>,
+}
+
+impl Piece {
+    fn counted(data: Bytes, call: &Arc<Claim>) -> Bytes {
+        let claim = call.another();
+        claim.set(PIECE_BYTES + data.len());
+        Bytes::from_owner(Piece { data, _claim: claim, _of_call: call.clone() })
+    }
+}
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}

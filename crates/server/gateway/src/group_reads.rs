@@ -1,0 +1,88 @@
+//! Shares out the places for `ReadGroups` calls and for listings, and the memory for frozen copies.
+
+use crate::{
+    Options, Pieces, Room,
+    connection::caller::Caller,
+    shared::{
+        claim::Claim,
+        pool::{Lease, Pool},
+    },
+};
+use futures::{StreamExt, stream, task::AtomicWaker};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tonic::Status;
+
+/// What a client holds counts so many times, so that it always gives way to a backup.
+const CLIENT_WEIGHT: u64 = 8;
+const LISTINGS: u64 = 8;
+
+pub(crate) struct GroupReads {
+    places: Arc<Pool>,
+    frozen: Arc<Pool>,
+    listings: Arc<Pool>,
+}
+
+/// One call's share.
+pub(crate) struct Place {
+    _place: Lease,
+    frozen: Arc<Lease>,
+    /// No copy counts as more. So any can be sent, with small ones beside it, but not two such.
+    largest_copy: usize,
+    evicted: CancellationToken,
+}
+
+impl GroupReads {
+    pub(crate) fn new(options: &Options) -> GroupReads {
+        let [places, frozen] = [options.group_reads as u64, options.frozen_bytes].map(Pool::new);
+        GroupReads { places, frozen, listings: Pool::new(LISTINGS) }
+    }
+
+    /// Runs a listing, unless it finds no place, or loses it.
+    pub(crate) async fn list<F: Future>(&self, caller: &Caller, listing: F) -> Option<F::Output> {
+        let evicted = CancellationToken::new();
+        let place = self.listings.lease(caller.owner(), &evicted);
+        if place.try_grow(1) { evicted.run_until_cancelled(listing).await } else { None }
+    }
+
+    pub(crate) fn enter(&self, caller: &Caller) -> Option<Place> {
+        let (weight, evicted) =
+            (if caller.is_admin() { 1 } else { CLIENT_WEIGHT }, CancellationToken::new());
+        let [place, frozen] = [&self.places, &self.frozen]
+            .map(|it| it.weighted_lease(caller.owner(), weight, &evicted));
+        let largest_copy = (self.frozen.limit() / 8 * 5) as usize;
+        let has_place = place.try_grow(1);
+        has_place.then(|| Place { _place: place, frozen: Arc::new(frozen), largest_copy, evicted })
+    }
+}
+
+impl Place {
+    pub(crate) fn room(&self) -> Room {
+        let (frozen, largest_copy) = (self.frozen.clone(), self.largest_copy);
+        Arc::new(move |bytes| {
+            let claim = Claim::on(frozen.clone());
+            claim.try_grow(bytes.min(largest_copy)).then(|| Box::new(claim) as _)
+        })
+    }
+
+    /// Passes `pieces` on. An eviction drops them at once, even if the caller is not reading.
+    pub(crate) fn relay(self, pieces: Pieces) -> Pieces {
+        let (pieces, evicted) = (Arc::new(Mutex::new(pieces)), self.evicted.clone());
+        let reader = Arc::new(AtomicWaker::new());
+        let (replaced, to_wake) = (pieces.clone(), reader.clone());
+        let watcher = AbortOnDropHandle::new(tokio::spawn(async move {
+            evicted.cancelled().await;
+            let status =
+                Status::resource_exhausted("this read had to give way to another caller's");
+            *replaced.lock() = stream::iter([Err(status)]).boxed();
+            to_wake.wake();
+        }));
+        let relayed = stream::poll_fn(move |cx| {
+            let _kept_until_the_call_ends = (&self, &watcher);
+            reader.register(cx.waker());
+            pieces.lock().poll_next_unpin(cx)
+        });
+        relayed.boxed()
+    }
+}

@@ -1,0 +1,222 @@
+//! Something that callers share, of which whoever holds the most gives way first.
+//!
+//! Holdings are summed by certificate, within that by host, and within that by connection. So a
+//! caller gains nothing by spreading over connections, and those that share a certificate, or a
+//! plain port, are still told apart.
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+use tokio_util::sync::CancellationToken;
+
+/// A caller gives way only to one that holds this many times less, so that two never take turns.
+const MARGIN: u64 = 2;
+
+/// A caller's certificate, host and connection, each as a number.
+pub(crate) type Owner = [u64; 3];
+
+pub(crate) struct Pool {
+    /// Up to here, anyone may take more.
+    ample: u64,
+    limit: u64,
+    root: Mutex<Branch>,
+    leases: AtomicU64,
+}
+
+#[derive(Default)]
+struct Branch {
+    held: u64,
+    /// How many times its holdings count against those of its siblings.
+    weight: u64,
+    branches: FxHashMap<u64, Branch>,
+    /// Only a lease has one.
+    evicted: Option<CancellationToken>,
+}
+
+/// What one call or connection holds of a pool. It loses all of that at once, or none.
+pub(crate) struct Lease {
+    pool: Arc<Pool>,
+    path: [u64; 4],
+}
+
+impl Pool {
+    pub(crate) fn new(limit: u64) -> Arc<Pool> {
+        Pool::with_reserve(limit, 0)
+    }
+
+    /// The heaviest callers are refused the last `reserve`, so that they seldom have to be evicted.
+    pub(crate) fn with_reserve(limit: u64, reserve: u64) -> Arc<Pool> {
+        Arc::new(Pool { ample: limit - reserve, limit, root: Mutex::default(), leases: 0.into() })
+    }
+
+    pub(crate) fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub(crate) fn held(&self) -> u64 {
+        self.root.lock().held
+    }
+
+    /// An empty lease. When `evicted` is cancelled, its owner must let go of all that it covers.
+    pub(crate) fn lease(self: &Arc<Pool>, owner: Owner, evicted: &CancellationToken) -> Lease {
+        self.weighted_lease(owner, 1, evicted)
+    }
+
+    /// The same, for a certificate whose holdings count `weight` times.
+    pub(crate) fn weighted_lease(
+        self: &Arc<Pool>,
+        [certificate, host, connection]: Owner,
+        weight: u64,
+        evicted: &CancellationToken,
+    ) -> Lease {
+        let path = [certificate, host, connection, self.leases.fetch_add(1, Relaxed)];
+        let mut root = self.root.lock();
+        let leaf = path.iter().fold(&mut *root, |branch, key| {
+            branch.branches.entry(*key).or_insert_with(|| Branch { weight, ..Branch::default() })
+        });
+        leaf.evicted = Some(evicted.clone());
+        Lease { pool: self.clone(), path }
+    }
+}
+
+impl Lease {
+    /// Takes more, if need be from callers that hold much more than this one then would.
+    pub(crate) fn try_grow(&self, amount: u64) -> bool {
+        let (Pool { ample, limit, .. }, mut root) = (&*self.pool, self.pool.root.lock());
+        let mut has_room = root.held + amount <= *ample;
+        while !has_room {
+            let Some(heavier) = root.heavier_than(&self.path, amount) else { return false };
+            if root.held + amount > *limit {
+                root.evict(&heavier);
+            }
+            has_room = root.held + amount <= *limit;
+        }
+        root.change(&self.path, amount as i64)
+    }
+
+    /// Takes what cannot be refused. Whoever then holds the most may be evicted, even this lease.
+    pub(crate) fn grow(&self, amount: u64) {
+        let mut root = self.pool.root.lock();
+        root.change(&self.path, amount as i64);
+        while root.held > self.pool.limit {
+            let heaviest = root.heaviest_lease();
+            root.evict(&heaviest);
+        }
+    }
+
+    pub(crate) fn shrink(&self, amount: u64) {
+        self.pool.root.lock().change(&self.path, -(amount as i64));
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.pool.root.lock().remove(&self.path);
+    }
+}
+
+impl Branch {
+    /// False if the lease has been evicted.
+    fn change(&mut self, path: &[u64], by: i64) -> bool {
+        let is_there = path.split_first().is_none_or(|(key, rest)| {
+            self.branches.get_mut(key).is_some_and(|branch| branch.change(rest, by))
+        });
+        if is_there {
+            self.held = self.held.strict_add_signed(by);
+        }
+        is_there
+    }
+
+    fn remove(&mut self, path: &[u64]) -> Option<Branch> {
+        let (key, rest) = path.split_first()?;
+        let lease = match rest {
+            [] => self.branches.remove(key)?,
+            _ => self.branches.get_mut(key)?.remove(rest)?,
+        };
+        if self.branches.get(key).is_some_and(|branch| branch.branches.is_empty()) {
+            self.branches.remove(key);
+        }
+        self.held -= lease.held;
+        Some(lease)
+    }
+
+    fn evict(&mut self, path: &[u64]) {
+        self.remove(path).and_then(|lease| lease.evicted).expect("it names a lease").cancel();
+    }
+
+    /// Of equal connections or leases, the oldest.
+    fn heaviest(&self) -> Option<(&u64, &Branch)> {
+        self.branches.iter().max_by_key(|(key, it)| (it.held * it.weight, Reverse(*key)))
+    }
+
+    fn heaviest_lease(&self) -> Vec<u64> {
+        let way = std::iter::successors(self.heaviest(), |(_, branch)| branch.heaviest());
+        way.map(|(key, _)| *key).collect()
+    }
+
+    /// A lease that must give way if the one at `path` wants `amount` more. It is never of the same
+    /// connection.
+    fn heavier_than(&self, path: &[u64], amount: u64) -> Option<Vec<u64>> {
+        let (key, rest) = path.split_first().filter(|(_, rest)| !rest.is_empty())?;
+        let (own, (other_key, other)) = (self.branches.get(key)?, self.heaviest()?);
+        let wanted = ((own.held + amount) * own.weight).max(1);
+        Some(match other.held * other.weight >= MARGIN * wanted {
+            true => [vec![*other_key], other.heaviest_lease()].concat(),
+            false => [vec![*key], own.heavier_than(rest, amount)?].concat(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take(pool: &Arc<Pool>, owner: Owner, amount: u64) -> Option<(Lease, CancellationToken)> {
+        let evicted = CancellationToken::new();
+        let lease = pool.lease(owner, &evicted);
+        lease.try_grow(amount).then_some((lease, evicted))
+    }
+
+    #[test]
+    fn a_certificate_gains_nothing_by_spreading_over_connections() {
+        let pool = Pool::new(12);
+        let honest = take(&pool, [1, 1, 0], 2).unwrap();
+        let greedy: Vec<_> = (1..100).filter_map(|it| take(&pool, [2, it, it], 1)).collect();
+        assert_eq!(greedy.len(), 10);
+        let more: Vec<_> = (0..100).filter_map(|_| take(&pool, [1, 1, 0], 1)).collect();
+        let evicted = greedy.iter().filter(|it| it.1.is_cancelled()).count();
+        assert_eq!((more.len(), evicted, honest.1.is_cancelled()), (2, 2, false));
+        drop((honest, greedy, more));
+        assert_eq!(pool.held(), 0);
+        assert!(pool.root.lock().branches.is_empty());
+    }
+
+    #[test]
+    fn those_that_share_a_certificate_are_told_apart_by_connection() {
+        let pool = Pool::new(4);
+        let greedy: Vec<_> = (0..9).filter_map(|_| take(&pool, [1, 1, 1], 1)).collect();
+        let _light = take(&pool, [1, 1, 2], 1).unwrap();
+        let evicted: Vec<_> = greedy.iter().map(|it| it.1.is_cancelled()).collect();
+        assert_eq!(evicted, [true, false, false, false]);
+        assert!(!greedy[0].0.try_grow(0) && take(&pool, [1, 1, 1], 1).is_none());
+    }
+
+    #[test]
+    fn the_heaviest_is_refused_the_reserve_and_evicted_only_at_the_limit() {
+        let pool = Pool::with_reserve(100, 50);
+        let (heavy, evicted) = take(&pool, [1, 1, 1], 50).unwrap();
+        assert!(!heavy.try_grow(1));
+        let (light, _) = take(&pool, [2, 2, 2], 20).unwrap();
+        heavy.grow(30);
+        assert!(!evicted.is_cancelled());
+        light.grow(1);
+        heavy.shrink(30);
+        assert_eq!((evicted.is_cancelled(), pool.held()), (true, 21));
+    }
+}
