@@ -74,6 +74,11 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether the map says that `node` has retired. It must not block.
+    fn has_retired(&self, _node: u32) -> bool {
+        false
+    }
+
     /// Looks at every replica on the node, which may take a tenth of a second.
     fn census(&self) -> Census {
         Census::default()

@@ -1,13 +1,15 @@
-//! Turns away calls that name another cluster, before anything of them is read.
+//! Turns away calls that name another cluster, or come from a retired node, before anything of them is read.
 
-use crate::Backend;
+use crate::{Backend, connection::caller::Caller, peers::FORWARDED_HEADER};
 use axum::{
     extract::{Request, State},
     middleware::Next,
     response::Response,
 };
-use quillmark_proto::{CLUSTER_HEADER, ClusterName};
+use quillmark_proto::{CLUSTER_HEADER, ClusterName, Refusal, refusal::Reason};
+use quillmark_tls::{Role, audit};
 use std::sync::Arc;
+use tonic::Status;
 
 /// What a node that has no cluster answers all the same, so that an operator can see why it waits.
 /// Any other call might still be open when the node joins some cluster.
@@ -29,6 +31,17 @@ pub(crate) async fn turn_away<B: Backend>(
         if *meant != own && !only_describes {
             return ClusterName::new(&own).refusal().into_http();
         }
+    }
+    let caller: &Caller = call.extensions().get().expect("the listener names the caller");
+    if let Some(holder) = &caller.holder
+        && matches!(holder.role, Role::Node(node) if backend.has_retired(node))
+    {
+        let why = format!("{holder} has retired");
+        audit::refusal("client", caller.address, &why);
+        // Until it exits it may forward requests, whose clients should try another node.
+        let is_forwarded = call.headers().contains_key(FORWARDED_HEADER);
+        let reason = if is_forwarded { Reason::NotLeader } else { Reason::Denied };
+        return Status::from(Refusal::new(reason, why)).into_http();
     }
     next.run(call).await
 }

@@ -70,6 +70,10 @@ impl Backend for Front {
         status::members(&self.0)
     }
 
+    fn has_retired(&self, node: u32) -> bool {
+        status::has_retired(&self.0, node)
+    }
+
     fn census(&self) -> Census {
         status::census(&self.0)
     }

@@ -90,6 +90,11 @@ impl Authority {
         self.issue_until(role, OffsetDateTime::now_utc() - Duration::HOUR)
     }
 
+    /// The same, for a certificate that expires in so many seconds.
+    pub fn issue_brief(&self, role: Role, seconds: i64) -> Result<(), Error> {
+        self.issue_until(role, OffsetDateTime::now_utc() + Duration::seconds(seconds))
+    }
+
     /// Makes a certificate for one application or operator, in a folder that holds all that they
     /// need, and returns that folder.
     pub fn issue_to(&self, name: &str, role: Role, is_read_only: bool) -> Result<PathBuf, Error> {

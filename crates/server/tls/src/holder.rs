@@ -2,6 +2,7 @@
 
 use crate::{
     Error, Role,
+    expiry::expiry,
     fingerprint::{aliases, fingerprint},
     role::DOMAIN,
     role_of,
@@ -26,6 +27,8 @@ pub struct Holder {
     pub fingerprint: String,
     /// The other fingerprints that the same certificate can have.
     pub(crate) aliases: Vec<String>,
+    /// The last second in which it is valid, in Unix time.
+    pub(crate) expiry: u64,
 }
 
 impl Holder {
@@ -39,6 +42,7 @@ impl Holder {
             is_read_only: labels().any(|label| label == READ_ONLY),
             fingerprint: fingerprint(&chain[0]),
             aliases: aliases(&chain[0]),
+            expiry: expiry(&chain[0]),
         })
     }
 

@@ -7,7 +7,7 @@ use crate::{
     role_of,
     verifier::Unrevoked,
 };
-use quillmark_proto::Credentials;
+use quillmark_proto::{Credentials, unix_micros};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier},
@@ -19,9 +19,13 @@ use std::{
     fmt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 use tonic::transport::{self, ClientTlsConfig};
+
+/// A wait for a date looks at the clock this often, since that may be set.
+const CLOCK_CHECK: Duration = Duration::from_secs(60);
 
 /// Proof of a role, and trust in the cluster's authority alone.
 ///
@@ -85,9 +89,19 @@ impl Identity {
         }
     }
 
-    /// Completes once a reload has revoked the certificate of `holder`.
-    pub async fn revocation_of(&self, holder: &Holder) {
-        drop(self.files.subscribe().wait_for(|files| files.revokes(holder)).await);
+    /// Completes, with the reason, once the certificate of `holder` has run out or a reload has
+    /// revoked it.
+    pub async fn lapse_of(&self, holder: &Holder) -> String {
+        let expired = async {
+            while let Some(left) = holder.expiry.checked_sub(unix_micros() / 1_000_000) {
+                sleep(Duration::from_secs(left + 1).min(CLOCK_CHECK)).await;
+            }
+        };
+        let mut files = self.files.subscribe();
+        tokio::select! {
+            _ = files.wait_for(|files| files.revokes(holder)) => format!("{holder} is revoked"),
+            () = expired => format!("{holder} has expired"),
+        }
     }
 
     /// For the peer port. It demands a certificate from the authority, but takes any: ask

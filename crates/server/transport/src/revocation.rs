@@ -1,4 +1,4 @@
-//! Ends a connection once the certificate at its other end is revoked.
+//! Ends a connection once the certificate at its other end is revoked, or runs out.
 
 use quillmark_tls::{Holder, Identity, audit};
 use socket2::Socket;
@@ -30,8 +30,7 @@ pub(crate) fn watch<S>(
     let socket = Arc::new(socket);
     let handle = Arc::downgrade(&socket);
     let watcher = tokio::spawn(async move {
-        identity.revocation_of(&holder).await;
-        audit::refusal("peer", address, format_args!("{holder} is revoked"));
+        audit::refusal("peer", address, identity.lapse_of(&holder).await);
         drop(handle.upgrade().map(|socket| socket.shutdown(Shutdown::Both)));
     });
     Watched { stream, _socket: socket, _watcher: AbortOnDropHandle::new(watcher) }

@@ -165,8 +165,8 @@ impl Server {
         caller.holder = Some(holder.clone());
         tokio::select! {
             ended = self.converse(stream, descriptor, caller, seat) => ended,
-            () = identity.revocation_of(&holder) => {
-                audit::refusal("client", from, format_args!("{holder} is revoked"));
+            why = identity.lapse_of(&holder) => {
+                audit::refusal("client", from, why);
                 Ok(())
             }
         }

@@ -25,6 +25,7 @@ use tonic::{
 };
 
 pub(crate) const GROUPS: u64 = 1 << 20;
+pub(crate) const RETIRED: u32 = 9;
 
 pub(crate) struct FakeNode {
     submitted: mpsc::UnboundedSender<(Request, Ticket)>,
@@ -53,6 +54,10 @@ impl Backend for FakeNode {
 
     fn holders_elsewhere(&self, _: u64) -> Vec<u32> {
         self.holders.lock().clone()
+    }
+
+    fn has_retired(&self, node: u32) -> bool {
+        node == RETIRED
     }
 
     fn groups(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The client port over real sockets, in front of a scripted node.
 
 mod cancelled;
+mod certificates;
 mod cross_site;
 mod execute;
 mod greed;

@@ -84,6 +84,12 @@ pub(crate) fn members(node: &Node) -> Vec<NodeId> {
     members.map(|(&id, _)| id).collect()
 }
 
+pub(crate) fn has_retired(node: &Node, other: NodeId) -> bool {
+    let view = node.view.load();
+    let record = view.as_ref().and_then(|view| view.map().nodes().get(&other));
+    record.is_some_and(|it| it.standing == NodeState::Retired)
+}
+
 pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<ClusterMap> {
     let view = node.view.load_full()?;
     let map = view.map();
