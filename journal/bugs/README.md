@@ -72,14 +72,14 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 65 | [An election defeated the protection against a second jump of the clock](65-election-forgets-the-time.md) | fixed |
 | 66 | [A revoked certificate got back in under its other signature](66-revoked-under-another-signature.md) | fixed |
 | 67 | [A revoked node was still dialled and believed, and could crash every other node](67-revoked-node-believed.md) | fixed |
-| 68 | [One read-only connection takes a node far past `--memory`](68-reader-exhausts-memory.md) | open |
+| 68 | [One read-only connection took a node far past `--memory`](68-reader-exhausts-memory.md) | fixed |
 | 69 | [A web page could write to, and administer, a plain cluster on loopback](69-calls-from-web-pages.md) | fixed |
 | 70 | [Refused commands filled the data disk through the audit log](70-audit-flood.md) | fixed |
 | 71 | [`--revoke` silently failed on a list with no final newline](71-revoked-list-without-newline.md) | fixed |
 | 72 | [Silent connections with no certificate locked out all new clients](72-strangers-lock-out.md) | fixed |
 | 73 | [1 MB/s of TLS hellos from a stranger stalled quiet writes](73-handshake-flood.md) | fixed |
 | 74 | [A backup's destination was not audited, was sent the node's token, and could crash it](74-backup-destination.md) | fixed |
-| 75 | [A reader can take every pipeline and every backup slot](75-reader-takes-every-place.md) | open |
+| 75 | [A reader could take every pipeline and every backup slot](75-reader-takes-every-place.md) | fixed |
 | 76 | [`Revive` with the last term crashed the survivors at every start](76-revival-in-the-last-term.md) | fixed |
 | 77 | [An old copy on a drained node never caught up in idle groups](77-old-copy-on-a-drained-node.md) | fixed |
 | 78 | [A fenced survivor could never be read, once the metadata group had no copy left](78-fenced-survivor.md) | fixed |
@@ -95,3 +95,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed |
 | 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed |
 | 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | open |
+| 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
+| 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |

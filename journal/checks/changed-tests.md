@@ -563,3 +563,10 @@ So, of the tests of real processes that had been narrowed:
 | `two-failed-mounts`, in both | Safety while moves and the rebalancer run | Restored in dff1573. |
 | `two-long-deaths` | Service while one of the two is away | Restored by `two-deaths-spare-the-rest`, for every group that is not on both nodes. Moves are held back there, so that those groups are known. The others cannot serve: a restarted replica may have forgotten what only the absent one knows. |
 | `destroyed-wakes` | That a removed replica shows no role before its node exits | Impossible. The acknowledgement rests on the operator's word, and a process that is cut off cannot learn of that. It could only drop its roles on a timer, and no timer is sure to run first. Its answers are judged, and now its copies too. |
+
+## The client port's limits
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The three expected failures of bugs [68](../bugs/68-reader-exhausts-memory.md) and [75](../bugs/75-reader-takes-every-place.md) gave way to `greed.rs`, in the tests of the gateway and of the command. | No. Both bugs are fixed, and the scripts pass. | The tests of real nodes allow `--memory` itself, where one script allowed a quarter more. Unfinished requests are tried only against the gateway, by its own count. |
+| The client that speaks frame by frame moved from `cancelled.rs` to `wire.rs`. | No. | Yes. No assertion changed. |

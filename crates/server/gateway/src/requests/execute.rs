@@ -14,9 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 use prost::Message;
-use quillmark_proto::{
-    Refusal, Reply, Request, group_of, refusal::Reason, reply::Outcome,
-};
+use quillmark_proto::{Refusal, Reply, Request, group_of, refusal::Reason, reply::Outcome};
 use std::{
     slice,
     sync::Arc,

@@ -1,0 +1,23 @@
+# 109. A read could end as `OUTCOME_UNKNOWN`
+
+**Status:** fixed.
+
+## How it showed
+
+A review found it by reading. While a node had no room for more calls that look for a leader, a read by `Execute` that it did not answer in time ended as `OUTCOME_UNKNOWN`.
+
+## Cause
+
+That path skipped the policy which tells reads from writes.
+
+## Fix
+
+The attempt itself now tells them apart (`gateway/requests/execute.rs`). Such a read ends as `BUSY`, like any that would have to look further.
+
+## Test
+
+`a_read_with_no_room_to_look_for_a_leader_does_not_end_as_an_unknown_outcome`
+
+## Cost
+
+None.
