@@ -18,6 +18,7 @@ is published until the replica's next turn, the old occupant is described as it 
 ## Fix
 
 Not made yet. `describe` should show no role for an occupant that is not `own_replica` in the same view that it asks whether the group is vouched for.
+A trial of that made the reproduction hold in three runs of three.
 
 ## Test
 

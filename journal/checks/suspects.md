@@ -8,3 +8,5 @@ This is what became of each.
 | With over 2,000 spans, data that was set aside is deleted between two batches of the rebuild. | It was real, and was mended with [bug 45](../bugs/45-set-aside-fills-the-disk.md). `a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_that` and `a_disk_has_not_replaced_another_between_two_batches_of_its_rebuild` fail if only moving spans are looked at. |
 | A learner reports only its commit index to `recover`, which can pass over its last entry. | Real, and fixed with [bug 6](../bugs/06-stale-copy-revived.md). `a_learner_that_alone_holds_the_last_write_is_not_passed_over` fails when the planted bug `pass-over-learner` puts it back. |
 | Overload can get silence in place of `BUSY`, on two cores or in a flood of `Execute`. | Not settled. Twelve connections kept 1,000 calls each open for 10 s, with deadlines of 1 s, against a node on two cores. Every call was answered, and no connection was lost. Since [bug 68](../bugs/68-reader-exhausts-memory.md) was fixed, 2.6% of 459,000 answers came over 0.1 s late, where 65% of 80,000 had. That is one run of each, on a machine with fourteen times more work than cores, so it cannot show whose delay that was. A flood of `Pipeline` on two cores was not run again. |
+| The fixes made quiet writes of tens of kB get `BUSY` in a flood. | No bug. Those groups are hot for a moment, and as many such writes expired before. See [the comparison](promises/second-fixes.md#large-writes-in-a-flood). |
+| With 400,000 groups, `status` can fail over a few that are moving. | Not settled. It was [seen twice](promises/second-fixes.md#alarms-that-were-not-bugs), on a crowded machine. |
