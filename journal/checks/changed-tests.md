@@ -570,3 +570,9 @@ So, of the tests of real processes that had been narrowed:
 |---|---|---|
 | The three expected failures of bugs [68](../bugs/68-reader-exhausts-memory.md) and [75](../bugs/75-reader-takes-every-place.md) gave way to `greed.rs`, in the tests of the gateway and of the command. | No. Both bugs are fixed, and the scripts pass. | The tests of real nodes allow `--memory` itself, where one script allowed a quarter more. Unfinished requests are tried only against the gateway, by its own count. |
 | The client that speaks frame by frame moved from `cancelled.rs` to `wire.rs`. | No. | Yes. No assertion changed. |
+
+## Destroyed disks with nobody left to tell them
+
+| Change | Why | As strict? |
+|---|---|---|
+| The simulator no longer demands that destroyed disks stop if every other node has retired. | In seed 9000011475 the one survivor had retired, and the three destroyed disks were started in the places of all three nodes that remained. [Disks that reach only each other cannot know](../bugs/04-destroyed-disk-returns.md). | Wherever any other node exists, running or not. No seed draws differently. |

@@ -150,7 +150,15 @@ impl Simulation {
             }
         }
         let is_over = self.run_until(GHOST_TIMEOUT, |it| it.disaster.ghosts.is_empty());
-        assert!(is_over, "the destroyed disks of {:?} run on", self.disaster.ghosts.keys());
+        // If every survivor has retired, the ghosts may have taken the places of all who could tell them.
+        let is_deserted =
+            self.nodes().all(|it| self.is_ghost(it) || self.machines[it as usize - 1].retired);
+        let ghosts: Vec<_> = self.disaster.ghosts.keys().copied().collect();
+        assert!(is_over || is_deserted, "the destroyed disks of {ghosts:?} run on");
+        for node in ghosts {
+            self.crash(node);
+            self.lay_ghost(node);
+        }
     }
 
     /// A ghost has stopped, and its node is as it was before.
