@@ -88,7 +88,7 @@ the deleted tables which it held are freed at once, on the disk that all nodes s
   poller also takes. Five of six moves missed p99, four of them at 60 to 455 ms. The buffer is now frozen first, and copied outside the lock.
 - **A large copy stopped arriving while each piece was written.** Pieces now overlap with the stream. The gain was not measured by itself.
 - **A follower that was sent spooled entries released its own spool,** because those appends called everything settled. A third member might
-  still need it. This was found by reading, and has no test. They now carry what the other laggards hold.
+  still need it. This was found by reading, and had no test until `a_follower_that_is_sent_spooled_entries_keeps_them_for_another_that_lags`. They now carry what the other laggards hold.
 
 ## What is left
 

@@ -44,7 +44,7 @@ A gap takes ten bytes of the group's summary. What remains:
 Move ids were forgotten after an hour by the clock of whichever node edits the map. So a jump ahead made a repeated move
 start again, and ids recorded during the jump stayed for a day. An id now counts for as long as the map holds it. The map
 drops it only if it is over an hour from the present, in either direction, *and* 1,024 newer ids exist. A jump can thus
-still cut an id's hour short, but only in a cluster that takes over 1,024 commands an hour.
+still cut an id's hour short, but only in a cluster that takes over 1,024 commands an hour. [Bug 104](bugs/104-repeated-command-after-a-jump.md) has since ended that.
 
 The metadata group's own writes carry no request id, and heartbeats, elections and repairs run on the monotonic clock.
 The simulator now makes all clocks jump together, the clients' too, by up to 400 days.

@@ -17,4 +17,4 @@ for absent and silent members once all entries take 384 MiB, and for members tha
 answers, and lacks at most 16 entries, is always waited for.
 
 A sleeping group drops nothing until its next turn. So in the worst case what sleeping groups have retained comes on top of
-the 512 MiB that cannot be dropped, where the two used to share that bound.
+the 512 MiB that cannot be dropped, where the two used to share that bound. [Bug 106](bugs/106-sleeping-groups-keep-entries.md) cut that to about an eighth.

@@ -10,3 +10,10 @@ This is what became of each.
 | Overload can get silence in place of `BUSY`, on two cores or in a flood of `Execute`. | Not settled. Twelve connections kept 1,000 calls each open for 10 s, with deadlines of 1 s, against a node on two cores. Every call was answered, and no connection was lost. Since [bug 68](../bugs/68-reader-exhausts-memory.md) was fixed, 2.6% of 459,000 answers came over 0.1 s late, where 65% of 80,000 had. That is one run of each, on a machine with fourteen times more work than cores, so it cannot show whose delay that was. A flood of `Pipeline` on two cores was not run again. |
 | The fixes made quiet writes of tens of kB get `BUSY` in a flood. | No bug. Those groups are hot for a moment, and as many such writes expired before. See [the comparison](promises/second-fixes.md#large-writes-in-a-flood). |
 | With 400,000 groups, `status` can fail over a few that are moving. | Not settled. It was [seen twice](promises/second-fixes.md#alarms-that-were-not-bugs), on a crowded machine. |
+| A clock's jump lets a repeated `Move` run again, and returns as an outage. | Both real: [bug 104](../bugs/104-repeated-command-after-a-jump.md), and [bug 107](../bugs/107-jump-returns.md), which is open. |
+| A wrong clock lets a paused restore write after another has finished. | Real, and fixed with [bug 54](../bugs/54-wrong-clock.md). `a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back` failed before. It is still possible if most clocks go back together, to before that restore's deadline. |
+| Groups without a majority make sound groups refuse. | Real: [bug 105](../bugs/105-stranded-entries.md). |
+| Sleeping groups' entries exceed the budget. | Real: [bug 106](../bugs/106-sleeping-groups-keep-entries.md). |
+| A data group's follower that loses its last notice stays behind. | It does, and no promise is broken: it holds the entry, answers no read, and applies it at the next write, review or election. See `a_follower_that_missed_the_last_notice_loses_nothing_when_its_leader_dies`. |
+| A peer's forged membership entry stops a node. | It does (`a_committed_membership_that_is_no_valid_step_stops_the_node`), and is no bug. Peers are trusted, and one that lies can forge any write. A committed entry that cannot be applied must stop the node. |
+| The fix for a spool that was released too early has no test. | It holds. `a_follower_that_is_sent_spooled_entries_keeps_them_for_another_that_lags` fails when it is undone. |

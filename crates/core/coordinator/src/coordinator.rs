@@ -28,7 +28,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Duty, Gate, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, METADATA_GROUP, Moment, NodeId, World};
-use quillmark_placement::{Command, Refused};
+use quillmark_placement::{Command, CommandClock, Refused};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A node's control plane. After each [`handle`](Self::handle), and after
@@ -40,6 +40,7 @@ pub struct Coordinator {
     phase: Phase,
     now: Moment,
     unix_micros: u64,
+    command_clock: CommandClock,
     outbox: Actions,
     monitor: Monitor,
     boots: Boots,
@@ -95,6 +96,7 @@ impl Coordinator {
             phase: Phase::StoringIdentity,
             now,
             unix_micros: 0,
+            command_clock: CommandClock::default(),
             outbox,
             recovery: Recovery::new((disk, boot), has_past, &recovered)?,
             responder: Responder::default(),
@@ -297,8 +299,16 @@ impl Coordinator {
         self.view().is_some_and(|view| view.ready() && view.own_replica(METADATA_GROUP).is_some())
     }
 
+    fn observe_commands(&mut self) {
+        if let Some(map) = self.map_store.latest() {
+            self.command_clock.observe(map, self.now);
+        }
+    }
+
     fn placement_driver_at_desk(&mut self) -> (&mut PlacementDriver, Desk<'_>) {
+        self.observe_commands();
         let desk = Desk {
+            command_time: self.command_clock.read(self.now),
             node: self.disk.node,
             map_store: &mut self.map_store,
             monitor: &self.monitor,

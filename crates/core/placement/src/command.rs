@@ -17,7 +17,7 @@ pub struct Conditions {
     pub unwilling: BTreeSet<NodeId>,
     /// The nodes whose disks are believed to be too full to take a replica.
     pub full: BTreeSet<NodeId>,
-    /// The wall time, since the Unix epoch.
+    /// The time, by a [`CommandClock`](crate::CommandClock).
     pub now: Duration,
 }
 

@@ -16,6 +16,7 @@ mod bootstrap;
 mod bootstrap_record;
 mod census;
 mod command;
+mod command_clock;
 mod delta;
 mod disks;
 mod draft;
@@ -47,6 +48,7 @@ pub use census::Load;
 pub use command::{
     Change, Command, Conditions, MAX_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal,
 };
+pub use command_clock::CommandClock;
 pub use delta::Delta;
 pub use invalid::Invalid;
 pub use map::{CommandId, Map};

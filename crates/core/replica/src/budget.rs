@@ -17,7 +17,7 @@ pub struct Limits {
     pub retained_bytes: usize,
     /// Once all entries take this much, no group keeps any for a member that is catching up. Once
     /// those that cannot be dropped do, the node takes only one small request at a time for each
-    /// group. It takes no more entries from other leaders once those waiting to be applied fill the
+    /// group, though groups without a leader or a majority always leave the others an eighth. It takes no more entries from other leaders once those waiting to be applied fill the
     /// room above `retained_bytes`.
     pub entry_bytes: usize,
     /// For the indexes of outcomes. As they near this the small ones are dropped after each use, and
@@ -94,6 +94,8 @@ pub(crate) struct LogBytes {
     pub(crate) pending: usize,
     /// Entries that are kept only for members that lag.
     pub(crate) retained: usize,
+    /// Those of `pending` that must wait for a leader or a majority. Such a group takes no more.
+    pub(crate) stranded: usize,
 }
 
 /// One node's shared allowances.
@@ -102,6 +104,7 @@ pub struct Budget {
     pub(crate) limits: Limits,
     pending_bytes: AtomicUsize,
     retained_bytes: AtomicUsize,
+    stranded_bytes: AtomicUsize,
     applying_bytes: AtomicUsize,
     /// Spooled entries from other nodes that are still in mailboxes.
     arriving_bytes: AtomicUsize,
@@ -152,6 +155,7 @@ impl Budget {
     pub(crate) fn resize_log(&self, before: LogBytes, after: LogBytes) {
         resize(&self.pending_bytes, before.pending, after.pending);
         resize(&self.retained_bytes, before.retained, after.retained);
+        resize(&self.stranded_bytes, before.stranded, after.stranded);
     }
 
     pub(crate) fn resize_index(&self, before: usize, after: usize) {
@@ -184,18 +188,30 @@ impl Budget {
         self.entry_bytes() < self.limits.retained_bytes
     }
 
+    /// A group that sleeps drops nothing when memory runs short, so what it keeps comes on top.
+    pub(crate) fn may_retain_asleep(&self) -> bool {
+        self.retained_bytes.load(Relaxed) <= self.limits.entry_bytes / 8
+    }
+
     pub(crate) fn may_retain_for_catch_up(&self) -> bool {
         self.entry_bytes() < self.limits.entry_bytes
     }
 
     /// Whether to refuse requests. Retained entries never count: they can go to the spool.
     pub(crate) fn is_exhausted(&self) -> bool {
-        self.needed_bytes() >= self.limits.entry_bytes
+        !self.is_within(self.limits.entry_bytes)
+    }
+
+    /// Whether the entries that cannot be dropped take less than `limit`. Stranded ones may stay for
+    /// any time, so they count for only so much.
+    fn is_within(&self, limit: usize) -> bool {
+        let excused = self.stranded_bytes.load(Relaxed).saturating_sub(limit - limit / 8);
+        self.needed_bytes().saturating_sub(excused) < limit
     }
 
     /// Whether to take a write that stores a large reply, which is copied several times on its way.
     pub(crate) fn has_room_for_large_replies(&self) -> bool {
-        self.needed_bytes() < self.limits.entry_bytes / 4
+        self.is_within(self.limits.entry_bytes / 4)
     }
 
     /// Says how much more the disk can take. Entries count against that until it is said again.

@@ -61,6 +61,7 @@ impl Coordinator {
         if let Err(reason) = identity::check(&self.settings, self.disk, &map) {
             return self.stop(reason);
         }
+        self.observe_commands();
         self.outbox.header.cluster = Some(map.cluster());
         self.outbox.header.version = map.version();
         self.addresses.follow_map(&map, &mut self.outbox);

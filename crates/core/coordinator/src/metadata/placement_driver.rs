@@ -81,6 +81,7 @@ pub(crate) struct Desk<'a> {
     pub(crate) outbox: &'a mut Actions,
     pub(crate) now: Moment,
     pub(crate) unix_micros: u64,
+    pub(crate) command_time: Option<Duration>,
 }
 
 impl Desk<'_> {
@@ -212,7 +213,7 @@ impl PlacementDriver {
             full: self.full.keys().copied().collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             unwilling: desk.monitor.unwilling(),
-            now: Duration::from_micros(desk.unix_micros),
+            now: desk.command_time.unwrap_or(Duration::from_micros(desk.unix_micros)),
         };
         let rebalances = desk.now >= self.next_rebalance;
         let batch = &self.waiting[..metadata_requests];

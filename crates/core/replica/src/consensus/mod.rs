@@ -108,7 +108,7 @@ impl Consensus {
     pub(crate) fn log_bytes(&self) -> LogBytes {
         let log = self.raft.store();
         let retained = log.bytes_through(self.secured());
-        LogBytes { pending: log.bytes - retained, retained }
+        LogBytes { pending: log.bytes - retained, retained, stranded: 0 }
     }
 
     pub(crate) fn status(&self) -> Status {

@@ -30,7 +30,7 @@ use leader_transfer::LeaderTransfer;
 use pace::Pace;
 use quillmark_model::{
     Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
-    ReplicaId,
+    ReplicaId, Urgency,
 };
 use requests::Requests;
 use retention::Retention;
@@ -252,13 +252,23 @@ impl<T> Member<T> {
     }
 
     fn trim(&mut self, turn: &mut Turn<'_, T>) {
-        let Lasting { followers, retention, .. } = &mut self.lasting;
+        // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
+        let is_hot = || self.lasting.pace.urgency(turn.now) == Urgency::Hot;
+        let may_sleep = self.is_idle() && !(self.consensus.is_leader() && is_hot());
+        let Lasting { election, followers, retention, .. } = &mut self.lasting;
         let cut = if self.consensus.is_leader() {
             followers.cut(&self.consensus, retention.has_spool(), turn.budget)
         } else {
             retention.follower_cut(&self.consensus, turn)
         };
-        retention.trim(&mut self.consensus, cut, turn);
+        let is_stranded = |consensus: &Consensus, turn: &Turn<'_, T>| match consensus.is_leader() {
+            true => !consensus.membership().has_quorum(|id| turn.is_present(id)),
+            false => election.live_leader(turn.world).is_none(),
+        };
+        retention.trim(&mut self.consensus, cut, is_stranded, turn);
+        if may_sleep && retention.budgeted_bytes.retained > 0 && !turn.budget.may_retain_asleep() {
+            retention.trim(&mut self.consensus, u64::MAX, is_stranded, turn);
+        }
     }
 }
 

@@ -33,7 +33,13 @@ impl Retention {
     }
 
     /// Takes the entries up to `cut` out of memory, and spools those that some member lacks.
-    pub(super) fn trim<T>(&mut self, consensus: &mut Consensus, cut: u64, turn: &mut Turn<'_, T>) {
+    pub(super) fn trim<T>(
+        &mut self,
+        consensus: &mut Consensus,
+        cut: u64,
+        is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
+        turn: &mut Turn<'_, T>,
+    ) {
         if self.spooled <= self.settled {
             self.release(turn);
         }
@@ -42,7 +48,10 @@ impl Retention {
             self.spooled = unsettled.last().index;
             turn.hand_to_spool(SpoolTask::Keep(unsettled));
         }
-        self.account(consensus.log_bytes(), turn);
+        let bytes = consensus.log_bytes();
+        let stranded =
+            if bytes.pending > 0 && is_stranded(consensus, turn) { bytes.pending } else { 0 };
+        self.account(LogBytes { stranded, ..bytes }, turn);
     }
 
     /// Gives back all the memory and disk that the replica holds for entries.

@@ -4,11 +4,11 @@
 //! next step depends on the log before it, so a peer that forges them can still stop a node.
 //! So does an entry whose requests cannot be decoded, on purpose, once it is committed.
 
-use crate::fixture::{Group, envelope};
+use crate::fixture::{Group, envelope, id};
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*};
 use quillmark_ledger::Batch;
-use quillmark_model::{Body, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId};
+use quillmark_model::{Body, Entry, EntryKind, Envelope, Membership, NodeId, Position, ReplicaId};
 use std::time::Duration;
 
 #[derive(Debug, Clone)]
@@ -90,6 +90,18 @@ fn happening() -> impl Strategy<Value = Happening> {
 #[should_panic(expected = "a log entry has the unknown format")]
 fn a_committed_entry_that_cannot_be_decoded_stops_the_node() {
     let entries = vec![Entry { term: 5, kind: EntryKind::Requests, data: "noise".into() }];
+    let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
+    Group::new().receive(envelope(1, 2, 5, append));
+}
+
+#[test]
+#[should_panic(expected = "a leader proposes only valid steps")]
+fn a_committed_membership_that_is_no_valid_step_stops_the_node() {
+    // Joint consensus, with nobody on its new side.
+    let outgoing = [1, 2, 3].map(id).into();
+    let forged = Membership { outgoing, ..Membership::bootstrap(<_>::default()) };
+    let data = postcard::to_stdvec(&forged).unwrap().into();
+    let entries = vec![Entry { term: 5, kind: EntryKind::Membership, data }];
     let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
     Group::new().receive(envelope(1, 2, 5, append));
 }

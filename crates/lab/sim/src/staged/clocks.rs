@@ -8,6 +8,7 @@ use crate::{
     world::Absence,
 };
 use quillmark_model::NodeId;
+use quillmark_placement::{Change, Command, NodeState};
 use quillmark_replica::Role;
 
 const DAY: Micros = 86_400 * SECOND;
@@ -66,4 +67,41 @@ fn a_node_that_starts_with_a_wrong_clock_runs_nothing_late() {
         simulation.demand_writes(0);
         simulation.recover_unaided();
     }
+}
+
+#[test]
+fn a_jump_of_all_clocks_does_not_let_a_repeated_command_run_again() {
+    let mut simulation = Simulation::calm(0, 4, 4);
+    let obey = |simulation: &mut Simulation, change, number: u128| {
+        let command = Command::Change { change, id: Some(number.to_be_bytes()) };
+        let token = simulation.command_at(1, command);
+        assert!(simulation.run_until(10 * SECOND, |it| it.accepted.contains(&token)));
+    };
+    obey(&mut simulation, Change::Drain(4), 0);
+    // More than the map keeps whatever their age.
+    (1..1_100).for_each(|number| obey(&mut simulation, Change::Resume(4), number));
+    simulation.set_all_clocks(DAY as i64);
+    simulation.run_for(SECOND);
+    obey(&mut simulation, Change::Resume(4), 1_100);
+    obey(&mut simulation, Change::Drain(4), 0);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.record(4).standing, NodeState::Active);
+}
+
+/// Bug 107.
+#[test]
+#[should_panic(expected = "the jump has returned")]
+fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
+    let mut simulation = Simulation::calm(0, 3, 1);
+    let showed = simulation.event_queue.now() + 300 * SECOND;
+    simulation.set_all_clocks(300 * SECOND as i64);
+    for _ in 0..10 {
+        simulation.run_for(SECOND);
+        simulation.demand_writes(0);
+    }
+    simulation.set_all_clocks(0);
+    simulation.run_for(70 * SECOND);
+    simulation.demand_writes(0);
+    simulation.run_for(showed + 4 * SECOND - simulation.event_queue.now());
+    assert!(simulation.takes_write(0, 0, SECOND), "the jump has returned");
 }

@@ -1,0 +1,23 @@
+# 106. Sleeping groups kept entries beyond the budget
+
+**Status:** fixed.
+
+## How it showed
+
+With a member that was present but took nothing, idle groups kept entries for it in nearly three quarters of the memory for entries. New entries could then take all of that memory again.
+
+## Cause
+
+A group gives up what it has retained only in a turn, and one that sleeps has none.
+
+## Fix
+
+A group that is about to sleep moves those entries to the spool, once the node retains more than an eighth of that memory. The leader of a hot group keeps its own, which a laggard needs to catch up.
+
+## Test
+
+`groups_that_sleep_keep_little_in_memory_for_a_member_that_lags` fails without the fix.
+
+## Cost
+
+Such entries reach the spool sooner. Sleeping groups can still exceed the budget by an eighth, and by what the leaders of hot groups keep until their next turn.
