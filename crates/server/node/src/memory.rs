@@ -14,18 +14,24 @@ const CONNECTION_BYTES: u64 = 64 << 10;
 const GROUP_READ_BYTES: u64 = 512 << 10;
 /// Up to this a node may be given more than its machine has, as when settings are shared.
 const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
+/// Every node holds the whole map, in which moves can make each group a span of its own.
+const SPAN_BYTES: u64 = 128;
 
 /// The most that each part of a node may hold. What they leave is for the program itself, and for
 /// the allocator's slack.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Shares {
-    /// What is left once the replicas are paid for.
+    /// What is left once the replicas and the map are paid for.
     spare: u64,
 }
 
 impl Shares {
     pub(crate) fn new(memory: u64, replicas: u64) -> Shares {
         Shares { spare: memory.saturating_sub(replicas * REPLICA_BYTES).max(MIN_MEMORY / 2) }
+    }
+
+    pub(crate) fn beside_map(self, groups: u64) -> Shares {
+        Shares::new(self.spare.saturating_sub(groups.saturating_mul(SPAN_BYTES)), 0)
     }
 
     /// For log entries, and for the indexes of outcomes.
@@ -145,6 +151,16 @@ mod tests {
     fn memory_that_cannot_work_is_refused() {
         assert!(check(MIN_MEMORY, 1_000).is_ok() && check(16 << 30, 240_000).is_ok());
         assert!(check(MIN_MEMORY, 240_000).is_err() && check(1_000 << 40, 1_000).is_err());
+    }
+
+    #[test]
+    fn the_shares_leave_room_for_a_map_in_which_every_group_has_moved() {
+        let (memory, groups, replicas) = (2048 * MIB, 4_800_000, 240_000);
+        let shares = Shares::new(memory, replicas).beside_map(groups);
+        let Limits { entry_bytes, index_bytes, .. } = shares.entries();
+        let shared = (entry_bytes + index_bytes) as u64 + shares.requests().node_bytes;
+        let map = groups * size_of::<quillmark_placement::Span>() as u64;
+        assert!(map + replicas * REPLICA_BYTES + shared + shares.store() < memory);
     }
 
     #[test]
