@@ -40,3 +40,4 @@ mod shutdown;
 mod stalled_store;
 mod startup;
 mod transfers;
+mod zones;

@@ -236,7 +236,8 @@ impl LocalCluster {
             self.ports.claim(port).map_err(failed_to(format!("use port {port}")))?;
         }
         let (client, peer) = (loopback(client), loopback(peer));
-        self.file.nodes.push(NodeEntry { id, client, peer, zone: None });
+        let zone = self.options.zones.map(|zones| format!("zone-{}", id % zones));
+        self.file.nodes.push(NodeEntry { id, client, peer, zone });
         self.make_volume(id)?;
         Ok(id)
     }

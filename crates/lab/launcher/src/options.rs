@@ -15,6 +15,8 @@ pub struct Options {
     pub nodes: u32,
     /// How many groups the cluster has.
     pub groups: u64,
+    /// How many zones the nodes are dealt out to, in order of id.
+    pub zones: Option<u32>,
     /// Node 1's client port; the others follow it. `None` picks free ports.
     pub base_port: Option<u16>,
     /// Appended to every node's command line.
@@ -45,6 +47,7 @@ impl Options {
             directory: directory.into(),
             nodes,
             groups,
+            zones: None,
             base_port: None,
             node_arguments: Vec::new(),
             node_environment: Vec::new(),

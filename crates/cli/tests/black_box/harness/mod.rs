@@ -30,9 +30,11 @@ pub(crate) const UNTHROTTLED: &str = "--hot-bandwidth=1000";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Tests run in parallel, and each cluster is several processes with many threads.
-static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4)))
-});
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(places()));
+
+fn places() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4))
+}
 
 pub(crate) struct Cluster {
     pub(crate) nodes: LocalCluster,
@@ -66,7 +68,7 @@ impl Cluster {
     }
 
     pub(crate) async fn launch(nodes: u32, adjust: impl FnOnce(&mut Options)) -> Cluster {
-        let room = ROOM.acquire().await.unwrap();
+        let room = ROOM.acquire_many(places().min(nodes as usize / 7).max(1) as u32).await.unwrap();
         let directory = scratch();
         let mut options = Options::new(QUILLMARK, directory.path(), nodes, GROUPS);
         // Or the map would lead the client through the proxies, and cuts would hit it too.
