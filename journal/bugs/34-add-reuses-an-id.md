@@ -1,6 +1,6 @@
 # 34. `cluster add` handed out a running node's id, and said Done
 
-**Status:** fixed in part. Two nodes that have both yet to start can still be given one id.
+**Status:** fixed.
 
 ## How it showed
 
@@ -13,18 +13,29 @@ It looked only at the file, and followed the node by its id alone.
 ## Fix
 
 It asks every node, goes above the highest id that any knows, and refuses one that is retired or is in use at another address. While it follows, it fails if a node with another address has joined under that id.
-A repeat is still harmless. The cluster cannot know of a node that is only listed, so with `--no-wait` two copies of the file can still give one id to two nodes that have both yet to start.
+A repeat is still harmless.
+
+That left two nodes that had both yet to start, and two more things close it:
+
+- **The cluster reserves the id** for the node's client address before the file is written, and the command takes the next id if it is refused.
+  A reservation is kept among the map's recent commands, so no format on the disk changes, and is not forgotten before that node has joined.
+- **An empty disk does not take the place of a node that runs at another address,** as one from a file that was edited by hand would have.
+  It stores no map, so nobody learns its boot. It says why it waits, and goes on once the map has that node as missing.
+
+A node that is listed by hand under the id of one that is *down* is still taken for its new disk. Nothing tells the two apart, and that disk is provisional like any other.
 
 ## Test
 
-`an_old_copy_of_the_file_does_not_hand_out_the_id_of_a_running_node`. What is left is shown by `known-issues/plain/add_from_two_copies.py`, which is expected to fail.
+`an_old_copy_of_the_file_does_not_hand_out_the_id_of_a_running_node`, `two_copies_of_the_file_give_two_ids_to_nodes_that_have_yet_to_start`,
+`an_empty_node_at_another_address_takes_an_id_only_once_its_holder_has_stopped` and `a_reserved_id_outlasts_any_number_of_later_commands`.
 
 ## Cost
 
-While the cluster does not answer, the command needs `--id`.
+While the metadata group does not answer, the command needs `--id`, and then says that the id is not reserved. An id that was reserved for a mistyped address stays so.
+A node that moves and gets an empty disk at once waits up to 5 s longer. `Admin.Change` and the peer protocol have one more command.
 
 ## Review
 
 The reproduction held again. The id of a running node and that of a retired one were refused, a repeat was harmless, and the id was right with the metadata group's majority down.
 Two copies of the file gave id 6 to two nodes that had not started. Once the first had joined, the second copy's command was refused, but the line that it had printed earlier is still there to be run.
-A fix needs the cluster to reserve ids, which is a new kind of record in the map. It was not tried.
+Reservations came after this review.

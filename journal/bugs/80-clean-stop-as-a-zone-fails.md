@@ -1,6 +1,6 @@
 # 80. A clean stop just after a zone has failed leaves without its marks
 
-**Status:** open.
+**Status:** fixed in part. It can still show where every sync takes well over 200 ms.
 
 ## How it showed
 
@@ -8,16 +8,29 @@ On 24 nodes, the zone with the metadata group's leader lost its power, and a nod
 
 ## Cause
 
-The stop waits at most 7 s for the dead nodes to be fenced and marked. By reading, each request to the metadata group loses 500 ms at each dead member, even one that is known to be down.
+The stop waited at most 7 s for the dead nodes to be fenced and marked, and three to four of those went by before the first edit. A node was reported only 2.5 s after its death.
+Each report then lost 500 ms at each dead member of the metadata group, and its successor began at the same one. The leader looked at the reports once a second.
+The rest is the metadata group's move off its dead members, which comes before their fences and takes about 15 syncs in a row.
 
 ## Fix
 
-Not tried yet. Requests could skip members that are known to be down, and a node that leads nothing could wait a second longer.
+- A report that is new, or whose predecessor had no answer, goes to every member at once. So no dead member can hold it up.
+- The leader looks 150 ms after a report names someone new.
+- A node that is stopping and misses a neighbour *urges* the others, which then report a lost neighbour after 0.5 s in place of 2 s. It still takes most of a node's neighbours to fence it.
+- A node that leads nothing by then may stay for 8 s.
+
+| In the simulator, on 21 nodes | Before | After |
+|---|---|---|
+| The stop, with syncs of 1 ms | 3.1 to 4.6 s | 1.2 to 1.8 s |
+| With syncs of 200 ms | 6.5 to 9.6 s | 5.4 to 6.3 s |
+
+**What is left.** A stop must end in 10 s, and a fence takes a fixed number of syncs on other nodes, so slow enough disks defeat any such fix. The restart then waits, and loses nothing.
+A record of a clean stop cannot stand in for the mark, since an old copy of the disk has one too. Fencing a member of the metadata group before that has moved could cost it the majority that lifts fences.
 
 ## Test
 
-`known-issues/large/clean_stop_as_a_zone_fails.py`, which is expected to fail.
+`a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks`. `it_does_so_even_if_every_sync_takes_half_a_second` is expected to fail.
 
 ## Cost
 
-None yet.
+One new note, to each node twice a second while a stop waits for a fence. Up to five copies of a report. While a node is being stopped, another that restarts at the same time is fenced sooner.

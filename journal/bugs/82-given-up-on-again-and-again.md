@@ -1,6 +1,6 @@
 # 82. A node that few can reach is given up on, and refilled, again and again
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,16 +8,20 @@ In the simulator, under a partial cut that outlasted `--repair-after`, the map n
 
 ## Cause
 
-Not confirmed. It does not depend on [the fix of bug 41](41-fence-stops-a-majority.md), in whose review it was found.
+A node is judged by its neighbours. Once the repair had taken away those that missed it, nobody objected to its return, which also called the repair off.
+The rebalancer then gave it groups with the very nodes that it could not reach. It does not depend on [the fix of bug 41](41-fence-stops-a-majority.md), in whose review it was found.
 
 ## Fix
 
-Not tried yet.
+Lifting a fence and calling off a repair are now two things. A node that was given up on asks for the second only once every running node has answered its ping, since any may become its neighbour.
+Until then it asks only to be unfenced, as the placement driver does for a node that is needed, so it votes in the groups that it still has. `quillmark status` names the nodes that it cannot reach.
+It does not wait if fewer than three others are left.
 
 ## Test
 
-`a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever`, which is expected to fail.
+`a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever`, which also demands that the node is taken back once the cut is mended.
 
 ## Cost
 
-None yet.
+- **Capacity.** One cut link keeps a node that was given up on empty, for as long as it lasts.
+- **Protocol.** Two new notes and one command. A return from a repair may take one more edit.

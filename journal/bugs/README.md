@@ -38,7 +38,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 31 | [`quillmark certs` overwrote the authority's only key](31-authority-key-overwritten.md) | fixed |
 | 32 | [Forwarding made valid requests `INVALID`](32-forwarding-invalid.md) | fixed |
 | 33 | [A plain `GetMap` showed groups on nodes that never had them](33-approximate-map.md) | fixed |
-| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed in part |
+| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed |
 | 35 | [A command that had succeeded took effect twice](35-late-copy-of-a-command.md) | fixed |
 | 36 | [`up` said Ready of another cluster, and could not start some directories again](36-up-and-other-clusters.md) | fixed |
 | 37 | [With one node dead, `Execute` failed on most others](37-execute-follows-a-dead-node.md) | fixed |
@@ -84,9 +84,9 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 77 | [An old copy on a drained node never caught up in idle groups](77-old-copy-on-a-drained-node.md) | fixed |
 | 78 | [A fenced survivor could never be read, once the metadata group had no copy left](78-fenced-survivor.md) | fixed |
 | 79 | [A new node that crashed while it stored its first map could never start again](79-stray-pages.md) | fixed |
-| 80 | [A clean stop just after a zone has failed leaves without its marks](80-clean-stop-as-a-zone-fails.md) | open |
+| 80 | [A clean stop just after a zone has failed leaves without its marks](80-clean-stop-as-a-zone-fails.md) | fixed in part |
 | 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed |
-| 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | open |
+| 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | fixed |
 | 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed |
 | 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | open |
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | open |
@@ -102,3 +102,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
 | 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
 | 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open |
+| 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
+| 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed |

@@ -576,3 +576,11 @@ So, of the tests of real processes that had been narrowed:
 | Change | Why | As strict? |
 |---|---|---|
 | The simulator no longer demands that destroyed disks stop if every other node has retired. | In seed 9000011475 the one survivor had retired, and the three destroyed disks were started in the places of all three nodes that remained. [Disks that reach only each other cannot know](../bugs/04-destroyed-disk-returns.md). | Wherever any other node exists, running or not. No seed draws differently. |
+## A second word from the operator
+
+The coordinator's `the_cluster_recovers_and_no_node_is_stopped` failed at seed 31 once [bug 80](../bugs/80-clean-stop-as-a-zone-fails.md)'s notes had shifted its random draws.
+Every map was at version 1, and every node awaited the first of nine wiped disks, which the test declared destroyed. Only then did the map come to list the second,
+which the nodes named as awaited, since the stand-in for logs calls every listed replica a voter. The test's operator never looked again.
+It now looks a second time, but only for disks that no node's map knew at the first. Its seeds, faults and limits are the same, and it gives the cluster 4 s more before it demands rest.
+
+`a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever` is no longer expected to fail, and also demands a full recovery.

@@ -17,3 +17,7 @@ This is what became of each.
 | A data group's follower that loses its last notice stays behind. | It does, and no promise is broken: it holds the entry, answers no read, and applies it at the next write, review or election. See `a_follower_that_missed_the_last_notice_loses_nothing_when_its_leader_dies`. |
 | A peer's forged membership entry stops a node. | It does (`a_committed_membership_that_is_no_valid_step_stops_the_node`), and is no bug. Peers are trusted, and one that lies can forge any write. A committed entry that cannot be applied must stop the node. |
 | The fix for a spool that was released too early has no test. | It holds. `a_follower_that_is_sent_spooled_entries_keeps_them_for_another_that_lags` fails when it is undone. |
+| Nobody notices the death of a node without replicas. | Real: [bug 110](../bugs/110-empty-node-dies-unnoticed.md). |
+| `cluster retire` waits for ever while the rebalancer is paused. | Real: [bug 111](../bugs/111-retire-while-paused.md). |
+| One large `Move` silences heartbeats. | Not by itself. Applying and comparing an edit of 100,000 scattered groups took 62 ms of processor time, and 191 ms on a map of 4.8 million spans. Suspicion begins at 500. But one edit could hold 512 such commands. It now takes no further one beyond 20,000 groups: `large_moves_that_are_asked_for_together_are_not_made_in_one_edit`. No running cluster was timed. |
+| A large map escapes `--memory`. | Real by measurement, though no node was driven past its limit: 4.8 million spans took 530 MB, which no share allowed for. Each node now sets 128 bytes aside for each of the cluster's groups, at the expense of its caches: `the_shares_leave_room_for_a_map_in_which_every_group_has_moved`. The second copy that it holds while it reads or fetches a whole map is not counted. |

@@ -1,11 +1,15 @@
 //! Listing a new node in `cluster.toml`. It joins by being started with that file.
 
 use crate::target::Target;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use quillmark_client::NodeConnection;
 use quillmark_config::{ClusterFile, NodeEntry};
-use quillmark_proto::{InspectRequest, NodeView};
+use quillmark_proto::{
+    ChangeRequest, InspectRequest, NodeView, Reservation, change_request::Change,
+};
 use std::{fs, path::Path};
+use tonic::{Code, Response};
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -18,7 +22,7 @@ pub(super) struct Arguments {
     /// Nodes in one zone may fail together
     #[arg(long)]
     zone: Option<String>,
-    /// An id that this cluster has never used [default: one above the highest that it or the file has]
+    /// An id that this cluster has never used [default: the next above those that it or the file has]
     #[arg(long)]
     id: Option<u32>,
 }
@@ -33,11 +37,29 @@ pub(super) async fn list_node(arguments: Arguments, target: &Target) -> Result<N
         Err(_) if id.is_some() => Vec::new(),
         known => known.context("only the cluster knows which ids are free; or else pass --id")?,
     };
-    let id = choose_id(id, &client, &file, &known)?;
-    let entry = NodeEntry { id, client, peer, zone };
-    if !file.nodes.contains(&entry) {
-        append(path, file, entry.clone())?;
+    let is_named = id.is_some();
+    let mut entry = NodeEntry { id: choose_id(id, &client, &file, &known)?, client, peer, zone };
+    let is_listed = file.nodes.contains(&entry);
+    if !is_listed {
+        with_node(&file, entry.clone())?;
     }
+    // Another copy of the file may list a node that has yet to start.
+    while !known.iter().any(|it| it.id == entry.id) {
+        match reserve(target, &entry).await {
+            Ok(true) => break,
+            Ok(false) if !is_named && !is_listed => entry.id += 1,
+            Ok(false) => bail!("id {} has been given to a node at another address", entry.id),
+            Err(error) if is_named => {
+                eprintln!("Id {} could not be reserved: {error}", entry.id);
+                break;
+            }
+            Err(error) => return Err(error.context("no id could be reserved; or else pass --id")),
+        }
+    }
+    if !is_listed {
+        append(path, &file, entry.clone())?;
+    }
+    let id = entry.id;
     let tls = target.tls().map(|path| format!(" --tls {}", path.display()));
     println!(
         "Node {id} is listed in {file}. Start it on an empty directory:\n\n    \
@@ -60,6 +82,18 @@ async fn known_nodes(target: &Target) -> Result<Vec<NodeView>> {
     Ok(known)
 }
 
+/// Returns whether the id of `entry` is now set aside for its address, as it may have been before.
+async fn reserve(target: &Target, entry: &NodeEntry) -> Result<bool> {
+    let reservation = Reservation { node: entry.id, client_address: entry.client.clone() };
+    let request =
+        ChangeRequest { change: Some(Change::Reserve(reservation)), ..Default::default() };
+    let call = async |node: NodeConnection| match node.admin().change(request.clone()).await {
+        Err(status) if status.code() == Code::AlreadyExists => Ok(Response::new(false)),
+        reply => reply.map(|it| it.map(|_| true)),
+    };
+    target.ask_any(&target.connect().await?, call).await
+}
+
 fn choose_id(
     named: Option<u32>,
     client: &str,
@@ -80,11 +114,17 @@ fn choose_id(
     Ok(id)
 }
 
-/// Adds to the text where it can, which keeps the operator's comments and layout.
-fn append(path: &Path, mut file: ClusterFile, entry: NodeEntry) -> Result<()> {
-    let table = toml::to_string(&entry)?;
+fn with_node(file: &ClusterFile, entry: NodeEntry) -> Result<ClusterFile> {
+    let mut file = file.clone();
     file.nodes.push(entry);
     file.validate()?;
+    Ok(file)
+}
+
+/// Adds to the text where it can, which keeps the operator's comments and layout.
+fn append(path: &Path, file: &ClusterFile, entry: NodeEntry) -> Result<()> {
+    let table = toml::to_string(&entry)?;
+    let file = with_node(file, entry)?;
     let appended = format!("{}\n\n[[nodes]]\n{table}", fs::read_to_string(path)?.trim_end());
     let text = if ClusterFile::parse(&appended).is_ok() { appended } else { file.to_toml() };
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))

@@ -33,6 +33,14 @@ pub(super) enum Goal {
 #[error("another node has joined as node {0}, at {1}; do not start this one under that id")]
 struct Taken(u32, String);
 
+/// Only an operator can end this wait.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "node {0} is retiring, but keeps its replicas while the rebalancer is paused; run \
+     `quillmark cluster resume-rebalancer`, or call it off with `quillmark cluster resume {0}`"
+)]
+struct Paused(u32);
+
 /// How far off a goal is.
 struct Distance {
     remaining: u64,
@@ -65,7 +73,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
         let Distance { mut remaining, mut description } =
             match goal.measure(target, &client, version).await {
                 Ok(distance) => distance,
-                Err(error) if error.is::<Taken>() => return Err(error),
+                Err(error) if error.is::<Taken>() || error.is::<Paused>() => return Err(error),
                 Err(error) => {
                     // The map that this client holds may predate the node in question.
                     client = reconnect(target, client).await?;
@@ -104,6 +112,7 @@ impl Goal {
     async fn measure(&self, target: &Target, client: &Client, version: u64) -> Result<Distance> {
         let cluster = inspect(target, client, version).await?;
         let moving = cluster.groups_moving;
+        let paused = if cluster.rebalancer_paused { "; rebalancer paused" } else { "" };
         let (remaining, description) = match *self {
             Goal::Settled => (moving, format!("{moving} groups are moving")),
             Goal::Joined(node, ref address) => {
@@ -114,7 +123,6 @@ impl Goal {
                 let found = &view_of(&own, node)?.client_address;
                 ensure!(found == address, Taken(node, found.clone()));
                 let held = status(target, client, node).await?.replicas;
-                let paused = if cluster.rebalancer_paused { "; rebalancer paused" } else { "" };
                 let text = format!("node {node} holds {held} replicas, {moving} moving{paused}");
                 (moving.max(replicas.saturating_sub(held)), text)
             }
@@ -134,9 +142,13 @@ impl Goal {
             Goal::Retired(node) => {
                 let NodeView { standing, replicas, replicas_leaving, .. } =
                     view_of(&cluster, node)?;
+                if cluster.rebalancer_paused && standing == "retiring" && *replicas > 0 {
+                    // A node that is down is emptied all the same, by a repair.
+                    ensure!(status(target, client, node).await.is_err(), Paused(node));
+                }
                 let held = replicas + replicas_leaving;
                 let remaining = if standing == "retired" { 0 } else { held.max(1) };
-                (remaining, format!("node {node} is {standing}, and holds {held} replicas"))
+                (remaining, format!("node {node} is {standing}, and holds {held} replicas{paused}"))
             }
         };
         Ok(Distance { remaining, description })

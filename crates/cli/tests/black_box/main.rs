@@ -21,6 +21,7 @@ mod full_disk;
 mod greed;
 mod harness;
 mod health;
+mod ids;
 mod init;
 mod ledger;
 mod listing;

@@ -110,6 +110,16 @@ async fn a_paused_rebalancer_moves_nothing_but_what_it_is_told() {
 }
 
 #[tokio::test]
+async fn a_retirement_that_the_paused_rebalancer_holds_up_says_so() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.shell("cluster retire 4").await.fails_with("resume-rebalancer");
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    assert!(cluster.nodes.await_exit(4, TIMEOUT).await.unwrap().success());
+}
+
+#[tokio::test]
 async fn a_drained_node_leads_nothing_until_it_is_resumed() {
     let cluster = Cluster::start(3).await;
     let load = Load::everywhere(&cluster);

@@ -57,6 +57,7 @@ pub struct Coordinator {
     /// The nodes in the file that last spoke for another cluster.
     strangers: BTreeMap<NodeId, ClusterId>,
     leaving: bool,
+    next_urge: Moment,
     rebuilt: bool,
 }
 
@@ -116,6 +117,7 @@ impl Coordinator {
             publisher: Publisher::new(disk),
             strangers: BTreeMap::new(),
             leaving: false,
+            next_urge: now,
             rebuilt: false,
             settings,
         })
@@ -179,7 +181,9 @@ impl Coordinator {
         }
         match (self.view(), &self.unbootstrapped, &self.metadata_client.refusal) {
             (Some(view), ..) => {
-                waiting::reasons(view, self.recovery.obstructing(&self.monitor, self.now).collect())
+                let obstructing = self.recovery.obstructing(&self.monitor, self.now).collect();
+                let unreached = self.metadata_client.reach.waiting();
+                waiting::reasons(view, obstructing).into_iter().chain(unreached).collect()
             }
             (_, Some(unbootstrapped), _) => vec![unbootstrapped.waiting(self.now)],
             (_, _, Some(refusal)) => {

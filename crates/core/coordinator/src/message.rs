@@ -74,6 +74,11 @@ pub(crate) enum Body {
     Destroyed(Vec<Disk>),
     /// The receiver's node has had this boot, so the sender will never hear an earlier one.
     Superseded(BootId),
+    /// The sender is stopping, and needs a fence first. So missing neighbours should be reported early.
+    Urge,
+    /// A node that was given up on asks whether the receiver can be reached.
+    Ping,
+    Pong,
 }
 
 /// Ties an answer to its question, across restarts.

@@ -262,6 +262,11 @@ impl Monitor {
         absent.map(|(&node, _)| node)
     }
 
+    /// Those of them that were present before.
+    pub fn lost_for(&self, period: Duration) -> impl Iterator<Item = NodeId> {
+        self.absent_for(period).filter(|node| self.peers[node].was_ever_present)
+    }
+
     /// The neighbours that are present, and want to hand everything over.
     pub fn unwilling(&self) -> BTreeSet<NodeId> {
         let is_unwilling = |it: Presence| it.willingness == Willingness::Unwilling;

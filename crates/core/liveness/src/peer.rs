@@ -13,7 +13,7 @@ pub(crate) struct Peer {
     /// Only an answer to this heartbeat or a later one shows that the link works.
     proof_needed: u64,
     absent_since: Option<Moment>,
-    was_ever_present: bool,
+    pub(crate) was_ever_present: bool,
     settling_until: Moment,
     /// What it was last told.
     pub(crate) told: Option<Option<Echo>>,

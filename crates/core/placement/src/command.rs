@@ -1,6 +1,6 @@
 //! What can be asked of the map, and the possible answers.
 
-use crate::{CommandId, Location, Map, NodeState};
+use crate::{CommandId, Holder, Location, Map, NodeState};
 use quillmark_model::{Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -70,6 +70,10 @@ pub enum Command {
     GiveUp(NodeId),
     /// Records an operator's word that these disks are gone for good.
     Destroy(Vec<Disk>),
+    /// Lets a node's current disk take part again. If the node was given up on, its repair goes on.
+    Unfence(Disk),
+    /// Sets an id aside for a node that has yet to join.
+    Reserve(NodeId, Holder),
 }
 
 /// What an operator can ask for, besides a move.
@@ -180,6 +184,8 @@ pub enum Refused {
          `quillmark cluster destroyed`"
     )]
     Provisional { group: GroupId, node: NodeId, other: NodeId },
+    #[error("id {0} has been given to another node")]
+    IdTaken(NodeId),
 }
 
 impl Refused {

@@ -145,12 +145,16 @@ impl Map {
 
     /// Records a command, and forgets those that are both old and not among the newest.
     pub(crate) fn remember_command(&mut self, id: CommandId, recent: RecentCommand) {
-        let commands = Arc::make_mut(&mut self.recent_commands);
+        let mut shared = std::mem::take(&mut self.recent_commands);
+        let commands = Arc::make_mut(&mut shared);
         if let Some(surplus) = commands.len().checked_sub(MIN_RECENT_COMMANDS) {
             let mut versions: Vec<_> = commands.values().map(|earlier| earlier.version).collect();
             let kept_from = *versions.select_nth_unstable(surplus).1;
-            commands.retain(|_, it| it.version >= kept_from || !it.is_old(recent.time));
+            commands.retain(|id, it| {
+                it.version >= kept_from || !it.is_old(recent.time) || self.is_open_reservation(id)
+            });
         }
         commands.insert(id, recent);
+        self.recent_commands = shared;
     }
 }

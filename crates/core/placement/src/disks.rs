@@ -10,7 +10,7 @@ use crate::{
     survey::{Survey, others, trio},
     validate::is_admissible,
 };
-use quillmark_model::{Assignment, DiskId, MapVersion, NodeId, ReplicaId};
+use quillmark_model::{Assignment, Disk, DiskId, MapVersion, NodeId, ReplicaId};
 
 /// Counting the retired, whose records stay.
 const MAX_NODES: usize = 1 << 16;
@@ -58,6 +58,20 @@ impl Draft<'_> {
         if is_back {
             self.mend_metadata();
         }
+        Ok(())
+    }
+
+    pub(crate) fn unfence(&mut self, Disk { node, id }: Disk) -> Result<(), Refused> {
+        let record = self.map.node(node).ok_or(Refused::UnknownNode(node))?;
+        if record.standing == NodeState::Retired {
+            return Err(Refused::WrongNodeState { node, standing: record.standing });
+        } else if record.state(id) == Some(DiskState::Destroyed) {
+            return Err(Refused::Destroyed(node));
+        } else if record.disk() != id {
+            return Err(Refused::WrongDisk(node));
+        }
+        self.edit_node(node, |record| record.states.retain(|&disk, _| disk != id));
+        self.mend_metadata();
         Ok(())
     }
 

@@ -34,6 +34,7 @@ mod plan;
 mod provisional;
 mod quorum;
 mod rebalance;
+mod reservations;
 mod span;
 mod spans;
 mod standing;
@@ -56,6 +57,7 @@ pub use node::{DiskState, Location, NodeRecord, NodeState};
 pub use pages::{Assembly, Head, PAGE_GROUPS, Page};
 pub use plan::plan;
 pub use rebalance::rebalance;
+pub use reservations::Holder;
 pub use span::Span;
 pub use survey::MAX_ARRIVING;
 

@@ -165,6 +165,26 @@ impl Map {
         neighbours
     }
 
+    /// The nodes that `node` exchanges heartbeats with. They are its neighbours, but that the metadata
+    /// group's members also watch each node that has none, and whose death nobody would notice.
+    pub fn watched(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let keepers: BTreeSet<_> = self.metadata.replicas().map(ReplicaId::node).collect();
+        let is_alone = |node: &NodeId| {
+            let share = self.spans.census().share(*node);
+            share.is_none_or(|it| it.peers.is_empty())
+                && !keepers.contains(node)
+                && self.is_in_cluster(*node)
+        };
+        if is_alone(&node) {
+            return keepers;
+        }
+        let mut watched = self.neighbours(node);
+        if keepers.contains(&node) {
+            watched.extend(self.nodes.keys().copied().filter(is_alone));
+        }
+        watched
+    }
+
     /// Every node's share.
     pub fn loads(&self) -> BTreeMap<NodeId, Load> {
         let load = |node| self.spans.census().share(node).map(|share| share.load);

@@ -3,8 +3,8 @@
 //! The pieces need not be of one version. A delta states results, so replaying the deltas that
 //! followed each piece brings them all to the same map.
 
-use crate::{Delta, Invalid, Map, Span, invalid::require};
-use quillmark_model::{GroupId, MapVersion};
+use crate::{Delta, Invalid, Map, NodeRecord, Span, invalid::require};
+use quillmark_model::{GroupId, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -21,6 +21,11 @@ impl Head {
     /// The version that it was taken from.
     pub fn version(&self) -> MapVersion {
         self.0.version
+    }
+
+    /// What it says about a node.
+    pub fn node(&self, node: NodeId) -> Option<&NodeRecord> {
+        self.0.node(node)
     }
 }
 

@@ -51,6 +51,8 @@ impl Draft<'_> {
                 }
                 self.remember(*id)?;
             }
+            Command::Unfence(disk) => self.unfence(*disk)?,
+            Command::Reserve(node, holder) => self.reserve(*node, *holder)?,
             Command::Suspect(node) => self.suspect(*node)?,
             Command::GiveUp(node) => self.give_up(*node)?,
             Command::Destroy(disks) => {

@@ -7,7 +7,7 @@ use crate::{
 use quillmark_model::{Assignment, GroupId, MAP_PROTOCOL_VERSIONS, MapVersion, NodeId, ReplicaId};
 
 // A replica's id has 20 bits for its node and 44 for its version.
-const NODE_ID_LIMIT: NodeId = 1 << 20;
+pub(crate) const NODE_ID_LIMIT: NodeId = 1 << 20;
 const VERSION_LIMIT: MapVersion = 1 << 43;
 /// Keeps all arithmetic on counts of replicas far from overflow.
 pub(crate) const MAX_GROUPS: u64 = 1 << 48;

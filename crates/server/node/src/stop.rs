@@ -24,6 +24,8 @@ use tokio::{
 const EXIT_TIMEOUT: Duration = Duration::from_millis(8_500);
 /// Leaves time for the last replies. Groups that are still led here then hold elections.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(7);
+/// A node that leads nothing by then has no replies to send, and so this much longer for its marks.
+const MARK_GRACE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 /// A sweep may pass many groups that are led elsewhere before it reaches the next one led here.
 const STALL_LIMIT: Duration = Duration::from_secs(4);
@@ -67,7 +69,7 @@ pub(crate) async fn await_end(
         _ = terminate.recv() => {
             tokio::select! {
                 () = hand_over_everything(node) => {}
-                () = sleep(HAND_OVER_TIMEOUT) => {}
+                () = run_out_of_time(node) => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
@@ -80,6 +82,13 @@ pub(crate) async fn await_end(
         }
     }
     Ok(())
+}
+
+async fn run_out_of_time(node: &Node) {
+    sleep(HAND_OVER_TIMEOUT).await;
+    if node.metrics.leaders.get() == 0 {
+        sleep(MARK_GRACE).await;
+    }
 }
 
 async fn hand_over_everything(node: &Node) {

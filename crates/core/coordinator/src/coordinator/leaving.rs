@@ -1,16 +1,45 @@
 //! What a node that is asked to stop should see to first, so that it can start again alone.
 
 use super::Coordinator;
-use crate::View;
+use crate::{View, message::Body};
 use quillmark_liveness::{Health, Monitor};
 use quillmark_model::{Disk, NodeId};
 use quillmark_placement::REPLICAS;
+use std::{collections::BTreeSet, time::Duration};
+
+const URGE_INTERVAL: Duration = Duration::from_millis(500);
+/// In a larger cluster only the missing nodes' neighbours are sure to be urged.
+const MAX_URGED: usize = 128;
 
 impl Coordinator {
     /// Whether a node that is leaving has nothing to gain by staying. Until then some member of its
     /// groups may have died before it began to leave, and a restart would wait for that member.
     pub fn may_stop(&self) -> bool {
-        let Some(view) = self.view().filter(|_| self.leaving) else { return self.leaving };
+        self.leaving && self.view().is_none_or(|view| self.unsettled_disks(view).is_empty())
+    }
+
+    /// The stop has only a few seconds, and most would go by before anyone reported a missing node. All
+    /// nodes are urged, or else the metadata group might move to one that has failed along with it.
+    pub(super) fn urge_reports(&mut self) {
+        let Some(view) = self.view().filter(|_| self.leaving && self.now >= self.next_urge) else {
+            return;
+        };
+        let (map, unsettled) = (view.map(), self.unsettled_disks(view));
+        let missed = self.monitor.lost_for(Duration::ZERO).filter(|&node| {
+            !map.nodes()[&node].is_missing() && unsettled.iter().any(|disk| disk.node == node)
+        });
+        let mut urged: BTreeSet<_> = missed.flat_map(|node| map.neighbours(node)).collect();
+        if !urged.is_empty() {
+            urged.extend(map.nodes().keys().filter(|&&it| map.is_in_cluster(it)).take(MAX_URGED));
+            self.next_urge = self.now + URGE_INTERVAL;
+            for node in urged {
+                self.outbox.send(node, Body::Urge);
+            }
+        }
+    }
+
+    /// The disks that a restart might wait for, if staying can change that.
+    fn unsettled_disks(&self, view: &View) -> Vec<Disk> {
         let map = view.map();
         // Staying gains nothing then. If it has answered, only a new replica awaits it, and the rest need a mark.
         let is_awaited_since_start =
@@ -23,9 +52,10 @@ impl Coordinator {
                 || is_awaited_since_start(disk) && !self.monitor.is_present(disk)
         };
         let nodes = map.neighbours(self.disk.node).into_iter().chain([self.disk.node]);
-        let mut disks =
+        let disks =
             nodes.flat_map(|node| map.nodes()[&node].disks().map(move |id| Disk { node, id }));
-        !can_fence(view, &self.monitor) || disks.all(is_seen_to)
+        let can_fence = can_fence(view, &self.monitor);
+        disks.filter(|&disk| can_fence && !is_seen_to(disk)).collect()
     }
 }
 

@@ -53,7 +53,10 @@ impl Coordinator {
         let (now, outbox) = (self.now, &mut self.outbox);
         match (body, &mut self.unbootstrapped) {
             (Body::Head(pending_id, head), unbootstrapped) => {
-                if unbootstrapped.as_ref().is_none_or(|it| it.pending_id() == pending_id) {
+                if unbootstrapped
+                    .as_mut()
+                    .is_none_or(|it| it.pending_id() == pending_id && it.may_take(&head, now))
+                {
                     self.gossip.begin_transfer((from, pending_id), head, &self.map_store, now);
                     self.adopt();
                 }
@@ -76,6 +79,9 @@ impl Coordinator {
             (Body::Heartbeat(_), _) => {}
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
+            (Body::Urge, _) => self.metadata_client.urge(now),
+            (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),
+            (Body::Pong, _) => self.metadata_client.reach.hear(from),
             (Body::AskWord, _) => self.give_word(from),
             (Body::Word(word), _) => outbox.push(Action::Word(from, word)),
             (Body::Survey(..), _) => self.announce(from),

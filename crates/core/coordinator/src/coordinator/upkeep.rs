@@ -40,6 +40,7 @@ impl Coordinator {
         if let Some(view) = self.publisher.view() {
             self.recovery.tend(view, &self.monitor, self.now, &mut self.outbox);
         }
+        self.urge_reports();
         if let Some(map) = self.retired_map().cloned() {
             self.depart(&map);
         } else if let Some(map) = self.map_store.durable() {
@@ -65,7 +66,7 @@ impl Coordinator {
         self.outbox.header.cluster = Some(map.cluster());
         self.outbox.header.version = map.version();
         self.addresses.follow_map(&map, &mut self.outbox);
-        self.monitor.follow_map(map.version(), &map.neighbours(self.disk.node));
+        self.monitor.follow_map(map.version(), &map.watched(self.disk.node));
         self.monitor.set_duty(match map.node(self.disk.node).map(|own| own.standing) {
             _ if self.leaving => Duty::Leaving,
             Some(NodeState::Drained | NodeState::Retiring) => Duty::Drained,
@@ -93,6 +94,9 @@ impl Coordinator {
         let (now, outbox) = (self.now, &mut self.outbox);
         let is_storing = self.map_store.version() != outbox.header.version;
         if self.gossip.pursue_transfer(self.map_store.version(), now, outbox) || is_storing {
+            return;
+        }
+        if self.unbootstrapped.as_ref().is_some_and(|it| it.is_retreating(now)) {
             return;
         }
         let any_ticket = PendingId { boot: self.settings.boot, number: 0 };

@@ -11,7 +11,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_model::{BootId, ClusterId, DiskId, Moment, NodeId};
-use quillmark_placement::{InitialNode, Invalid, Location, Map};
+use quillmark_placement::{Head, InitialNode, Invalid, Location, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -24,6 +24,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SURVEYED_AT_ONCE: usize = 32;
 /// For how long a note shows that a cluster exists.
 const MEMORY: Duration = Duration::from_secs(2);
+/// How long a node whose id is in use keeps quiet, since its notes draw the holder's traffic to it.
+const RETREAT: Duration = Duration::from_secs(2);
 
 /// The state of a node that has no map.
 #[derive(Debug)]
@@ -37,6 +39,8 @@ pub(crate) struct Unbootstrapped {
     surveyed_by: Option<BootId>,
     heard_of_cluster: Option<Moment>,
     survey: Option<Survey>,
+    /// The peer address at which the cluster had this id running, and when it last said so.
+    holder: Option<(String, Moment)>,
 }
 
 /// A bootstrap in progress.
@@ -73,6 +77,7 @@ impl Unbootstrapped {
             surveyed_by: None,
             heard_of_cluster: None,
             survey: None,
+            holder: None,
         }
     }
 
@@ -82,6 +87,20 @@ impl Unbootstrapped {
 
     pub(crate) fn hear_of_cluster(&mut self, now: Moment) {
         (self.heard_of_cluster, self.survey) = (Some(now), None);
+    }
+
+    /// Whether this empty disk may take the map of `head`, and so its node's place. Not while that node
+    /// runs at another address: this may be a second one with its id, and would end it.
+    pub(crate) fn may_take(&mut self, head: &Head, now: Moment) -> bool {
+        let running = head.node(self.own.node).filter(|it| !it.is_missing() && !it.is_gone());
+        let other = running.filter(|it| it.state(self.own.disk).is_none());
+        let elsewhere = other.filter(|it| it.location.peer != self.own.location.peer);
+        self.holder = elsewhere.map(|it| (it.location.peer.clone(), now));
+        self.holder.is_none()
+    }
+
+    pub(crate) fn is_retreating(&self, now: Moment) -> bool {
+        self.holder.as_ref().is_some_and(|(_, at)| now - *at < RETREAT)
     }
 
     fn knows_of_cluster(&self, now: Moment) -> bool {
@@ -159,7 +178,13 @@ impl Unbootstrapped {
     }
 
     pub(crate) fn waiting(&self, now: Moment) -> String {
-        if self.knows_of_cluster(now) {
+        if let Some((address, _)) = &self.holder {
+            format!(
+                "the cluster has a node {} already, at {address}; if this one is new, give it \
+                 another id with `quillmark cluster add`; if it is to replace that one, stop that one",
+                self.own.node
+            )
+        } else if self.knows_of_cluster(now) {
             "fetching the map of the cluster that already exists".into()
         } else if let Some(survey) = &self.survey {
             let missing = name_nodes(&survey.missing);
@@ -173,7 +198,7 @@ impl Unbootstrapped {
 }
 
 /// "node 4", or "nodes 1, 2, 3 and 70 more".
-fn name_nodes(nodes: &BTreeSet<NodeId>) -> String {
+pub(super) fn name_nodes(nodes: &BTreeSet<NodeId>) -> String {
     const NAMED: usize = 8;
     let names = nodes.iter().take(NAMED).map(NodeId::to_string).collect::<Vec<_>>().join(", ");
     match nodes.len() {

@@ -4,3 +4,4 @@ pub(crate) mod addresses;
 pub(crate) mod boots;
 pub(crate) mod bootstrap;
 pub(crate) mod identity;
+pub(crate) mod reach;

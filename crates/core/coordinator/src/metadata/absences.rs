@@ -40,18 +40,20 @@ pub(crate) struct Findings {
 }
 
 impl Absences {
-    /// Takes a report, unless a later one has overtaken it.
+    /// Takes a report, unless a later one has overtaken it. Returns whether it misses anyone new.
     pub(crate) fn record(
         &mut self,
         map: &Map,
         (reporter, id): (NodeId, PendingId),
         report: Absent,
         now: Moment,
-    ) {
+    ) -> bool {
+        let is_news = report.down.iter().any(|&node| !self.misses(reporter, node));
         let is_latest = self.reports.get(&reporter).is_none_or(|&(_, _, known)| known <= id);
         if is_latest && map.node(reporter).is_some() {
             self.reports.insert(reporter, (report, now, id));
         }
+        is_news
     }
 
     pub(crate) fn hear(&mut self, map: &Map, reporter: NodeId, needs: Needs, now: Moment) {
@@ -108,9 +110,8 @@ impl Absences {
         findings.needed = needed;
         for &node in &findings.needed {
             let record = &map.nodes()[&node];
-            let (location, disk) = (record.location.clone(), record.disk());
-            let join = Command::Join { node, location, disk, replaces: None };
-            findings.commands.extend(is_shut_out(record).then_some(join));
+            let unfence = Command::Unfence(Disk { node, id: record.disk() });
+            findings.commands.extend(is_shut_out(record).then_some(unfence));
         }
         for &node in findings.down.difference(&findings.needed) {
             let record = &map.nodes()[&node];
@@ -180,6 +181,6 @@ fn is_shut_out(record: &NodeRecord) -> bool {
 
 /// For each of `suspects`, the other nodes in the cluster that exchange heartbeats with it.
 fn neighbours_of(suspects: &BTreeSet<NodeId>, map: &Map) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
-    let neighbours = |node| map.neighbours(node).into_iter().filter(|&it| map.is_in_cluster(it));
+    let neighbours = |node| map.watched(node).into_iter().filter(|&it| map.is_in_cluster(it));
     suspects.iter().map(|&node| (node, neighbours(node).collect())).collect()
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     Action, CommandError, Committed,
+    joining::reach::Reach,
     message::{Absent, MetadataRequest, Needs, PendingId},
     metadata::{
         pending_requests::{PendingRequests, Purpose},
@@ -9,7 +10,7 @@ use crate::{
     },
     outbox::Actions,
 };
-use quillmark_liveness::Monitor;
+use quillmark_liveness::{Monitor, SUSPICION};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId};
 use quillmark_placement::{Command, DiskState, Location, Map, Refused};
 use std::{
@@ -44,6 +45,7 @@ pub(crate) struct MetadataClient {
     /// The disks that replicas here wait for: see [`Needs::awaited`].
     pub(crate) awaited: BTreeSet<Disk>,
     pub(crate) witnesses: Witnesses,
+    pub(crate) reach: Reach,
     /// Why the last join failed.
     pub(crate) refusal: Option<Refused>,
     /// Completed moves that the map does not show yet, and when to report each.
@@ -55,6 +57,7 @@ pub(crate) struct MetadataClient {
     next_full: Moment,
     next_destroy: Moment,
     next_needs: Moment,
+    urged_until: Moment,
     /// The last report on missing neighbours.
     reported: Absent,
     /// Whether the metadata group's leader has yet to answer that.
@@ -77,6 +80,7 @@ impl MetadataClient {
             confirmed: None,
             awaited: BTreeSet::new(),
             witnesses: Witnesses::default(),
+            reach: Reach::default(),
             refusal: None,
             sealed: BTreeMap::new(),
             next_join: Moment(0),
@@ -86,6 +90,7 @@ impl MetadataClient {
             next_full: Moment(0),
             next_destroy: Moment(0),
             next_needs: Moment(0),
+            urged_until: Moment(0),
             reported: Absent::default(),
             is_unanswered: false,
         }
@@ -114,6 +119,11 @@ impl MetadataClient {
             metadata_request,
             now + TIMEOUT,
         );
+    }
+
+    /// Has the neighbours that are lost by now reported early, for as long as they stay lost.
+    pub(crate) fn urge(&mut self, now: Moment) {
+        self.urged_until = now + SUSPECT_AFTER;
     }
 
     pub(crate) fn seal(&mut self, group: GroupId, epoch: MapVersion, now: Moment) {
@@ -164,6 +174,7 @@ impl MetadataClient {
         outbox: &mut Actions,
     ) {
         self.expire(now, outbox);
+        self.reach.pursue(self.disk.node, map, now, outbox);
         let unconfirmed = self.confirmed.is_none() && self.has_past;
         let confirm = unconfirmed && !self.pending_requests.is_running(Purpose::Confirm);
         // A join comes second, so that the replicas which it brings are known to have no past.
@@ -230,16 +241,17 @@ impl MetadataClient {
 
     fn join(&mut self, map: &Map, now: Moment) -> Option<Command> {
         let Disk { node, id: disk } = self.disk;
-        let recorded = map.node(node).is_some_and(|own| {
-            own.disk() == disk
-                && own.location == self.location
-                && !own.is_missing()
-                && !own.given_up
-        });
+        let own = map.node(node).filter(|own| own.disk() == disk && own.location == self.location);
+        let stays_empty = own.is_some() && !self.reach.unreached.is_empty();
+        let recorded = own.is_some_and(|own| !own.is_missing() && (!own.given_up || stays_empty));
         if recorded || now < self.next_join || self.pending_requests.is_running(Purpose::Join) {
             return None;
         }
         self.next_join = now + JOIN_REPEAT;
+        if stays_empty {
+            // Its groups may need it until they have moved.
+            return Some(Command::Unfence(self.disk));
+        }
         let replaces = map.node(node).map(|own| own.since());
         Some(Command::Join { node, location: self.location.clone(), disk, replaces })
     }
@@ -300,7 +312,9 @@ impl MetadataClient {
     /// A report goes out as soon as it changes. It is repeated until it is answered, and for as long
     /// as it names anyone.
     fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
-        let down: Vec<_> = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).collect();
+        let early = monitor.lost_for(SUSPICION).filter(|_| now < self.urged_until);
+        let down = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).chain(early);
+        let down = Vec::from_iter(down.collect::<BTreeSet<_>>());
         let overdue: Vec<_> = monitor.absent_for(self.repair_after).collect();
         let is_news = (&down, &overdue) != (&self.reported.down, &self.reported.overdue);
         if !is_news && (down.is_empty() && !self.is_unanswered || now < self.next_absent) {
@@ -308,6 +322,10 @@ impl MetadataClient {
         }
         self.next_absent = now + ABSENCE_INTERVAL;
         self.pending_requests.cancel(Purpose::Absent);
+        // The leader may be among the missing.
+        if is_news || self.is_unanswered {
+            self.pending_requests.tell_all();
+        }
         self.is_unanswered = true;
         self.reported = Absent { version: map.version(), down, overdue };
         Some(self.reported.clone())

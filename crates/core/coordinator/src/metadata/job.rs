@@ -5,6 +5,25 @@ use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused, pla
 use quillmark_proto::Op;
 use std::sync::Arc;
 
+const MAX_PER_ROUND: usize = 512;
+/// Every node applies an edit on the thread that sends its heartbeats. On the most fragmented map
+/// this many groups take about 100 ms, and the largest single command about 200.
+const MAX_GROUPS_PER_ROUND: usize = 20_000;
+
+/// How many of the first `requests` may go into one edit. The very first always may.
+pub(super) fn round_size<'a>(requests: impl Iterator<Item = Option<&'a Command>>) -> usize {
+    let mut groups = 0;
+    let fits = |&(place, command): &(usize, Option<&Command>)| {
+        groups += match command {
+            Some(Command::Move { groups, .. }) => groups.len(),
+            Some(Command::Done(reports)) => reports.len(),
+            _ => 0,
+        };
+        place == 0 || groups <= MAX_GROUPS_PER_ROUND
+    };
+    requests.take(MAX_PER_ROUND).enumerate().take_while(fits).count()
+}
+
 /// A computation without side effects. The placement driver awaits one at a time.
 #[derive(Debug, Clone)]
 pub struct Job {

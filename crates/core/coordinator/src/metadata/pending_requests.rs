@@ -6,7 +6,11 @@ use crate::{
 };
 use quillmark_model::{BootId, Moment, NodeId};
 use quillmark_placement::{DiskState, Map};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 /// How long a member may stay silent before the next is tried.
 const TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,6 +43,8 @@ pub(crate) struct PendingRequests {
     leader: NodeId,
     /// Goes round the members whenever there is no better guess.
     turn: usize,
+    /// Whether the next report of missing neighbours goes to every member.
+    tells_all: bool,
 }
 
 #[derive(Debug)]
@@ -54,7 +60,7 @@ struct PendingRequest {
 
 impl PendingRequests {
     pub(crate) fn new(boot: BootId) -> PendingRequests {
-        PendingRequests { boot, open: BTreeMap::new(), leader: 0, turn: 0 }
+        PendingRequests { boot, open: BTreeMap::new(), leader: 0, turn: 0, tells_all: false }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -91,6 +97,11 @@ impl PendingRequests {
     /// Forgets the pending requests for `purpose`.
     pub(crate) fn cancel(&mut self, purpose: Purpose) {
         self.open.retain(|_, pending_request| pending_request.purpose != purpose);
+    }
+
+    /// Has the next report of missing neighbours go to every member at once, so that it waits for no dead one.
+    pub(crate) fn tell_all(&mut self) {
+        self.tells_all = true;
     }
 
     /// Closes a pending request that `leader` has answered.
@@ -136,10 +147,14 @@ impl PendingRequests {
                 self.turn += 1;
             }
             (pending_request.asked, pending_request.send_at) = (Some(self.leader), now + TIMEOUT);
-            outbox.send(
-                self.leader,
-                Body::MetadataRequest(pending_id, pending_request.metadata_request.clone()),
-            );
+            let mut asked = BTreeSet::from([self.leader]);
+            if pending_request.purpose == Purpose::Absent && mem::take(&mut self.tells_all) {
+                asked.extend(members_to_ask(map));
+            }
+            for member in asked {
+                let metadata_request = pending_request.metadata_request.clone();
+                outbox.send(member, Body::MetadataRequest(pending_id, metadata_request));
+            }
         }
     }
 

@@ -9,13 +9,13 @@ use crate::{
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
     metadata::absences::{Absences, Findings, REPORT_LIFE},
-    metadata::job::{Output, Work},
+    metadata::job::{Output, Work, round_size},
     metadata::layout::{self, Reading, Rewrite},
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId};
-use quillmark_placement::{Command, Conditions, Delta, Location, Map, Outcome, Refused};
+use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, refusal::Reason, reply};
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
@@ -23,10 +23,11 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// How often an idle member finds out whether it leads, and looks for missing nodes.
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after the first report of a missing node the others are given to arrive.
+const GATHER: Duration = Duration::from_millis(150);
 /// How long a stream of metadata requests may keep the rebalancer waiting.
 const REBALANCE_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_WAITING: usize = 4096;
-const MAX_PER_ROUND: usize = 512;
 
 #[derive(Debug, Default)]
 pub(crate) struct PlacementDriver {
@@ -101,7 +102,10 @@ impl PlacementDriver {
         // Even by a member that has yet to find out that it leads.
         match &metadata_request {
             MetadataRequest::Absent(report) => {
-                self.absences.record(&desk.map(), (from, pending_id), report.clone(), desk.now);
+                let (map, report) = (desk.map(), report.clone());
+                if self.absences.record(&map, (from, pending_id), report, desk.now) {
+                    self.next_routine = self.next_routine.min(desk.now + GATHER);
+                }
             }
             MetadataRequest::Needs(needs) => {
                 self.absences.hear(&desk.map(), from, needs.clone(), desk.now);
@@ -123,10 +127,8 @@ impl PlacementDriver {
             MetadataRequest::Absent(_) | MetadataRequest::Needs(_) | MetadataRequest::Confirm => {
                 None
             }
-            MetadataRequest::Command(Command::Join { node, location, disk, .. })
-                if self.is_still_missing(Disk { node, id: disk }, &location, &desk) =>
-            {
-                desk.outbox.send(from, Body::Verdict(pending_id, Err(Refused::StillMissing(node))));
+            MetadataRequest::Command(command) if self.is_still_missing(&command, &desk) => {
+                desk.outbox.send(from, Body::Verdict(pending_id, Err(Refused::StillMissing(from))));
                 return;
             }
             MetadataRequest::Command(command) => Some(command),
@@ -138,18 +140,25 @@ impl PlacementDriver {
         }
     }
 
-    /// Whether `disk` asks to come back as it was, although most of its neighbours cannot hear it.
+    /// Whether a disk asks to come back as it was, although most of its neighbours cannot hear it.
     /// Letting it in would only interrupt its repair.
-    fn is_still_missing(&mut self, disk: Disk, location: &Location, desk: &Desk) -> bool {
+    fn is_still_missing(&mut self, command: &Command, desk: &Desk) -> bool {
+        let (disk, location) = match *command {
+            Command::Join { node, ref location, disk, .. } => {
+                (Disk { node, id: disk }, Some(location))
+            }
+            Command::Unfence(disk) => (disk, None),
+            _ => return false,
+        };
         let map = desk.map();
         if self.absences.mentions(disk.node) || self.findings.down.contains(&disk.node) {
             self.findings = self.absences.judge(&map, desk.now);
         }
         self.findings.down.contains(&disk.node)
             && !self.findings.needed.contains(&disk.node)
-            && map
-                .node(disk.node)
-                .is_some_and(|it| it.disk() == disk.id && it.location == *location)
+            && map.node(disk.node).is_some_and(|it| {
+                it.disk() == disk.id && location.is_none_or(|at| it.location == *at)
+            })
     }
 
     /// Sends every metadata client on to `leader`, and forgets the request in flight.
@@ -192,7 +201,7 @@ impl PlacementDriver {
         }
         let version = map.version();
         if self.leads {
-            let metadata_requests = self.waiting.len().min(MAX_PER_ROUND);
+            let metadata_requests = round_size(self.waiting.iter().map(|it| it.command.as_ref()));
             let work = self.next_work(map, metadata_requests, &desk);
             self.compute(
                 Step::Plan { version, metadata_requests, is_routine: routine },
@@ -218,7 +227,9 @@ impl PlacementDriver {
         let rebalances = desk.now >= self.next_rebalance;
         let batch = &self.waiting[..metadata_requests];
         // A node that joins in this batch may be back, or on a disk that the reports are not about.
-        let joins = batch.iter().any(|it| matches!(it.command, Some(Command::Join { .. })));
+        let joins = batch
+            .iter()
+            .any(|it| matches!(it.command, Some(Command::Join { .. } | Command::Unfence(_))));
         let findings = self.findings.commands.iter().filter(|_| !joins).cloned();
         let commands = batch.iter().filter_map(|it| it.command.clone()).chain(findings).collect();
         Work::Plan { map, conditions, rebalances, commands }

@@ -46,7 +46,7 @@ pub(crate) struct Cluster {
     events: BTreeMap<(Moment, u64), (NodeId, Happening)>,
     counter: u64,
     pub(crate) metadata: MemoryData,
-    answers: BTreeMap<u64, Result<Committed, CommandError>>,
+    pub(crate) answers: BTreeMap<u64, Result<Committed, CommandError>>,
 }
 
 pub(crate) fn file(nodes: NodeId, groups: u64) -> Arc<ClusterFile> {

@@ -1,6 +1,6 @@
 //! Edits to the map.
 
-use crate::harness::{Cluster, SECOND};
+use crate::harness::{Cluster, SECOND, file};
 use quillmark_coordinator::{CommandError, Event, StartError, StopReason};
 use quillmark_model::World;
 use quillmark_placement::{Change, Command, NodeState, Refused};
@@ -95,4 +95,22 @@ fn a_metadata_group_that_was_revived_from_a_laggard_is_brought_up_to_the_map() {
     (1..=3).for_each(|node| cluster.kill(node));
     (1..=3).zip(disks).for_each(|(node, disk)| cluster.start_on(node, disk));
     cluster.run_until(5 * SECOND, |it| it.view(3).is_some_and(|view| view.map().version() == 55));
+}
+
+#[test]
+fn large_moves_that_are_asked_for_together_are_not_made_in_one_edit() {
+    let mut cluster = Cluster::new(file(4, 48_000), 0);
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.init();
+    cluster.settle();
+    let map = cluster.view(1).unwrap().map().clone();
+    for from in 1..=4 {
+        let is_led = |&group: &u64| map.assignment(group).unwrap().wanted[0].node() == from;
+        let groups = (0..map.groups()).filter(is_led).collect();
+        let command = Command::Move { groups, from, to: 0, move_id: None };
+        cluster.give(1, Event::Command { token: from.into(), command });
+    }
+    cluster.run_until(12 * SECOND, |cluster| cluster.answers.len() == 4);
+    let versions = cluster.answers.values().map(|it| it.as_ref().unwrap().version);
+    assert_eq!(std::collections::BTreeSet::from_iter(versions).len(), 4);
 }

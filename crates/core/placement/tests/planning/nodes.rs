@@ -212,3 +212,18 @@ fn the_metadata_group_returns_to_a_node_that_was_drained_restarted_and_resumed()
         assert!(members(&cluster).contains(&3) && members(&cluster).len() == before.len());
     }
 }
+
+#[test]
+fn a_reserved_id_outlasts_any_number_of_later_commands() {
+    let mut cluster = Cluster::new(3, 6, 0);
+    let reserve = |node, holder| Command::Reserve(node, [holder; 6]);
+    assert_eq!(cluster.run(reserve(3, 1)), Err(Refused::IdTaken(3)));
+    cluster.run(reserve(4, 1)).unwrap();
+    for number in 0..2_000_u128 {
+        cluster.conditions.now += std::time::Duration::from_secs(60);
+        let (change, id) = (Change::PauseRebalancer(false), Some(number.to_be_bytes()));
+        cluster.run(Command::Change { change, id }).unwrap();
+    }
+    assert_eq!(cluster.run(reserve(4, 2)), Err(Refused::IdTaken(4)));
+    cluster.run(reserve(4, 1)).unwrap();
+}

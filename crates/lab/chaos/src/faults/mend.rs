@@ -54,7 +54,7 @@ impl Nemesis {
     pub(super) async fn change(&mut self, change: Change) -> bool {
         let (end, mut last_error) = (Instant::now() + self.run.patience(), None);
         let id = rand::random::<[u8; 16]>().to_vec().into();
-        let request = ChangeRequest { change: Some(change), id, ..Default::default() };
+        let request = ChangeRequest { change: Some(change.clone()), id, ..Default::default() };
         for id in self.members.iter().cycle().take_while(|_| Instant::now() < end) {
             let Some(node) = self.run.nodes.get(*id) else { continue };
             match briefly(node.admin().change(request.clone())).await {

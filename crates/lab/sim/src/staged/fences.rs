@@ -210,9 +210,7 @@ fn a_member_of_the_metadata_group_that_missed_the_last_notice_asks_for_it() {
     }
 }
 
-/// Bug 82, which is open.
 #[test]
-#[should_panic(expected = "the map never comes to rest")]
 fn a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever() {
     for seed in (0..200).filter(|seed| seed % 8 >= 6) {
         let nodes = [9, 12][seed as usize % 2];
@@ -232,6 +230,8 @@ fn a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever() {
         let version = simulation.latest_map().version();
         simulation.run_for(30 * SECOND);
         assert_eq!(simulation.latest_map().version(), version, "the map never comes to rest");
+        simulation.recover_unaided();
+        assert!(!simulation.record(hidden).given_up, "it stays empty once the cut is mended");
     }
 }
 

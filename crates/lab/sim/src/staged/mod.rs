@@ -13,6 +13,7 @@ mod revivals;
 mod service;
 mod slow_disks;
 mod twins;
+mod zones;
 
 use crate::{
     disk::Disk,

@@ -2,9 +2,12 @@
 
 use crate::Node;
 use quillmark_model::{Disk, DiskId};
-use quillmark_placement::{Change, Command, CommandId};
-use quillmark_proto::{ChangeReply, ChangeRequest, DiskName, change_request::Change as Asked};
+use quillmark_placement::{Change, Command, CommandId, Refused};
+use quillmark_proto::{
+    ChangeReply, ChangeRequest, DiskName, Reservation, change_request::Change as Asked,
+};
 use tonic::Status;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<ChangeReply, Status> {
     let ChangeRequest { change, id, is_checked } = request;
@@ -16,6 +19,10 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::Resume(node) => once(Change::Resume(node)),
         Asked::Retire(node) => once(Change::Retire(node)),
         Asked::PauseRebalancer(paused) => once(Change::PauseRebalancer(paused)),
+        Asked::Reserve(Reservation { node, client_address }) => {
+            let [holder @ .., _, _] = xxh3_64(client_address.as_bytes()).to_be_bytes();
+            Command::Reserve(node, holder)
+        }
         Asked::Destroyed(DiskName { node: owner, id }) => {
             let disk = Disk { node: owner, id: DiskId(id) };
             if !is_checked && !node.view.load().as_ref().is_some_and(|view| view.can_judge(disk)) {
@@ -27,6 +34,9 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         }
     };
     let recorded = node.control.command(command).await?;
-    let committed = recorded.map_err(|refused| Status::failed_precondition(refused.to_string()))?;
+    let committed = recorded.map_err(|refused| match refused {
+        Refused::IdTaken(_) => Status::already_exists(refused.to_string()),
+        _ => Status::failed_precondition(refused.to_string()),
+    })?;
     Ok(ChangeReply { map_version: committed.version })
 }

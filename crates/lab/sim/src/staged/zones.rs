@@ -1,0 +1,59 @@
+//! Clusters so large that not all nodes are peers.
+
+use super::SEEDS;
+use crate::{
+    event_queue::{MILLISECOND, Micros, SECOND},
+    lulls::Stop,
+    simulation::Simulation,
+    world::Absence,
+};
+use quillmark_model::METADATA_GROUP;
+use quillmark_placement::Command;
+
+#[test]
+fn a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks() {
+    restart_a_node_as_a_zone_fails(200 * MILLISECOND);
+}
+
+/// What is left of bug 80.
+#[test]
+#[should_panic(expected = "was owed a mark, and waits all the same")]
+fn it_does_so_even_if_every_sync_takes_half_a_second() {
+    restart_a_node_as_a_zone_fails(500 * MILLISECOND);
+}
+
+fn restart_a_node_as_a_zone_fails(sync: Micros) {
+    for seed in 0..2 * SEEDS {
+        let mut simulation = Simulation::calm_with(seed, 21, 42, |it| it.zones = Some(3));
+        simulation.run_for(5 * SECOND + seed * 170 * MILLISECOND);
+        (1..=21).for_each(|node| simulation.machine(node).slowness = (sync, Micros::MAX));
+        let leader = simulation.nodes_of(METADATA_GROUP)[0];
+        let zone: Vec<_> = simulation.nodes().filter(|it| it % 3 == leader % 3).collect();
+        let peers = simulation.latest_map().neighbours(leader).into_iter();
+        let node = simulation.rng.pick_from(peers.filter(|it| !zone.contains(it))).unwrap();
+        // As when the power fails: not even a reset comes from there.
+        simulation.begin_absence(Absence::partition(&zone, simulation.nodes()));
+        zone.iter().for_each(|&it| simulation.begin_absence(Absence::Paused(it)));
+        simulation.restart_alone(node, Stop::Clean);
+    }
+}
+
+#[test]
+fn no_repair_waits_for_a_node_that_died_while_it_had_no_replica() {
+    for seed in 0..SEEDS {
+        let mut simulation =
+            Simulation::calm_with(seed, 12, 24, |it| it.repair_after = 15 * SECOND);
+        let (empty, dead) = (11, 12);
+        let groups = (0..24).filter(|&it| simulation.nodes_of(it).contains(&empty)).collect();
+        simulation.command_at(1, Command::Move { groups, from: empty, to: 0, move_id: None });
+        simulation
+            .await_state("it has no peers", |it| it.latest_map().neighbours(empty).is_empty());
+        simulation.begin_absence(Absence::Down(empty));
+        simulation.run_for(5 * SECOND);
+        simulation.begin_absence(Absence::Down(dead));
+        simulation.run_for(25 * SECOND);
+        let map = simulation.latest_map();
+        assert_eq!(map.spans_of(dead).count() + map.spans_of(empty).count(), 0);
+        simulation.recover_unaided();
+    }
+}

@@ -1,0 +1,23 @@
+# 110. Nobody noticed the death of a node without replicas, and repairs waited for it
+
+**Status:** fixed.
+
+## How it showed
+
+A node was emptied and stopped, and then another died. Its groups were sent to the first, and stayed on two copies until `--repair-after` had passed a second time.
+
+## Cause
+
+Only neighbours exchange heartbeats, and a node without replicas has none. So it seemed to be running, and as the emptiest node it was the best target.
+
+## Fix
+
+The members of the metadata group watch each node that has no neighbour. When they miss it, it is given up on at once, since it has nothing to keep. It joins again when it returns.
+
+## Test
+
+`no_repair_waits_for_a_node_that_died_while_it_had_no_replica`.
+
+## Cost
+
+Up to five links with heartbeats for each empty node. One that is away for 3 s shows as given up until it is back.

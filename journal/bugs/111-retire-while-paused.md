@@ -1,0 +1,23 @@
+# 111. `cluster retire` waited for ever, without saying why, while the rebalancer was paused
+
+**Status:** fixed.
+
+## How it showed
+
+After `cluster pause-rebalancer`, the command printed that the node held its replicas, and never ended.
+
+## Cause
+
+A pause stops retirements by design, and the command did not look for one.
+
+## Fix
+
+It exits 1, and says how to go on and how to call the retirement off, which stays recorded. If the node does not answer, a repair will empty it, so the command waits and names the pause.
+
+## Test
+
+`a_retirement_that_the_paused_rebalancer_holds_up_says_so`.
+
+## Cost
+
+None.
