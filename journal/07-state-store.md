@@ -46,7 +46,7 @@ bottom is rewritten sooner. Nobody has run that.
 **At the full count** of 240,000 groups and 2 billion tiny keys, with 8 GiB, it filled 34 GiB in 176 s, opened in 2.1 s, and took 20,000 postings a second
 for 30 minutes. Reads rose from 0.4 a posting to 1.9, against a limit of 2. **The p99 missed its 2 ms in 17 minutes of 30,** and was 39 ms in the worst.
 The disk was shared with other benchmarks. That run was at b3c8724, before the cure for the rising reads below. At 6b76cd9, reads settled at 0.4 a posting, and p99 at 0.6 to 1.5 ms, in a run that was cut off after ten minutes.
-Its first minute had a p99 of 3.8 s, because 2.8 GB of filters are read only when they are first needed. Reading them before serving would hide that, at the price of a longer absence, and was not built.
+Its first minute had a p99 of 3.8 s, because 2.8 GB of filters are read only when they are first needed. Reading them before serving would hide that, at the price of a longer absence. They are now [read before the node leads](bugs/103-node-leads-before-it-is-warm.md).
 
 **The figure for space has been met once.** A disk of 512 MiB takes 128, and has them overwritten twice. The same test for 6 GiB on 8 has passed one run of three. Its first run timed out on a
 crowded machine. In its second, at ea6190e, **the node with the small disk died** in the last pass, because compaction found no space. Two causes were found by reading. Each thread sized its

@@ -1,6 +1,6 @@
 # 44. One bad block filled the disk, cost the whole store, or condemned every later copy
 
-**Status:** fixed in part. What is left is under "Cost".
+**Status:** fixed in part. See "What is left".
 
 ## How it showed
 
@@ -20,19 +20,39 @@ If that fails too, the error stands.
 
 A merge whose error names no file now marks its inputs as damaged, where it ended the process. That was found by reading, and has no test.
 
+Two more parts came later.
+
+- **The file is rewritten once the copy with the bad block has been replaced.** At that copy's first key, the rewrite seeks past it (`state/compaction/steering.rs`). Only a copy that is
+  durably listed as garbage is passed over, so nothing that a live copy has deleted or overwritten can come back. The new file is sound, and merges go through its level again.
+- **A file's filter also names the copies that it holds,** and a detour keeps out of the files that hold nothing of its copy.
+
+## What is left
+
+The rewrite needs a readable value of the old copy ahead of the bad block, and must land on a readable block. So it fails if the bad block is that copy's first in the file, or may also hold keys of a live copy.
+That is rare in a large run, and usual in the file of a flush, where a block holds many groups. Such a file stays, the runs beneath it free only whole copies, and its copies count in `cleanups_pending`.
+`a_file_whose_first_block_is_bad_is_freed_of_that_copy` shows that, and is expected to fail.
+
+RocksDB can drop a file unread only together with all others within its range of keys, which for a flush is the whole store. To forge an empty block, or an edit of the manifest, was judged a greater risk to the data than the space is worth.
+
+A copy that has keys in a damaged file, and begins or ends next to the bad block, is still replaced. Nothing can tell that the block held none of its keys.
+
 ## Test
 
 `runs_above_a_damaged_level_are_still_merged_for_room`, `a_bad_first_block_does_not_cost_the_whole_store` and `a_bad_last_block_does_not_cost_the_copies_that_replace_its_own`. Each fails without the fix.
 
+So do `what_a_damaged_file_holds_of_destroyed_copies_is_freed`, `runs_beneath_a_bad_block_are_merged_again_once_its_copy_is_replaced` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`, without the later parts.
+
 ## Cost
 
-A scan that needs the detour lists all files twice. What the damaged run and the older ones hold is still not freed until the disk is replaced, but it no longer grows.
+A scan that needs the detour lists all files twice. RocksDB tells a filter no table's name, so tables outside the range are told apart by their counts of entries and deletions. A damaged file is not skipped if it cannot be opened at all.
+The scan then fails as before, and gives no wrong answer.
 
-RocksDB tells a filter no table's name, so tables are told apart by their counts of entries and deletions. A damaged file is not skipped if it has the same counts as one that the scan needs,
-if it cannot be opened at all, or if its keys lie on both sides of the range. The scan then fails as before, and gives no wrong answer.
+Each filter has one more key for each copy in its file. Files of earlier builds have none until they are merged.
+
+RocksDB's C interface lets no filter skip, so the store now has seventy lines of C++, which are compiled against RocksDB's headers. The speed of compaction with them was not measured.
 
 ## Review
 
-The trial under [bug 43](43-bad-block-stops-flushes.md#review) found no wrong scan, and the reproduction held. Two tests that are expected to fail show what is left:
+This was of the first part alone. The trial under [bug 43](43-bad-block-stops-flushes.md#review) found no wrong scan, and the reproduction held. Two tests, which pass now, showed what was left:
 `what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`.
 A copy whose keys begin just after a bad block, in the same file, was also seen to be condemned.

@@ -1,6 +1,6 @@
 # 47. A full node that had been away could never be emptied
 
-**Status:** fixed in part.
+**Status:** fixed.
 
 ## How it showed
 
@@ -16,23 +16,34 @@ A leader tries a snapshot each third time that a follower with a full disk fails
 free above a quarter of its reserve. The old copy is then cleaned up. A snapshot that a full disk refused is not resumed, since a later one may be smaller.
 A node that has no room even for deletes shows as `slow`, and hands its groups over.
 
-## What is left
+Three more parts came later.
 
-A group whose snapshot is still too large after the deletes must be moved away. That is over about 5 MiB on the smallest disk, and 512 MiB on the largest.
-The replica would have to give up its copy first, which was not tried.
+- **Health.** A group with a voter on a full disk counts as unable to serve, so `status`, `/healthz`, `/readyz` and `cluster wait` fail, and name the node.
+- **A large group.** What the deletes left might still not fit beside the old copy: over about 5 MiB on the smallest disk, and 512 MiB on the largest. The node now reads such a snapshot
+  to its end without storing it. If it is smaller than the old copy by an eighth, and two other voters have sound copies that have come as far, the node *surrenders* its own (`snapshots/surrender.rs`).
+  That is a verdict which nothing can lift, and after which the copy's keys are deleted. The replica keeps its log and its vote, and the leader sends the same snapshot again.
+- **Snapshots that filled the disk** were all discarded at once, and begun again within seconds, for ever. They now wait 4 s for room, and then give way one at a time.
+  One that has is refused until there is more room, or for 30 s, or for four times as long as it had taken (`snapshots/shortage.rs`).
 
 ## Test
 
 `a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes`, `a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left`,
 `a_node_with_no_room_even_for_deletes_lets_others_lead`.
 
+For the later parts: `the_cluster_is_not_well_while_a_full_disk_stops_its_writes`, `a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group`,
+`a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_room`, `a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced`
+and `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far`. No test has several snapshots give way in turn.
+
 ## Cost
 
-While such a node stays full, each group in which it lags begins a snapshot every few seconds, at the governed rate.
+While such a node stays full, each group in which it lags begins a snapshot every few seconds, at the governed rate. One of those at a time is read as far as the size of the old copy.
+
+From a surrender until the snapshot has arrived, the group has two copies. If both of their disks are destroyed just then, `cluster recover` has no stale third to fall back on.
+A surrender is a new record in the state store, and a snapshot has a new answer on the wire. A snapshot that fills a disk keeps it full for up to 12 s longer.
 
 ## Review
 
-The reproduction held. The test had been narrowed from all groups to one, so its first form is back as `a_full_node_that_lags_in_every_group_is_emptied_by_deletes`.
+This was of the first part alone. The reproduction held. The test had been narrowed from all groups to one, so its first form is back as `a_full_node_that_lags_in_every_group_is_emptied_by_deletes`.
 That form also passes at 7c70588, so it is the narrow one that shows this bug.
 
 With all three disks full, 15 s of writes caused no handover. With no room even for deletes on any, two nodes handed their groups to the third, and 40 of 8,880 deletes had an unknown outcome. All went on once there was room.

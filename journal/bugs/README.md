@@ -51,7 +51,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed in part |
 | 45 | [Data that was set aside filled the disk, so the rebuild never ended](45-set-aside-fills-the-disk.md) | fixed |
 | 46 | [Deleting data left the disk full](46-deletes-leave-the-disk-full.md) | fixed |
-| 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed in part |
+| 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed |
 | 48 | [A bulk load overran a small disk's reserve](48-burst-overruns-the-reserve.md) | fixed |
 | 49 | [Nodes ran out of file descriptors, and exited together](49-descriptors.md) | fixed |
 | 50 | [Repair sent a dead node's groups to a full disk, and nothing could call that off](50-repair-to-a-full-disk.md) | fixed |
@@ -104,3 +104,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open |
 | 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
 | 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed |
+| 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |
+| 102 | [A compaction could take the last of the disk, and end the process](102-compaction-has-no-floor.md) | fixed |
+| 103 | [A restarted node took its groups back before its store could serve them](103-node-leads-before-it-is-warm.md) | fixed, not measured at full size |

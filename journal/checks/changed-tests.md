@@ -584,3 +584,9 @@ which the nodes named as awaited, since the stand-in for logs calls every listed
 It now looks a second time, but only for disks that no node's map knew at the first. Its seeds, faults and limits are the same, and it gives the cluster 4 s more before it demands rest.
 
 `a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever` is no longer expected to fail, and also demands a full recovery.
+## Bad blocks, once a damaged file could be rewritten
+
+| Change | Why |
+|---|---|
+| `what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file` are no longer expected to fail. The second also scans backwards, and through a snapshot. | [Bug 44](../bugs/44-bad-block-costs-too-much.md). Stricter. |
+| `cleanup_leaves_a_file_with_a_bad_block_alone` is now `cleanup_of_a_copy_with_a_bad_block_spares_its_neighbours`. | The file is no longer left alone. Only the name has changed. |

@@ -19,16 +19,16 @@ use std::{
 use tokio::time::timeout;
 use tonic::Code;
 
-const VALUE_BYTES: usize = 64 << 10;
+pub(crate) const VALUE_BYTES: usize = 64 << 10;
 /// Beside a small disk of up to this size, the other nodes' disks are in memory too.
 const MAX_IN_MEMORY_MIB: usize = 512;
 
 /// Three nodes, of which only the third has a small disk, so most groups learn of it from a follower.
-async fn start(disk_mib: usize) -> Option<Cluster> {
+pub(crate) async fn start(disk_mib: usize) -> Option<Cluster> {
     start_with(3, disk_mib).await
 }
 
-async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
+pub(crate) async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
     if let Err(error) = unshare(CloneFlags::CLONE_NEWNS) {
         eprintln!("skipped, for lack of the right to mount: {error}");
         return None;
@@ -56,7 +56,7 @@ async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
     Some(cluster.await)
 }
 
-fn unmount(cluster: &Cluster) {
+pub(crate) fn unmount(cluster: &Cluster) {
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
     _ = umount2(&cluster.path(""), MntFlags::MNT_DETACH);
 }
@@ -395,7 +395,7 @@ async fn data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy() {
 }
 
 /// Whether there was room.
-async fn put(cluster: &Cluster, account: &str, round: usize) -> bool {
+pub(crate) async fn put(cluster: &Cluster, account: &str, round: usize) -> bool {
     let mut value = vec![0; VALUE_BYTES];
     rand::fill(&mut value[..]);
     let ops = vec![Op::put(round.to_string(), value)];

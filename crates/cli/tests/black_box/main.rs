@@ -18,6 +18,7 @@ mod examples;
 mod exit_codes;
 mod formats;
 mod full_disk;
+mod full_disk_snapshots;
 mod greed;
 mod harness;
 mod health;

@@ -32,7 +32,7 @@ pub struct DiskReport {
     pub recent_sync: Duration,
     /// Whether the disk is too full to take more data.
     pub is_full: bool,
-    /// Whether it has taken entries that it had missed, since the last report.
+    /// Whether it has taken entries that it had missed since the last report, or has yet to read its filters.
     pub is_catching_up: bool,
     /// Whether the state store does not keep up. The log may be sound, so the node still votes.
     pub is_store_strained: bool,

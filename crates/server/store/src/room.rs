@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::JoinHandle,
     time::Duration,
@@ -41,11 +41,22 @@ impl Room {
         self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3 + buffered_bytes as u64)
     }
 
+    /// What a compaction that begins now must leave free, for the entries that have been taken. It
+    /// may always use half, since it may be all that can empty the disk.
+    pub(crate) fn compaction_floor_bytes(&self) -> u64 {
+        (self.reserve_bytes / 8 * 3).min(self.free_bytes / 2)
+    }
+
     /// What snapshots may take together on a full disk, if they replace copies. It reaches below
     /// the headroom, since nothing else can empty a disk that has none. It is only half of what is
     /// there, so that those which turn out larger than the old copies leave room for smaller ones.
     pub fn replacement_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(self.reserve_bytes / 4) / 2
+    }
+
+    /// Whether more may be written of a snapshot whose copy was deleted to make room for it.
+    pub fn takes_surrendered(&self) -> bool {
+        self.free_bytes > self.reserve_bytes / 16 * 5
     }
 
     /// Whether space must be given back at once, even at the cost of some slow syncs.
@@ -69,6 +80,8 @@ impl Room {
 pub(crate) struct RoomWatch {
     directory: PathBuf,
     room: Mutex<Room>,
+    /// The same as in `room`, for those who ask very often.
+    free_bytes: AtomicU64,
     /// Whether the tables have used up their share of the descriptors.
     has_many_tables: AtomicBool,
     stop: Signal<()>,
@@ -77,8 +90,9 @@ pub(crate) struct RoomWatch {
 impl RoomWatch {
     pub(crate) fn new(directory: &Path, reserve_bytes: u64) -> io::Result<RoomWatch> {
         let room = Mutex::new(Room { reserve_bytes, ..Room::default() });
-        let (has_many_tables, stop) = Default::default();
-        let watch = RoomWatch { directory: directory.into(), room, has_many_tables, stop };
+        let (free_bytes, has_many_tables, stop) = Default::default();
+        let watch =
+            RoomWatch { directory: directory.into(), room, free_bytes, has_many_tables, stop };
         watch.look()?;
         Ok(watch)
     }
@@ -86,6 +100,10 @@ impl RoomWatch {
     pub(crate) fn room(&self) -> Room {
         let room = *self.room.lock();
         Room { is_full: room.is_full || self.has_many_tables.load(Relaxed), ..room }
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
     }
 
     pub(crate) fn note_tables(&self, count: usize) {
@@ -118,6 +136,7 @@ impl RoomWatch {
         let room = Room { total_bytes: figures.f_blocks * figures.f_frsize, ..before }
             .with_free(figures.f_bavail * figures.f_frsize);
         *self.room.lock() = room;
+        self.free_bytes.store(room.free_bytes, Relaxed);
         match (before.is_full, room.is_full) {
             (false, true) => tracing::warn!(
                 room.free_bytes,

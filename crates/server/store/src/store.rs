@@ -71,6 +71,9 @@ impl Store {
 
         let backlog = Arc::new(Backlog::new(options.buffer_bytes / 4));
         let mut threads = state.start()?;
+        let copies = recovered.groups.iter();
+        let copies = copies.filter_map(|(&group, it)| Some((group, it.applied.as_ref()?.copy)));
+        threads.push(state.start_warming(copies));
         threads.extend(spool.start_threads());
         let commits = Arc::clone(&backlog);
         threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits)));

@@ -99,7 +99,7 @@ impl Driver {
             oldest_unsynced: health.oldest_unsynced,
             recent_sync: health.recent_sync,
             is_full: room.is_full,
-            is_catching_up: self.node.snapshots.was_catching_up(),
+            is_catching_up: self.node.snapshots.was_catching_up() || self.node.state.is_warming(),
             is_store_strained,
         };
         self.node.budget.set_disk_headroom(headroom_bytes);

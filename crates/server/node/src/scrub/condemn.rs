@@ -89,6 +89,32 @@ pub(crate) fn condemn(node: &Node, group: GroupId, applied: &Applied) {
     }
 }
 
+/// Deletes the copy that `applied` describes, if two other voters have sound ones that have come as
+/// far. Returns whether it did.
+pub(crate) async fn surrender(node: &Node, group: GroupId, applied: &Applied) -> bool {
+    let _doubt = node.scrubber.doubts.raise(group, applied.copy);
+    let others = others(node, group, applied);
+    let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
+    let current = block_in_place(|| node.state.applied(group));
+    let Some(own) = current.filter(|it| (it.replica, it.copy) == (applied.replica, applied.copy))
+    else {
+        return false;
+    };
+    if !can_do_without(own.position.index, described.iter().flatten()) {
+        return false;
+    }
+    tracing::warn!(group, "this node's copy lags, and is deleted to make room for a snapshot");
+    let (stored, is_stored) = oneshot::channel();
+    block_in_place(|| node.state.surrender(group, own.copy, || _ = stored.send(())));
+    quillmark_wiring::snapshots::condemn(node, group, own.replica);
+    is_stored.await.is_ok()
+}
+
+/// Whether a group with these `others` can spare a copy that has applied `index`.
+fn can_do_without<'a>(index: u64, others: impl Iterator<Item = &'a Digest>) -> bool {
+    others.filter(|it| is_voters_sound_copy(it) && !it.is_doubted && it.index >= index).count() >= 2
+}
+
 async fn has_replacement(
     node: &Node,
     group: GroupId,
@@ -105,6 +131,9 @@ async fn has_replacement(
 
 /// The way out for a group whose last sound copy was lost before it could replace the others.
 async fn reinstate(node: &Node, group: GroupId, own: &Applied) -> Result<(), Status> {
+    if block_in_place(|| node.state.is_surrendered(group, own.copy)) {
+        return Err(refusal(group, "this copy was deleted to make room on a full disk"));
+    }
     let others = others(node, group, own);
     let read = others.iter().map(|&id| compare::read(node, group, id, 0, Pace::Awaited));
     if let Some(sound) = join_all(read).await.iter().flatten().find(|it| is_voters_sound_copy(it)) {
@@ -128,4 +157,25 @@ fn is_voters_sound_copy(digest: &Digest) -> bool {
 
 fn refusal(group: GroupId, why: &str) -> Status {
     Status::failed_precondition(format!("group {group}: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far() {
+        let copy =
+            |replica| Digest { replica, index: 9, voters: vec![1, 2, 3], ..Digest::default() };
+        let is_spared_with = |other| can_do_without(9, [copy(1), other].iter());
+        assert!(is_spared_with(copy(2)));
+        let unfit = [
+            Digest::default(),
+            Digest { index: 8, ..copy(2) },
+            Digest { is_condemned: true, ..copy(2) },
+            Digest { is_doubted: true, ..copy(2) },
+            copy(4),
+        ];
+        assert!(!unfit.into_iter().any(is_spared_with));
+    }
 }

@@ -9,6 +9,8 @@ use std::io;
 
 pub(super) const END: Bytes = Bytes::new();
 pub(super) const RECEIVED: Bytes = Bytes::from_static(b"received");
+/// The answer to a snapshot that did not fit, when room has since been made for it.
+pub(super) const AGAIN: Bytes = Bytes::from_static(b"again");
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it is encoded or matched at once")]

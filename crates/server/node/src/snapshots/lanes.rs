@@ -1,6 +1,7 @@
 //! The streams that transfers go by.
 
 use crate::Node;
+use bytes::Bytes;
 use quillmark_model::NodeId;
 use quillmark_transport::Bulk;
 use std::io;
@@ -23,11 +24,11 @@ impl Lane {
         }
     }
 
-    /// Ends a transfer, and waits until the receiver has it all.
-    pub(super) async fn finish(&mut self, mut stream: Bulk) -> io::Result<()> {
+    /// Ends a transfer, and waits until the receiver has it all. Returns its answer.
+    pub(super) async fn finish(&mut self, mut stream: Bulk) -> io::Result<Bytes> {
         stream.send(super::frame::END).await?;
-        stream.receive().await?;
+        let answer = stream.receive().await?;
         self.idle = Some(stream);
-        Ok(())
+        Ok(answer)
     }
 }

@@ -12,6 +12,8 @@ mod replacement;
 mod resumption;
 mod send;
 mod senders;
+mod shortage;
+mod surrender;
 
 pub(crate) use outbox::Order;
 pub(crate) use partials::await_resumption;
@@ -48,6 +50,8 @@ pub(crate) struct Snapshots {
     has_taken_entries: AtomicBool,
     /// Of snapshots that a full disk is taking.
     replacing_bytes: AtomicU64,
+    shortage: shortage::Shortage,
+    measuring: surrender::Measuring,
     sending: Pacers,
     receiving: Pacers,
     catching_up: Pacer,
@@ -64,6 +68,8 @@ impl Snapshots {
             partials: Mutex::default(),
             has_taken_entries: AtomicBool::default(),
             replacing_bytes: AtomicU64::default(),
+            shortage: <_>::default(),
+            measuring: <_>::default(),
             sending: Pacers::new(SENT_BYTES_PER_SECOND),
             receiving: Pacers::new(RECEIVED_BYTES_PER_SECOND),
             catching_up: Pacer::new(CAUGHT_UP_BYTES_PER_SECOND, 0),

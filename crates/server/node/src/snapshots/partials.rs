@@ -1,6 +1,9 @@
 //! Copies that are being received, or whose stream broke off and may be followed by another.
 
-use super::resumption::{Partial, RESUME_POLL, RESUME_TIMEOUT};
+use super::{
+    resumption::{Partial, RESUME_POLL, RESUME_TIMEOUT},
+    shortage::PATIENCE,
+};
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_model::{BootId, GroupId};
@@ -77,11 +80,15 @@ impl Drop for Claim {
                 let origin = staging.lock().as_ref().filter(|it| it.is_on_disk())?.origin()?;
                 node.are_mapped(group, &[origin.to]).then_some(())
             };
+            let mut had_room_at = broken_at;
             while is_worth_keeping().is_some()
                 && broken_at.elapsed() < RESUME_TIMEOUT
-                && !node.state.room().is_full
+                && had_room_at.elapsed() < PATIENCE
             {
                 tokio::time::sleep(RESUME_POLL).await;
+                if !node.state.room().is_full {
+                    had_room_at = Instant::now();
+                }
             }
             node.snapshots.partials.lock().retain(|_, partial| !is_own(partial));
             block_in_place(|| drop(staging.lock().take()));

@@ -6,13 +6,15 @@ use super::{
     frame::{self, LastKey, Opening},
     partials::Claim,
     replacement::Replacement,
+    surrender::{self, Received},
 };
 use crate::Node;
-use quillmark_model::{METADATA_GROUP, NodeId};
+use bytes::Bytes;
+use quillmark_model::NodeId;
 use quillmark_transport::Bulk;
 use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
-use tokio::task::block_in_place;
+use tokio::{task::block_in_place, time::Instant};
 
 /// Takes transfers from `stream` until it ends, or until one must be refused.
 pub(crate) fn receive(node: Arc<Node>, peer: NodeId, mut stream: Bulk) {
@@ -26,45 +28,65 @@ pub(crate) fn receive(node: Arc<Node>, peer: NodeId, mut stream: Bulk) {
 }
 
 async fn receive_one(node: &Arc<Node>, peer: NodeId, stream: &mut Bulk) -> io::Result<()> {
-    match frame::decode(&stream.receive().await?)? {
+    let answer = match frame::decode(&stream.receive().await?)? {
         Opening::Snapshot { header, .. } if !header.is_expected(&**node, peer) => {
             return Err(io::Error::other("it was not expected"));
         }
         Opening::Snapshot { header, is_resuming } => {
-            receive_snapshot(node, header, is_resuming, stream).await?;
+            receive_snapshot(node, header, is_resuming, stream).await?
         }
         Opening::Entries { stamp, is_urgent } => {
             entries::receive(node, (peer, stamp), is_urgent, stream).await?;
+            frame::RECEIVED
         }
-    }
-    stream.send(frame::RECEIVED).await
+    };
+    stream.send(answer).await
 }
 
+/// Returns the answer to the sender.
 async fn receive_snapshot(
     node: &Arc<Node>,
     header: Header,
     is_resuming: bool,
     stream: &mut Bulk,
-) -> io::Result<()> {
+) -> io::Result<Bytes> {
+    let (shortage, room) = (&node.snapshots.shortage, node.state.room());
+    let mut replacement = block_in_place(|| Replacement::new(node, &header));
+    // Otherwise the disk was full without it, and it takes only the little that a replacement may.
+    let may_fill_disk = !room.is_full || replacement.is_of_surrendered;
+    if may_fill_disk && !header.is_urgent && shortage.is_excluded(header.group, room.spare_bytes())
+    {
+        return Err(io::Error::other("it did not fit before"));
+    }
     let pacer = node.snapshots.receiving.of(header.is_urgent);
     pacer.begin().await;
     let claim = block_in_place(|| Claim::new(node, &header, is_resuming))?;
+    let mut is_resumed = false;
     if is_resuming {
         let last_key: LastKey = claim.with(|staging| staging.last_key().map(Vec::from))?;
+        is_resumed = last_key.is_some();
         stream.send(frame::encode(&last_key)).await?;
     }
-    let (mut received, mut replacement) = (0, Replacement::new(node));
+    let (mut received, began) = (0, Instant::now());
     loop {
         let chunk = stream.receive().await?;
-        let bytes = if chunk == frame::END { 0 } else { chunk.len() as u64 };
-        // The metadata group is small, and it is needed to move groups away. A group with no data
-        // is refused like any other, since a voter here would keep it from ever taking any.
-        if node.state.room().is_full
-            && header.group != METADATA_GROUP
-            && !replacement.take(&header, bytes)
-        {
+        let mut fits = || replacement.fits(&header, chunk.len() as u64);
+        let waited = match fits() {
+            true => Ok(()),
+            false if may_fill_disk || is_resumed => shortage.wait(fits).await.map_err(Some),
+            false => Err(None),
+        };
+        if let Err(turn) = waited {
             block_in_place(|| claim.take().map(drop))?;
             replacement.abandon();
+            let has_given_way = turn.map(|turn| turn.end(node)).is_some();
+            let read = Received { bytes: received + chunk.len(), is_all: chunk == frame::END };
+            let is_measurable = !is_resumed && !replacement.is_of_surrendered;
+            if is_measurable && surrender::make_room(node, &header, read, stream).await? {
+                return Ok(frame::AGAIN);
+            } else if has_given_way {
+                shortage.exclude(header.group, received as u64, began);
+            }
             return Err(io::Error::other("the disk is full"));
         }
         if chunk == frame::END {
@@ -85,5 +107,5 @@ async fn receive_snapshot(
     };
     block_in_place(|| staging.finish(then));
     node.metrics.snapshots_received.add(1);
-    Ok(())
+    Ok(frame::RECEIVED)
 }

@@ -4,7 +4,7 @@
 //! learns of deletes only through a snapshot, and frees its old copy once it has that.
 
 use crate::Node;
-use quillmark_model::Data;
+use quillmark_model::{Applied, Data, METADATA_GROUP};
 use quillmark_wiring::snapshots::Header;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -19,15 +19,33 @@ const MEASURING: Duration = Duration::from_secs(1);
 pub(super) struct Replacement {
     node: Arc<Node>,
     bytes: u64,
+    /// Whether the copy that it replaces has been deleted to make room.
+    pub(super) is_of_surrendered: bool,
 }
 
 impl Replacement {
-    pub(super) fn new(node: &Arc<Node>) -> Replacement {
-        Replacement { node: node.clone(), bytes: 0 }
+    /// May block.
+    pub(super) fn new(node: &Arc<Node>, &Header { group, to, .. }: &Header) -> Replacement {
+        let is_surrendered =
+            |it: Applied| it.replica == to && node.state.is_surrendered(group, it.copy);
+        let is_of_surrendered = node.state.holds_condemned(group)
+            && node.state.applied(group).is_some_and(is_surrendered);
+        Replacement { node: node.clone(), bytes: 0, is_of_surrendered }
+    }
+
+    /// Whether the disk has room for `bytes` more of the snapshot. If it is full, they are counted.
+    pub(super) fn fits(&mut self, header: &Header, bytes: u64) -> bool {
+        let room = self.node.state.room();
+        // The metadata group is small, and it is needed to move groups away. A group with no data
+        // is refused like any other, since a voter here would keep it from ever taking any.
+        !room.is_full
+            || header.group == METADATA_GROUP
+            || self.is_of_surrendered && room.takes_surrendered()
+            || self.take(header, bytes)
     }
 
     /// Counts `bytes` more of the snapshot, if it replaces a copy and they fit.
-    pub(super) fn take(&mut self, header: &Header, bytes: u64) -> bool {
+    fn take(&mut self, header: &Header, bytes: u64) -> bool {
         let (state, taken) = (&self.node.state, &self.node.snapshots.replacing_bytes);
         let current = block_in_place(|| state.applied(header.group));
         let limit = state.room().replacement_bytes();

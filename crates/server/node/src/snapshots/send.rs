@@ -49,7 +49,13 @@ pub(super) async fn send_snapshot(
     let reader = (reader.or_else(|| block_in_place(|| node.state.snapshot(group))))
         .ok_or_else(|| io::Error::other("the sender has been removed"))?;
     let mut sending = Sending { reader, is_resumable };
-    let sent = sending.run(node, group, order, lane).await;
+    let mut sent = sending.run(node, group, order, lane).await;
+    // At once, or the room that has been made would go to entries which the snapshot replaces.
+    if sent.as_ref().is_ok_and(|answer| *answer == frame::AGAIN) {
+        sending.reader.seek(&[]);
+        sending.is_resumable = false;
+        sent = sending.run(node, group, order, lane).await;
+    }
     let through = sending.reader.applied().position.index;
     // A full disk keeps no part of a snapshot, and may have room only for a later, smaller one.
     let presence = node.view().and_then(|view| view.presence(order.to));
@@ -60,7 +66,7 @@ pub(super) async fn send_snapshot(
     {
         set_aside(node, (group, order.to), sending.reader);
     }
-    sent.map(|()| Delivery::Through(through))
+    sent.map(|_| Delivery::Through(through))
 }
 
 impl Sending {
@@ -70,7 +76,7 @@ impl Sending {
         group: GroupId,
         order: SnapshotOrder,
         lane: &mut Lane,
-    ) -> io::Result<()> {
+    ) -> io::Result<Bytes> {
         let applied = &self.reader.applied().clone();
         check_copy(node, group, order, applied)?;
         let mut stream = lane.take_stream(node).await?;
@@ -128,9 +134,9 @@ impl Sending {
             })?;
         }
         check_copy(node, group, order, applied)?;
-        lane.finish(stream).await?;
+        let answer = lane.finish(stream).await?;
         node.metrics.snapshots_sent.add(1);
-        Ok(())
+        Ok(answer)
     }
 }
 

@@ -2,13 +2,12 @@
 //!
 //! The queue is durable: a copy is listed as garbage in the very write that retires it. Once that is
 //! flushed, the files that hold its keys are dropped or rewritten without them, for many copies at
-//! a time. Only then is it taken off the list.
+//! a time. Only then is it taken off the list. One that a damaged file may still hold is *stuck*,
+//! and is tried again.
 
 use super::{
     Key, READ, Records, State,
-    compaction::{File, MIN_BYTES_PER_SECOND, Speed},
     garbage::{Garbage, Reason},
-    keys::{Table, number_in},
 };
 use crate::{
     OpenError,
@@ -18,12 +17,8 @@ use crate::{
 use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId};
 use std::{
-    cmp::Reverse,
     collections::{BTreeSet, VecDeque},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
@@ -37,9 +32,9 @@ const LAST_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A file may hold parts of many copies, so a purge waits this long for a wave of removals to end.
 const WAVE_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A purge aims to take this long, within the limits on its pace.
-const PURGE_SECONDS: f64 = 70.0;
-const MAX_BYTES_PER_SECOND: f64 = 200e6;
+/// A read may fail just once. So a damaged file is tried again, at intervals that double.
+const FIRST_RETRY: Duration = Duration::from_secs(5);
+const LAST_RETRY: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Cleanup {
@@ -54,6 +49,12 @@ pub(super) struct Cleanup {
     /// Copies that are not yet ready, and all that are not yet durably deleted.
     unready: AtomicUsize,
     pending: AtomicUsize,
+}
+
+/// What the purging thread keeps from one turn to the next.
+struct Purger {
+    stuck: Vec<Garbage>,
+    retry: Duration,
 }
 
 /// Keeps a copy from being purged.
@@ -118,12 +119,14 @@ impl State {
     }
 
     pub(super) fn start_cleanup(&self) -> impl Iterator<Item = JoinHandle<()>> {
-        let start = |turn: fn(&State) -> Option<()>| {
+        let (state, mut purger) = (self.clone(), Purger { stuck: Vec::new(), retry: FIRST_RETRY });
+        let purging =
+            signal::repeat_nicely("cleanup", NICENESS, move || state.purge_next(&mut purger));
+        let prepare = |_| {
             let state = self.clone();
-            signal::repeat_nicely("cleanup", NICENESS, move || turn(&state))
+            signal::repeat_nicely("cleanup", NICENESS, move || state.prepare_next())
         };
-        let purger = start(State::purge_next);
-        (0..THREADS).map(move |_| start(State::prepare_next)).chain([purger])
+        (0..THREADS).map(prepare).chain([purging])
     }
 
     /// Waits for a copy, and sees that it becomes ready. `None` once closed.
@@ -147,9 +150,13 @@ impl State {
     }
 
     /// Waits for some copies to be ready, and deletes them. `None` once closed.
-    fn purge_next(&self) -> Option<()> {
+    fn purge_next(&self, purger: &mut Purger) -> Option<()> {
         let cleanup = &self.0.cleanup;
-        drop(cleanup.ready.wait(|ready| !ready.is_empty())?);
+        if cleanup.ready.wait_for(purger.retry, |ready| !ready.is_empty())?.is_empty() {
+            let is_retry = !purger.stuck.is_empty() || self.has_damaged_file();
+            purger.retry = if is_retry { LAST_RETRY.min(2 * purger.retry) } else { FIRST_RETRY };
+            return if is_retry { self.purge_batch(Vec::new(), purger) } else { Some(()) };
+        }
         let began = Instant::now();
         while {
             cleanup.stop.pause(POLL_INTERVAL)?;
@@ -161,7 +168,18 @@ impl State {
         if batch.is_empty() {
             return Some(());
         }
-        self.purge(Arc::new(batch.iter().map(Garbage::number).collect()))?;
+        self.purge_batch(batch, purger)
+    }
+
+    /// Deletes `batch` and the copies that were stuck, and takes those that are gone off the list.
+    fn purge_batch(&self, mut batch: Vec<Garbage>, purger: &mut Purger) -> Option<()> {
+        let numbers = |copies: &[Garbage]| BTreeSet::from_iter(copies.iter().map(Garbage::number));
+        let stuck = self.purge(&numbers(&batch), &numbers(&purger.stuck))?;
+        batch.append(&mut purger.stuck);
+        purger.stuck.extend(batch.extract_if(.., |it| stuck.contains(&it.number())));
+        if batch.is_empty() {
+            return Some(());
+        }
         batch.iter().for_each(|garbage| self.delete(Key::Garbage(garbage.group, garbage.copy)));
         let state = self.clone();
         self.after_flush(LAST_FLUSH_TIMEOUT, move || {
@@ -169,51 +187,6 @@ impl State {
         });
         Some(())
     }
-
-    /// Sees that no file holds a key of these copies. `None` once closed.
-    fn purge(&self, numbers: Arc<BTreeSet<u64>>) -> Option<()> {
-        let compaction = &self.0.compaction;
-        // Every file that a later step writes will be free of them, whoever takes that step.
-        compaction.filters.drop_copies(Arc::clone(&numbers));
-        compaction.wait_for_steps()?;
-        let tables = Table::DATA.map(|table| (table, compaction.files(table)));
-        let all =
-            tables.iter().flat_map(|(table, files)| files.iter().map(move |file| (*table, file)));
-        let mut soiled: Vec<_> = all.filter(|(_, file)| coverage(file, &numbers) > 0.0).collect();
-        // From the bottom up. Where something lies beneath, RocksDB leaves a marker for each key.
-        soiled.sort_by_key(|(_, file)| Reverse(file.level));
-        let mixed = soiled.iter().filter(|(_, file)| coverage(file, &numbers) < 1.0);
-        let rate = mixed.map(|(_, file)| file.bytes as f64).sum::<f64>() / PURGE_SECONDS;
-        for (table, file) in soiled {
-            let is_live = || compaction.files(table).iter().any(|it| it.name == file.name);
-            if is_live() && coverage(file, &numbers) == 1.0 {
-                self.0
-                    .database
-                    .delete_file_in_range(&file.first, &file.last)
-                    .or_fatal("delete a copy");
-                self.list_files();
-            }
-            let rate = if self.room().is_short() { MAX_BYTES_PER_SECOND } else { rate };
-            let speed =
-                Speed::BytesPerSecond(rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
-            // What it holds of these copies stays, where nothing will read it.
-            let is_readable = || !self.0.damage.has_file(&file.name);
-            while is_live()
-                && is_readable()
-                && !self.compact(&[file], file.level, u64::MAX, speed)?
-            {
-                compaction.wait_for_steps()?;
-            }
-        }
-        compaction.filters.drop_copies(Arc::default());
-        Some(())
-    }
-}
-
-/// How many of the copies that `file` spans are among `numbers`, as a fraction.
-fn coverage(file: &File, numbers: &BTreeSet<u64>) -> f64 {
-    let [first, last] = [&file.first, &file.last].map(|key| number_in(key).expect("it holds data"));
-    numbers.range(first..=last).count() as f64 / (last - first + 1) as f64
 }
 
 impl Pin {

@@ -4,8 +4,13 @@
 //! copy, and so can never pass to the one that replaces it. A failed read is remembered only for this
 //! boot: it may not fail again, and if it does it is noticed again.
 
-use super::{Key, Records, State, setting, staging::Arrivals};
-use crate::OpenError;
+use super::{
+    Key, READ, Records, State, deletion,
+    garbage::{Garbage, Reason},
+    setting,
+    staging::Arrivals,
+};
+use crate::{OpenError, error::OrFatal};
 use parking_lot::Mutex;
 use quillmark_model::{Applied, CopyId, GroupId, LogRecord, Stored};
 use rustc_hash::FxHashMap;
@@ -66,11 +71,34 @@ impl State {
         self.after_vouching(then);
     }
 
+    /// Condemns a copy for good, and deletes its keys to make room for the one that will replace it.
+    /// Calls `then` once a restart would do the same.
+    pub fn surrender(&self, group: GroupId, copy: CopyId, then: impl FnOnce() + Send + 'static) {
+        self.condemn(group, copy);
+        let (state, garbage) = (self.clone(), Garbage { group, copy, reason: Reason::Unused });
+        let verdict = setting(Key::Surrender(group, copy), &(group, copy));
+        self.commit(group, [verdict, setting(Key::Garbage(group, copy), &garbage)]);
+        self.after_vouching(move || {
+            state.0.cleanup.push(garbage);
+            then();
+        });
+    }
+
+    /// Whether the copy has been [surrendered](State::surrender), and not yet replaced.
+    pub fn is_surrendered(&self, group: GroupId, copy: CopyId) -> bool {
+        self.0.condemnations.contains(group, copy)
+            && self.read::<(GroupId, CopyId)>(Key::Surrender(group, copy)).or_fatal(READ).is_some()
+    }
+
     /// The copy is no longer current.
     pub(super) fn forget_verdict(&self, group: GroupId, copy: CopyId) {
         if self.0.condemnations.set(group, copy, false) {
-            self.delete(Key::Verdict(group, copy));
+            self.delete_verdicts(group, copy);
         }
+    }
+
+    fn delete_verdicts(&self, group: GroupId, copy: CopyId) {
+        self.commit(group, [Key::Verdict(group, copy), Key::Surrender(group, copy)].map(deletion));
     }
 
     /// Drops from `record` a repair that an earlier release has passed over at a restart, and condemns
@@ -113,7 +141,7 @@ impl State {
                     stored.is_condemned = true;
                     self.condemn(group, copy);
                 }
-                _ => self.delete(Key::Verdict(group, copy)),
+                _ => self.delete_verdicts(group, copy),
             }
         })
     }
@@ -176,6 +204,14 @@ mod tests {
         let sample = include_bytes!("../../tests/samples/upgrade-1");
         let record = sample.strip_prefix(&Key::Upgrade.encode()[..]).unwrap();
         assert_eq!(decode::<u64>(record).unwrap(), 3);
+    }
+
+    #[test]
+    fn the_sample_of_a_surrender_is_still_read() {
+        let key = Key::Surrender(7, CopyId(300)).encode();
+        let record =
+            include_bytes!("../../tests/samples/surrender-1").strip_prefix(&key[..]).unwrap();
+        assert_eq!(decode::<(GroupId, CopyId)>(record).unwrap(), (7, CopyId(300)));
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! What is known about bad blocks in the files that hold copies.
 //!
 //! A read that meets one marks its copy as unreadable, and the replica then has that replaced.
-//! RocksDB can neither skip a block nor rewrite a file without reading all of it, so compaction and
-//! cleanup leave such a file where it is. None of this is stored: a restart finds it out again.
+//! Merges leave such a file where it is, until cleanup has rewritten it without reading the copies
+//! that were replaced. None of this is stored: a restart finds it out again.
 
 use super::{State, compaction::File};
 use crate::OpenError;
@@ -57,7 +57,7 @@ impl Damage {
 }
 
 impl State {
-    /// How many files compaction has had to leave alone.
+    /// How many files have been found damaged since the start, including those that are gone.
     pub fn damaged_files(&self) -> usize {
         self.0.damage.files.lock().len()
     }
@@ -84,7 +84,7 @@ impl State {
 
     fn note_damaged(&self, name: String, error: &str) {
         if self.0.damage.files.lock().insert(name) {
-            tracing::error!(error, "a file cannot be read, and is left as it is: replace the disk");
+            tracing::error!(error, "a file cannot be read: replace the disk");
         }
     }
 

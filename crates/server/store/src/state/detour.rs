@@ -3,12 +3,14 @@
 //! RocksDB's iterator reads a block of every run, even one that lies far outside its bounds. So a
 //! bad block at either end of a file would fail the scans of any number of copies that have no key in
 //! that file. A scan that fails is therefore taken up again by a [`Detour`], which skips such files.
+//! It knows them by their first and last keys, and by their filters, which name the copies that they hold.
 
 #![expect(unsafe_code, reason = "the Rust crate's iterator cannot be given a filter of tables")]
 
 use super::{
     State,
     compaction::File,
+    keys::{COPY_PREFIX_BYTES, number_in},
     merge::{Cursor, Direction, Pair},
     table_writer::checked,
 };
@@ -66,7 +68,8 @@ impl<'a> Detour<'a> {
         };
         for _ in 0..ATTEMPTS {
             let (needed, others) = list()?;
-            let detour = Detour::new(state, moment, range.clone(), skippable(&needed, &others));
+            let skipped = skippable(&needed, &others);
+            let detour = Detour::new(state, moment, range.clone(), direction, skipped);
             // An iterator keeps the files that it began with, and one that has gone never returns.
             if list()?.0 == needed {
                 // SAFETY: the iterator is alive, and has its bounds.
@@ -89,8 +92,10 @@ impl<'a> Detour<'a> {
         state: &'a State,
         moment: Option<&'a Moment>,
         range: Range<&'a [u8]>,
+        direction: Direction,
         skipped: Counts,
     ) -> Detour<'a> {
+        let is_within_copy = is_within_copy(&range, direction);
         let (Range { start, end }, skipped) = (range, Box::new(skipped));
         // SAFETY: the detour keeps all that the options point to, and frees the iterator first.
         unsafe {
@@ -100,11 +105,20 @@ impl<'a> Detour<'a> {
             let (lower, upper) = (start.as_ptr().cast(), end.as_ptr().cast());
             sys::rocksdb_readoptions_set_iterate_lower_bound(options, lower, start.len());
             sys::rocksdb_readoptions_set_iterate_upper_bound(options, upper, end.len());
+            sys::rocksdb_readoptions_set_prefix_same_as_start(options, is_within_copy.into());
             sys::rocksdb_readoptions_set_snapshot(options, moment.map_or(null(), |it| it.1));
             let iterator = sys::rocksdb_create_iterator(state.0.database.as_raw_ptr(), options);
             Detour { iterator, options, _borrowed: (state, start..end, moment, skipped) }
         }
     }
+}
+
+/// Whether all of `range` is in the copy of the key that a scan first seeks: its start, or else its end.
+fn is_within_copy(&Range { start, end }: &Range<&[u8]>, direction: Direction) -> bool {
+    let (Some(first), Some(last)) = (number_in(start), number_in(end)) else { return false };
+    let ends_with_copy = last == first + 1 && end.len() == COPY_PREFIX_BYTES;
+    start[0] == end[0]
+        && (first == last || ends_with_copy && matches!(direction, Direction::Ascending))
 }
 
 /// The counts that `others` have, and that no file which is `needed` can have.

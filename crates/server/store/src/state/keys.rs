@@ -49,6 +49,8 @@ pub(crate) enum Key<'a> {
     Agreed(GroupId),
     /// That a copy has been judged damaged.
     Verdict(GroupId, CopyId),
+    /// A verdict that cannot be lifted, since the copy's keys are being deleted.
+    Surrender(GroupId, CopyId),
     /// A copy that is not current: one being staged, or one that waits for cleanup.
     Garbage(GroupId, CopyId),
     /// A key within a copy.
@@ -119,6 +121,7 @@ impl Key<'_> {
             Key::Verdict(group, copy) => {
                 Records::Verdicts.key(&number_of(group, copy).to_be_bytes())
             }
+            Key::Surrender(group, copy) => [Key::Verdict(group, copy).encode(), vec![1]].concat(),
             Key::Garbage(group, copy) => {
                 Records::Garbage.key(&number_of(group, copy).to_be_bytes())
             }
@@ -133,6 +136,7 @@ impl Key<'_> {
             | Key::Current(group)
             | Key::Agreed(group)
             | Key::Verdict(group, _)
+            | Key::Surrender(group, _)
             | Key::Garbage(group, _)
             | Key::Data(group, ..) => group,
             _ => 0,

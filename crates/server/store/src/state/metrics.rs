@@ -23,7 +23,7 @@ impl State {
         gauge("state_read_errors_total", "Reads for requests that met a bad block.", |state| {
             state.0.damage.read_errors.load(Ordering::Relaxed)
         });
-        gauge("state_damaged_files", "Files that compaction cannot read.", |state| {
+        gauge("state_damaged_files", "Files found damaged since the start.", |state| {
             state.damaged_files() as u64
         });
         let help = "Sorted runs in the state store. They pile up when compaction is behind.";

@@ -28,6 +28,7 @@ mod listener;
 mod manifest;
 mod merge;
 mod metrics;
+mod purge;
 mod reads;
 mod reclaimer;
 mod record;
@@ -37,6 +38,7 @@ mod staging;
 mod table_writer;
 mod tuning;
 mod unfinished;
+mod warming;
 mod window;
 
 pub use chunk::ChunkBuilder;
@@ -79,6 +81,7 @@ use std::{
     thread::JoinHandle,
     time::Duration,
 };
+use warming::Warming;
 
 const READ: &str = "read the state store";
 
@@ -110,6 +113,7 @@ struct Inner {
     compaction: Compaction,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
+    warming: Warming,
     damage: Damage,
     condemnations: Condemnations,
     room: Arc<RoomWatch>,
@@ -153,6 +157,7 @@ impl State {
             compaction,
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(sizes.delete_delay),
+            warming: Warming::default(),
             damage: Damage::default(),
             condemnations: Condemnations::default(),
             room: Arc::new(RoomWatch::new(directory.path(), sizes.reserve_bytes)?),
@@ -193,6 +198,7 @@ impl State {
         self.0.compaction.close();
         self.0.reclaimer.close();
         self.0.cleanup.close();
+        self.0.warming.close();
         self.0.room.close();
     }
 

@@ -1,9 +1,11 @@
 //! RocksDB's settings. They serve a posting that reads nothing, and the log's syncs on the same disk.
 
-use super::compaction::{BOTTOM, Filters, LEVELS};
+use super::compaction::{BOTTOM, Filters, LEVELS, allow_steering};
+use super::keys::COPY_PREFIX_BYTES;
 use crate::files::REQUEST_BYTES;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Error, LogLevel, Options,
+    SliceTransform,
 };
 
 const KIB: usize = 1 << 10;
@@ -26,6 +28,8 @@ pub(super) fn options(
         "strict_bytes_per_sync=true",
         // Or the blocks of deleted files would stay, and in time fill a cache of any size.
         "uncache_aggressiveness=10000",
+        // Only a detour consults the filters of copies.
+        "prefix_seek_opt_in_only=true",
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
     let mut files = BlockBasedOptions::default();
@@ -53,6 +57,8 @@ pub(super) fn options(
     options.set_level_compaction_dynamic_level_bytes(false);
     options.set_max_bytes_for_level_multiplier(1.0);
     options.set_compaction_filter_factory(filters);
+    allow_steering(&mut options);
+    filter_by_copy(&mut options);
 
     // The page cache reads megabytes ahead and writes back in bursts, and syncs queue behind that.
     options.set_use_direct_reads(is_direct);
@@ -78,5 +84,11 @@ pub(super) fn flush_options() -> Options {
     files.set_bloom_filter(FLUSH_FILTER_BITS, false);
     options.set_block_based_table_factory(&files);
     options.set_compression_type(DBCompressionType::Lz4);
+    filter_by_copy(&mut options);
     options
+}
+
+/// Has a file's filter also tell which copies have keys in it.
+fn filter_by_copy(options: &mut Options) {
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(COPY_PREFIX_BYTES));
 }

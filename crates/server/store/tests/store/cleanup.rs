@@ -54,3 +54,27 @@ fn cleanup_gives_the_space_back() {
     eventually(|| on_disk() < 2_000_000);
     assert_eq!(node.contents(0, CopyId::BOOTSTRAP).len(), 10_000);
 }
+
+#[test]
+fn a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced() {
+    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
+    let node = Node::open(&directory);
+    node.fill(1, 20_000);
+    node.fill(2, 100);
+    node.flush();
+    node.state.surrender(1, copy, || ());
+    node.state.lift_verdict(1, copy, || ());
+    eventually(|| size(directory.path().join("state"), ".sst") < 500_000);
+    drop(node);
+
+    let node = Node::open(&directory);
+    assert!(node.recovered.groups[&1].is_condemned && node.state.is_surrendered(1, copy));
+    let replacement = node.stage(2, 1);
+    node.state.install(1, &replacement);
+    eventually(|| node.state.cleanups_pending() == 0);
+    drop(node);
+
+    let node = Node::open(&directory);
+    assert!(!node.recovered.groups[&1].is_condemned && !node.state.holds_condemned(1));
+    assert_eq!(node.contents(1, replacement.copy), node.contents(2, copy));
+}

@@ -145,3 +145,26 @@ fn a_checkpoint_cut_short_is_not_replayed_into() {
         node.recovered_tail(1).entries.iter().map(|entry| entry.data.len()).collect();
     assert_eq!(sizes, [10, 10, 10, 10, 10, 10, 20]);
 }
+
+#[test]
+fn once_it_has_warmed_up_a_store_tells_that_a_key_is_new_without_reading_the_disk() {
+    let (directory, groups) = (tempdir().unwrap(), 1..=40);
+    let key = |number: u32| [&[section::ENTRIES][..], &number.to_be_bytes()].concat();
+    let node = Node::open(&directory);
+    let changes = Vec::from_iter((0..4_000).map(|it| (key(2 * it), Some(vec![1].into()))));
+    groups.clone().for_each(|group| node.state.write(group, &applied(2), &changes));
+    node.flush();
+    // Some get files of their own. Cleanup rewrites the file of the others, with its filter in parts.
+    (1..=8).for_each(|group| node.state.install(group, &node.stage(group, group)));
+    eventually(|| node.state.cleanups_pending() == 0);
+    drop(node);
+
+    let node = Node::open(&directory);
+    eventually(|| !node.state.is_warming());
+    let is_known = |&group: &GroupId| {
+        let copy = node.state.applied(group).unwrap().copy;
+        node.state.get_cached(group, copy, &key(4_001)) == Some(None)
+    };
+    let known = groups.filter(is_known).count();
+    assert!(known >= 36, "only {known} of 40 groups");
+}

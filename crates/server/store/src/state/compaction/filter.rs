@@ -30,6 +30,10 @@ impl Filters {
     pub(in crate::state) fn drop_copies(&self, numbers: Arc<BTreeSet<u64>>) {
         *self.unwanted.lock() = numbers;
     }
+
+    pub(super) fn unwanted(&self) -> Arc<BTreeSet<u64>> {
+        Arc::clone(&self.unwanted.lock())
+    }
 }
 
 impl CompactionFilter for Filter {
@@ -54,7 +58,7 @@ impl CompactionFilterFactory for Filters {
     type Filter = Filter;
 
     fn create(&mut self, _: CompactionFilterContext) -> Filter {
-        let (pace, unwanted) = (Arc::clone(&self.pace), Arc::clone(&self.unwanted.lock()));
+        let (pace, unwanted) = (Arc::clone(&self.pace), self.unwanted());
         Filter { pace, unwanted, slice_bytes: 0, slice_began: Instant::now() }
     }
 

@@ -7,12 +7,15 @@ mod ffi;
 mod filter;
 mod pace;
 mod plan;
+mod rewrite;
 mod settle;
+mod steering;
 mod step;
 
 pub(super) use filter::Filters;
 pub(super) use pace::{MIN_BYTES_PER_SECOND, Speed};
 pub(super) use plan::{BOTTOM, File, LEVELS};
+pub(super) use steering::allow_steering;
 
 use super::{
     READ, State,
@@ -292,44 +295,6 @@ impl State {
             }
         }
         Some(())
-    }
-
-    /// Rewrites `files` into `level`. Returns false, after a pause, if another compaction has taken
-    /// some of them or one is damaged. `None` once closed.
-    pub(super) fn compact(
-        &self,
-        files: &[&File],
-        level: i32,
-        file_bytes: u64,
-        speed: Speed,
-    ) -> Option<bool> {
-        let compaction = &self.0.compaction;
-        let mut shared = compaction.shared.wait(|_| true)?;
-        shared.begun += 1;
-        let number = shared.begun;
-        shared.running.insert(number);
-        shared.running_bytes += step::bytes(files);
-        drop(shared);
-
-        pace::SPEED.set(speed);
-        let names = files.iter().map(|file| &file.name[..]);
-        let outcome = ffi::compact_files(&self.0.database, names, level, file_bytes);
-        self.list_files();
-        compaction.change(|shared| {
-            shared.running.remove(&number);
-            shared.running_bytes -= step::bytes(files);
-        });
-        match outcome {
-            Ok(()) => Some(true),
-            Err(error)
-                if error.starts_with("Operation aborted")
-                    || error.contains("does not exist in")
-                    || self.blame_inputs(&error, files) =>
-            {
-                compaction.shared.pause(RETRY_INTERVAL).map(|()| false)
-            }
-            Err(error) => fatal("compact the state store", error),
-        }
     }
 }
 

@@ -1,0 +1,86 @@
+//! Drops or rewrites the files that hold the keys of unwanted copies.
+
+use super::{
+    State,
+    compaction::{File, MIN_BYTES_PER_SECOND, Speed},
+    keys::{Table, number_in},
+};
+use crate::error::OrFatal;
+use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+
+/// A purge aims to take this long, within the limits on its pace.
+const PURGE_SECONDS: f64 = 70.0;
+const MAX_BYTES_PER_SECOND: f64 = 200e6;
+
+type Numbers = BTreeSet<u64>;
+
+impl State {
+    /// Sees that no sound file holds a key of the `fresh` copies, and tries every damaged file
+    /// again, without those and the `stuck` ones. Returns the copies that a damaged file may still
+    /// hold. `None` once closed.
+    pub(super) fn purge(&self, fresh: &Numbers, stuck: &Numbers) -> Option<Arc<Numbers>> {
+        let (compaction, numbers) = (&self.0.compaction, Arc::new(fresh | stuck));
+        // Every file that a later step writes will be free of them, whoever takes that step.
+        compaction.filters.drop_copies(Arc::clone(&numbers));
+        compaction.wait_for_steps()?;
+        let tables = Table::DATA.map(|table| (table, compaction.files(table)));
+        let all =
+            tables.iter().flat_map(|(table, files)| files.iter().map(move |file| (*table, file)));
+        let is_soiled = |file: &File| coverage(file, fresh) > 0.0 || self.is_damaged(file);
+        let mut soiled: Vec<_> = all.filter(|(_, file)| is_soiled(file)).collect();
+        // From the bottom up. Where something lies beneath, RocksDB leaves a marker for each key.
+        soiled.sort_by_key(|(_, file)| Reverse(file.level));
+        let mixed = soiled.iter().filter(|(_, file)| coverage(file, &numbers) < 1.0);
+        let rate = mixed.map(|(_, file)| file.bytes as f64).sum::<f64>() / PURGE_SECONDS;
+        let mut left = Numbers::new();
+        for (table, file) in soiled {
+            let is_live = || compaction.files(table).iter().any(|it| it.name == file.name);
+            if is_live() && coverage(file, &numbers) == 1.0 {
+                self.0
+                    .database
+                    .delete_file_in_range(&file.first, &file.last)
+                    .or_fatal("delete a copy");
+                self.list_files();
+            }
+            let rate = if self.room().is_short() { MAX_BYTES_PER_SECOND } else { rate };
+            let speed =
+                Speed::BytesPerSecond(rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
+            while is_live() {
+                // Once a file is known to be damaged, its rewrite passes over these copies unread.
+                let is_last_try = self.is_damaged(file);
+                if self.compact(&[file], file.level, u64::MAX, speed)? {
+                    break;
+                } else if is_last_try {
+                    left.extend(numbers.range(span(file)));
+                    break;
+                }
+                compaction.wait_for_steps()?;
+            }
+        }
+        let left = Arc::new(left);
+        compaction.filters.drop_copies(Arc::clone(&left));
+        Some(left)
+    }
+
+    /// Whether a file that holds copies is damaged, and has yet to be rewritten.
+    pub(super) fn has_damaged_file(&self) -> bool {
+        let has_one = |table| self.0.compaction.files(table).iter().any(|it| self.is_damaged(it));
+        self.damaged_files() > 0 && Table::DATA.into_iter().any(has_one)
+    }
+
+    fn is_damaged(&self, file: &File) -> bool {
+        self.0.damage.has_file(&file.name)
+    }
+}
+
+/// The numbers of the copies that may have keys in `file`.
+fn span(file: &File) -> RangeInclusive<u64> {
+    let [first, last] = [&file.first, &file.last].map(|key| number_in(key).expect("it holds data"));
+    first..=last
+}
+
+/// How many of the copies that `file` spans are among `numbers`, as a fraction.
+fn coverage(file: &File, numbers: &Numbers) -> f64 {
+    let span = span(file);
+    numbers.range(span.clone()).count() as f64 / (span.end() - span.start() + 1) as f64
+}
