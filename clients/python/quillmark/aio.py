@@ -4,7 +4,7 @@ import asyncio
 import os
 import random
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Self, cast
 
 import grpc
@@ -19,6 +19,8 @@ from .routing import Map
 
 ATTEMPT_SECONDS = 1.0
 REFRESH_SECONDS = 2.0
+# A failover takes no longer. A leader that is missed for so long may be one that others can reach.
+RELAY_AFTER_SECONDS = 0.5
 # How long the finding that only another cluster answers is trusted. It outlasts the next search.
 VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
@@ -39,6 +41,7 @@ class AsyncClient:
         self._is_closed, self._supplanted_until = False, 0.0
         self._map: Map | None = None
         self._links: dict[int, Link] = {}
+        self._missed_since: dict[int, float] = {}
         self._refresh: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -131,21 +134,22 @@ class AsyncClient:
             raise errors.NotRun("call connect() first")
         group = self._map.group_of(request.account)
         candidates = self._map.candidates(group)
-        node = next((node for node in candidates if self._is_usable(node, self._map)), None)
+        node = self._first_usable(candidates)
         if node is None:
             self._suspect_stale()
             if time.monotonic() < self._supplanted_until:
                 raise errors.OtherCluster("only another cluster answers at this client's addresses")
-            return None, False
-        attempt = Attempt(group, request)
+            if not all(map(self._is_out_of_reach, candidates)):
+                return None, False
+            return await self._relay(group, request, self._map.addresses, wait)
+        attempt, end = Attempt(group, request), time.monotonic() + wait
         self._links[node].send(attempt)
-        try:
-            reply = await asyncio.wait_for(attempt.reply, wait)
-        except TimeoutError:
-            reply = None
+        reply = await attempt.wait(wait)
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
             self._map.redirect(group, candidates[0], node, reply.refusal.leader if reply else 0)
             self._suspect_stale()
+            if reply and reply.refusal.leader and self._is_out_of_reach(reply.refusal.leader):
+                return await self._relay(group, request, candidates, end - time.monotonic())
         return reply, attempt.was_sent
 
     def _has_busy_node(self, request: wire.Request) -> bool:
@@ -154,10 +158,36 @@ class AsyncClient:
         nodes = routes.candidates(routes.group_of(request.account))
         return any(node in self._links and self._links[node].is_busy for node in nodes)
 
+    async def _relay(
+        self, group: int, request: wire.Request, nodes: Collection[int], wait: float
+    ) -> tuple[wire.Reply | None, bool]:
+        """Sends one copy by way of any of the nodes, since not all may reach the leader either."""
+        node = self._first_usable(random.sample([*nodes], len(nodes)))
+        if node is None or wait <= 0:
+            return None, False
+        attempt = Attempt(group, request)
+        self._links[node].relay(attempt)
+        return await attempt.wait(wait), attempt.was_sent
+
+    def _first_usable(self, nodes: Iterable[int]) -> int | None:
+        for node in nodes:
+            if self._is_usable(node, cast(Map, self._map)):
+                self._missed_since.pop(node, None)
+                return node
+            self._missed_since.setdefault(node, time.monotonic())
+        return None
+
+    def _is_out_of_reach(self, node: int) -> bool:
+        if self._first_usable([node]) is not None:
+            return False
+        if node in self._links and self._links[node].is_busy:
+            return False
+        return time.monotonic() >= self._missed_since[node] + RELAY_AFTER_SECONDS
+
     def _is_usable(self, node: int, routes: Map) -> bool:
         """Whether the node should get requests now. Asking is what connects, and reconnects."""
         link, address = self._links.get(node), routes.addresses.get(node)
-        if address is None:
+        if address is None or self._is_closed:
             return False
         if link is None or link.retry_at is not None and link.retry_at <= time.monotonic():
             connection = Node(address, self._credentials, routes.cluster)

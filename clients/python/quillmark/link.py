@@ -18,6 +18,8 @@ WINDOW_SECONDS = 1.0
 TICK_SECONDS, SILENT_TICKS = 0.05, 5
 PROBE_SECONDS = 1.0
 RECONNECT_SECONDS = 0.1
+# Well within the calls that a node allows a connection, so that probes get through.
+MAX_RELAYS = 128
 
 
 class Attempt:
@@ -30,6 +32,12 @@ class Attempt:
     def finish(self, reply: wire.Reply | None) -> None:
         if not self.reply.done():
             self.reply.set_result(reply)
+
+    async def wait(self, seconds: float) -> wire.Reply | None:
+        try:
+            return await asyncio.wait_for(self.reply, seconds)
+        except TimeoutError:
+            return None
 
 
 class Link:
@@ -46,8 +54,11 @@ class Link:
         self._in_flight: Counter[int] = Counter()
         self._windows: dict[int, tuple[int, float]] = {}
         self._count = 0
+        self._relays: dict[asyncio.Task[None], Attempt] = {}
+        self._relay_room = asyncio.Semaphore(MAX_RELAYS)
         self._wakeup = asyncio.Event()
         self._used = asyncio.Event()
+        self._connected = asyncio.Event()
         self._silent_ticks = 0
         self.task = asyncio.create_task(self._run())
         self.task.add_done_callback(lambda _: self._end())
@@ -61,6 +72,22 @@ class Link:
         self.is_trusted, self.retry_at = False, time.monotonic() + RECONNECT_SECONDS
         for attempt in itertools.chain(self._ready, self._sent.values(), *self._held.values()):
             attempt.finish(None)
+        for attempt in self._relays.values():
+            attempt.finish(None)
+
+    def relay(self, attempt: Attempt) -> None:
+        """Sends it by `Execute`, for the node to forward."""
+        task = asyncio.create_task(self._relay(attempt))
+        self._relays[task] = attempt
+        task.add_done_callback(self._relays.pop)
+        attempt.reply.add_done_callback(lambda _: task.cancel())
+
+    async def _relay(self, attempt: Attempt) -> None:
+        await self._connected.wait()
+        async with self._relay_room:
+            if not attempt.reply.done():
+                attempt.was_sent = True
+                attempt.finish(await self.node.relay(attempt.request))
 
     def send(self, attempt: Attempt) -> None:
         self._used.set()
@@ -146,6 +173,7 @@ class Link:
     async def _write(self, call: grpc.aio.StreamStreamCall) -> None:
         # Nothing counts as sent while there is no connection to send it on.
         await call.wait_for_connection()
+        self._connected.set()
         while True:
             await self._wakeup.wait()
             batch, size = wire.RequestBatch(), 0

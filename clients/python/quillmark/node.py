@@ -9,6 +9,7 @@ from .tls import SERVER_NAME, Unrevoked
 
 CLUSTER_HEADER = "quillmark-cluster"
 REFUSAL_TRAILER = "quillmark-refusal"
+RELAY_HEADER = "quillmark-relay"
 
 
 class Node:
@@ -59,6 +60,18 @@ class Node:
         status = await call(wire.GetStatusRequest(), timeout=timeout, metadata=self._metadata)
         if not status.map_version:
             raise EOFError
+
+    async def relay(self, request: wire.Request) -> wire.Reply:
+        """Has the node forward one copy to the leader. A failure is a refusal too."""
+        call = (await self._open()).unary_unary(
+            "/quillmark.v1.Ledger/Execute", wire.Request.SerializeToString, wire.Reply.FromString
+        )
+        try:
+            return await call(request, metadata=(*self._metadata, (RELAY_HEADER, "1")))
+        except grpc.aio.AioRpcError as error:
+            trailers = dict(tuple(error.trailing_metadata() or ()))
+            reason = trailers.get(REFUSAL_TRAILER, "OUTCOME_UNKNOWN")
+            return wire.Reply(refusal=wire.Refusal(reason=reason, message=error.details()))
 
     async def pipeline(self) -> grpc.aio.StreamStreamCall:
         call = (await self._open()).stream_stream(

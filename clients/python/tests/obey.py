@@ -1,7 +1,7 @@
 """For each line `KEY ACCOUNT...` of its input, puts that key in all those accounts at once.
 
 It prints their outcomes as a line of JSON. Its arguments are its timeout, and then its seeds.
-If `CERTS` names a directory, it uses TLS.
+If `CERTS` names a directory, it uses TLS. `DETOURS` may give other addresses for some nodes, as `1=HOST:PORT 2=HOST:PORT`.
 """
 
 import asyncio
@@ -9,13 +9,23 @@ import json
 import os
 import sys
 
-from quillmark import AsyncClient, Error, link, ops, tls
+from quillmark import AsyncClient, Error, link, ops, routing, tls
 
 # So that a small burst fills a link, however slow the machine is.
 link.MAX_REQUESTS = 100
 # So that a node which is silent in a handshake must be noticed in some other way.
 tls.HANDSHAKE_SECONDS = 3_600
 CONNECTING_SECONDS = 30
+DETOURS = dict(pair.split("=") for pair in os.environ.get("DETOURS", "").split())
+read_map = routing.Map.__init__
+
+
+def read_map_with_detours(self: routing.Map, pages: list) -> None:
+    read_map(self, pages)
+    self.addresses |= {int(node): address for node, address in DETOURS.items()}
+
+
+routing.Map.__init__ = read_map_with_detours
 
 
 async def put(client: AsyncClient, account: str, key: str, timeout: float) -> str:

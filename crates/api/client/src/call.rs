@@ -39,6 +39,7 @@ pub(crate) struct Flight {
     pub(crate) sent_at: Instant,
     /// Whether it counts against its group's window on that node.
     pub(crate) has_credit: bool,
+    pub(crate) is_relayed: bool,
 }
 
 pub(crate) struct Call {

@@ -8,6 +8,7 @@ use crate::{
     link::{Closure, Event},
     links::Links,
     refresh::SharedMap,
+    route::Route,
     windows::{Key, Windows},
 };
 use quillmark_proto::{Refusal, Reply, ReplyBatch, refusal::Reason, reply::Outcome};
@@ -23,15 +24,6 @@ const GRACE: Duration = Duration::from_millis(50);
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Redirects followed without a pause. More than this means that the nodes disagree.
 const HOPS: u8 = 2;
-
-/// Which node a call should try.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Route {
-    /// The hinted leader, or else the first of the group's nodes that answers.
-    Leader,
-    /// The group's next node after this one, which was no help.
-    After(u32),
-}
 
 /// Every open call is in flight, paused, or held by a window.
 pub(crate) struct Dispatcher {
@@ -136,6 +128,10 @@ impl Dispatcher {
     fn handle_refusal(&mut self, node: u32, id: u64, mut call: Call, why: Refusal, now: Instant) {
         call.found_busy = why.reason() == Reason::Busy;
         match why.reason() {
+            Reason::NotLeader if call.flight.is_some_and(|flight| flight.is_relayed) => {
+                let pause = call.poll_interval(now);
+                self.pause(id, call, Route::After(node), pause, now);
+            }
             Reason::NotLeader => self.redirect(node, why.leader, id, call, now),
             Reason::Busy if self.waits_out_busy(&call) => {
                 let asked = Duration::from_micros(why.retry_after_micros.into());
@@ -162,6 +158,9 @@ impl Dispatcher {
         } else {
             self.hints.set(call.group, leader);
             if !self.links.usable(leader, &self.map.load(), now) {
+                if self.links.is_out_of_reach(leader, now) {
+                    return self.send(id, call, Route::Through(from), now);
+                }
                 call.found_busy = self.links.is_busy(leader);
                 if call.found_busy && !self.waits_out_busy(&call) {
                     return call.refuse(Refusal::busy(0));
@@ -246,7 +245,8 @@ impl Dispatcher {
         if now >= call.deadline {
             return call.give_up();
         }
-        if let Some(node) = self.choose(call.group, route, now) {
+        let chosen = route.choose(call.group, &self.map.load(), &self.hints, &mut self.links, now);
+        if let Some((node, is_relayed)) = chosen {
             let may_wait = self.waits_out_busy(&call);
             let mut window = self.windows.get((node, call.group));
             if let Some(full) = window.as_mut().filter(|window| window.is_full(now)) {
@@ -258,9 +258,9 @@ impl Dispatcher {
                 self.calls.insert(id, call);
                 return;
             }
-            let flight = Flight { node, sent_at: now, has_credit: window.is_some() };
+            let flight = Flight { node, sent_at: now, has_credit: window.is_some(), is_relayed };
             let is_unhurried = window.as_ref().is_some_and(|window| window.is_deep());
-            if self.links.send(node, call.launch(id, flight, is_unhurried)) {
+            if self.links.send(node, call.launch(id, flight, is_unhurried), is_relayed) {
                 if let Some(window) = window {
                     window.take_credit();
                 }
@@ -281,19 +281,6 @@ impl Dispatcher {
         }
         let pause = call.poll_interval(now);
         self.pause(id, call, Route::Leader, pause, now);
-    }
-
-    fn choose(&mut self, group: u64, route: Route, now: Instant) -> Option<u32> {
-        let map = self.map.load();
-        let nodes = map.nodes_of(group);
-        let (hint, skipped) = match route {
-            Route::Leader => (self.hints.get(group), 0),
-            Route::After(node) => {
-                (None, nodes.iter().position(|&other| other == node).map_or(0, |at| at + 1))
-            }
-        };
-        let rotation = nodes[skipped..].iter().chain(&nodes[..skipped]).copied();
-        hint.into_iter().chain(rotation).find(|&node| self.links.usable(node, &map, now))
     }
 
     /// Waits between `least` and twice that, so that calls refused together come back apart.

@@ -20,6 +20,7 @@
 //! to each node it has needed. The lane's *dispatcher* picks the node, and sends further copies of
 //! the request until one is answered or the deadline passes. It keeps to the *window* that a node gives
 //! for a busy group, so requests that would only be refused never leave this process.
+//! If the leader stays out of this process's reach, the copies are *relayed* by another node.
 
 mod answer;
 mod call;
@@ -34,6 +35,8 @@ mod map;
 mod node;
 mod options;
 mod refresh;
+mod relay;
+mod route;
 mod windows;
 mod wire;
 

@@ -1,10 +1,10 @@
 //! The task behind one `Pipeline` stream.
 
 use crate::{
-    NodeConnection, Options,
+    NodeConnection, Options, relay,
     wire::{Batch, Tagged},
 };
-use futures::Stream;
+use futures::{Stream, StreamExt};
 use quillmark_proto::{CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, ReplyBatch, limits};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time};
@@ -57,6 +57,7 @@ impl From<time::error::Elapsed> for Closure {
 pub(crate) struct Link {
     pub(crate) address: String,
     requests: mpsc::Sender<Tagged>,
+    relays: mpsc::Sender<Tagged>,
     probes: mpsc::Sender<()>,
 }
 
@@ -69,19 +70,22 @@ impl Link {
         events: mpsc::Sender<(u32, Event)>,
     ) -> Link {
         let (requests, queued) = mpsc::channel(options.max_in_flight);
+        let (relays, to_relay) = mpsc::channel(options.max_in_flight);
         let (probes, wanted) = mpsc::channel(1);
-        let link = Link { address: address.clone(), requests, probes };
+        let link = Link { address: address.clone(), requests, relays, probes };
         tokio::spawn(async move {
             let reporter = Reporter { node, events };
-            let Err(closure) = run(&address, &cluster, &options, queued, wanted, &reporter).await;
+            let Err(closure) =
+                run(&address, &cluster, &options, queued, to_relay, wanted, &reporter).await;
             reporter.report(Event::Closed(closure)).await;
         });
         link
     }
 
     /// Whether the request was queued.
-    pub(crate) fn send(&self, request: Tagged) -> bool {
-        self.requests.try_send(request).is_ok()
+    pub(crate) fn send(&self, request: Tagged, is_relayed: bool) -> bool {
+        let queue = if is_relayed { &self.relays } else { &self.requests };
+        queue.try_send(request).is_ok()
     }
 
     /// Leads to `Alive` or to `Closed`.
@@ -107,6 +111,7 @@ async fn run(
     cluster: &str,
     options: &Options,
     queued: mpsc::Receiver<Tagged>,
+    to_relay: mpsc::Receiver<Tagged>,
     mut probes: mpsc::Receiver<()>,
     reporter: &Reporter,
 ) -> Result<std::convert::Infallible, Closure> {
@@ -130,7 +135,11 @@ async fn run(
         }
         Err(Closure::Broken)
     };
+    let report = |reply| {
+        reporter.report(Event::Replies(ReplyBatch { replies: vec![reply], windows: Vec::new() }))
+    };
     tokio::select! {
+        () = relay::replies(&node, to_relay).for_each(report) => Err(Closure::Broken),
         ended = read => ended,
         ended = probe => ended,
     }

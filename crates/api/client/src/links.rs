@@ -13,6 +13,8 @@ use tokio::{sync::mpsc, time::Instant};
 /// between. Counting sweeps, not time, keeps a client that was itself paused from blaming anyone.
 const SILENT_SWEEPS: u32 = 10;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A failover takes no longer. A leader that is missed for so long may be one that others can reach.
+const RELAY_AFTER: Duration = Duration::from_millis(500);
 
 enum State {
     Trusted {
@@ -32,13 +34,20 @@ pub(crate) struct Links {
     nodes: FxHashMap<u32, State>,
     /// The nodes that had no room for the latest link.
     busy: FxHashSet<u32>,
+    missed_since: FxHashMap<u32, Instant>,
     options: Arc<Options>,
     events: mpsc::Sender<(u32, Event)>,
 }
 
 impl Links {
     pub(crate) fn new(options: Arc<Options>, events: mpsc::Sender<(u32, Event)>) -> Links {
-        Links { nodes: FxHashMap::default(), busy: FxHashSet::default(), options, events }
+        Links {
+            nodes: FxHashMap::default(),
+            busy: FxHashSet::default(),
+            missed_since: FxHashMap::default(),
+            options,
+            events,
+        }
     }
 
     /// Whether `node` should get requests now. Asking is what connects to it, and reconnects.
@@ -67,13 +76,20 @@ impl Links {
         first_use
     }
 
+    /// Notes that `node` was wanted and not usable, and says whether that has gone on for long.
+    /// One that says that it is busy has been reached.
+    pub(crate) fn is_out_of_reach(&mut self, node: u32, now: Instant) -> bool {
+        now >= *self.missed_since.entry(node).or_insert(now) + RELAY_AFTER && !self.is_busy(node)
+    }
+
     /// Whether the request was queued.
-    pub(crate) fn send(&self, node: u32, request: Tagged) -> bool {
-        matches!(self.nodes.get(&node), Some(State::Trusted { link, .. }) if link.send(request))
+    pub(crate) fn send(&self, node: u32, request: Tagged, is_relayed: bool) -> bool {
+        matches!(self.nodes.get(&node), Some(State::Trusted { link, .. }) if link.send(request, is_relayed))
     }
 
     pub(crate) fn heard_from(&mut self, node: u32) {
         self.busy.remove(&node);
+        self.missed_since.remove(&node);
         let Some(state) = self.nodes.get_mut(&node) else { return };
         *state = match mem::replace(state, State::Closing) {
             State::Trusted { link, .. } | State::Doubted(link) => {

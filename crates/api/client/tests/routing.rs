@@ -2,7 +2,7 @@
 
 mod fake;
 
-use fake::{Act, FakeCluster};
+use fake::{Act, FakeCluster, RELAY};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use quillmark_client::proto::{
@@ -173,6 +173,27 @@ async fn a_leader_that_has_no_room_for_a_pipeline_is_busy() {
         cluster.full.lock().clear();
         assert_eq!(write(&cluster.client(patient()).await).await, Ok(1));
     }
+}
+
+#[tokio::test]
+async fn a_leader_that_stays_out_of_reach_is_asked_through_each_other_member_in_turn() {
+    let (cluster, seen) =
+        cluster(|node, _| if node == RELAY + 3 { Act::Commit } else { led_by(5, node) });
+    cluster.place([5, 2, 3]);
+    assert_eq!(write(&cluster.client(patient()).await).await, Ok(u64::from(RELAY + 3)));
+    seen.assert_identical_copies();
+}
+
+#[tokio::test]
+async fn a_relayed_write_that_is_not_answered_stays_in_doubt() {
+    let case = async |act: fn() -> Act| {
+        let (cluster, _) =
+            cluster(move |node, _| if node > RELAY { act() } else { led_by(5, node) });
+        cluster.place([5, 2, 3]);
+        let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
+        assert_eq!(write(&cluster.client(options).await).await, Err(Error::OutcomeUnknown));
+    };
+    join_all([|| Act::BreakStream, || Act::Ignore].map(case)).await;
 }
 
 #[tokio::test]

@@ -16,6 +16,9 @@ pub use credentials::{Credentials, endpoint};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;
 
+/// Has `Execute` look for the leader only once, and return a refusal as a reply.
+pub const RELAY_HEADER: &str = "quillmark-relay";
+
 /// The compiled `.proto` files, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 

@@ -72,3 +72,12 @@ impl From<Refusal> for Status {
         status
     }
 }
+
+impl From<Status> for Refusal {
+    /// What the error of an `Execute` call says of that attempt.
+    fn from(status: Status) -> Refusal {
+        let trailer = status.metadata().get(REFUSAL_TRAILER).and_then(|it| it.to_str().ok());
+        let reason = trailer.and_then(Reason::from_str_name);
+        Refusal::new(reason.unwrap_or(Reason::OutcomeUnknown), status.message())
+    }
+}

@@ -29,6 +29,7 @@ mod listing;
 mod membership;
 mod monitoring;
 mod moves;
+mod partitions;
 mod python;
 mod python_client;
 mod recovery;

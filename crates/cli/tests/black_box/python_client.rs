@@ -4,10 +4,10 @@ use crate::{
     harness::{Cluster, GROUPS, account_in, run, until},
     python::python,
 };
-use std::{collections::BTreeMap, fs, path::Path, process::Stdio};
+use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path, process::Stdio};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
-    process::{Child, ChildStdout},
+    process::{Child, ChildStdout, Command},
 };
 
 /// A Python client that stays connected, and writes when it is told to.
@@ -24,6 +24,18 @@ impl PythonClient {
     fn start_with(seeds: &[String], timeout_seconds: u32, certs: Option<&Path>) -> PythonClient {
         let mut command = python("clients/python/tests/obey.py");
         command.envs(certs.map(|directory| ("CERTS", directory)));
+        PythonClient::spawn(command, seeds, timeout_seconds)
+    }
+
+    /// One that finds `nodes` at `address`, whatever the map says.
+    pub(crate) fn start_misled(seed: String, nodes: &[u32], address: SocketAddr) -> PythonClient {
+        let mut command = python("clients/python/tests/obey.py");
+        let detours: Vec<_> = nodes.iter().map(|node| format!("{node}={address}")).collect();
+        command.env("DETOURS", detours.join(" "));
+        PythonClient::spawn(command, &[seed], 5)
+    }
+
+    fn spawn(mut command: Command, seeds: &[String], timeout_seconds: u32) -> PythonClient {
         command.arg(timeout_seconds.to_string()).args(seeds).kill_on_drop(true);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
@@ -39,7 +51,7 @@ impl PythonClient {
         serde_json::from_str(&line).unwrap()
     }
 
-    async fn await_service(&mut self, accounts: &[String]) {
+    pub(crate) async fn await_service(&mut self, accounts: &[String]) {
         let is_served = async || self.put(accounts, "k").await.iter().all(|it| it == "done");
         until("every group serves it", is_served).await;
     }

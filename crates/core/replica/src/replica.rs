@@ -211,7 +211,7 @@ impl<T> Replica<T> {
             }
 
             (Input::Request(_, ticket) | Input::Oversized(.., ticket), _) => {
-                turn.refuse(ticket, redirect(turn.world, turn.group))
+                turn.refuse(ticket, redirect(turn.world, turn.group, 0))
             }
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
@@ -275,11 +275,13 @@ impl<T> Replica<T> {
     }
 }
 
-/// Sends a client elsewhere, by the best guess that the map alone gives.
-pub fn redirect(world: &dyn World, group: GroupId) -> Refusal {
+/// Sends a client elsewhere, by the best guess that the map alone gives. `guess` breaks ties.
+pub fn redirect(world: &dyn World, group: GroupId, guess: usize) -> Refusal {
     let replicas = || world.assignment(group).into_iter().flat_map(Assignment::replicas);
     let others = || replicas().filter(|replica| replica.node() != world.node());
-    // A node knows nothing of the health of nodes that are not its peers.
+    // A node knows nothing of the health of nodes that are not its peers. If it always named the
+    // same one, a client that follows hints would be stuck while that one is dead.
+    let guessed = || others().nth(guess % others().count().max(1));
     let live = others().find(|&replica| world.presence(replica).is_some());
-    Refusal::not_leader(live.or_else(|| others().next()).map_or(0, ReplicaId::node))
+    Refusal::not_leader(live.or_else(guessed).map_or(0, ReplicaId::node))
 }

@@ -20,7 +20,7 @@ pub fn submit<I: Io>(
             Some(view) if view.own_replica(group).is_some() => {
                 return Some(mail::<I>(group, request, waiter));
             }
-            Some(view) => redirect(view, group),
+            Some(view) => redirect(view, group, io.guess()),
             None => Refusal::not_leader(0),
         };
         refused.push((waiter, refusal.into()));

@@ -23,6 +23,11 @@ pub trait Io {
     /// This machine's wall clock, right or wrong.
     fn unix_micros(&self) -> u64;
 
+    /// Chooses among nodes of which nothing is known. Any number is safe, and one that varies is best.
+    fn guess(&self) -> usize {
+        0
+    }
+
     /// The view that was last published. There is none until a map that admits this disk is durable.
     fn view(&self) -> Option<Self::View>;
 

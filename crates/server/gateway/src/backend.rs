@@ -55,7 +55,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Where to forward a request for `node`, as `host:port`.
     fn client_address(&self, node: u32) -> Option<String>;
 
-    /// The nodes that hold `group`, or none if this is one of them. It must not block.
+    /// Whether the map gives this node a replica of `group`.
+    fn holds(&self, _group: u64) -> bool {
+        false
+    }
+
+    /// The other nodes that the map gives one.
     fn holders_elsewhere(&self, _group: u64) -> Vec<u32> {
         Vec::new()
     }

@@ -1,10 +1,9 @@
 //! Connections to the client ports of other nodes, for forwarding and for surveys.
 
-use crate::requests::redirect_policy::unknown;
 use parking_lot::Mutex;
 use quillmark_proto::{
-    ClusterName, NamedChannel, REFUSAL_TRAILER, Refusal, Reply, Request, admin_client::AdminClient,
-    ledger_client::LedgerClient, refusal::Reason,
+    ClusterName, NamedChannel, Refusal, Reply, Request, admin_client::AdminClient,
+    ledger_client::LedgerClient,
 };
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
@@ -13,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::time::timeout;
-use tonic::{Status, metadata::MetadataValue, transport::Channel};
+use tonic::{metadata::MetadataValue, transport::Channel};
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 /// Marks an `Execute` call that must not be forwarded again.
@@ -102,20 +101,18 @@ impl Peer {
         AdminClient::new(self.channel.clone())
     }
 
-    pub(crate) async fn forward(&self, request: Request, deadline: u64) -> Reply {
+    /// `header` says how much further the request may go.
+    pub(crate) async fn forward(
+        &self,
+        request: Request,
+        deadline: u64,
+        header: &'static str,
+    ) -> Reply {
         let mut call = tonic::Request::new(request);
-        call.metadata_mut().insert(FORWARDED_HEADER, MetadataValue::from_static("1"));
+        call.metadata_mut().insert(header, MetadataValue::from_static("1"));
         call.metadata_mut().insert(DEADLINE_HEADER, deadline.into());
         let result = LedgerClient::new(self.channel.clone()).execute(call).await;
         *self.heard.lock() = result.is_ok().then(Instant::now);
-        result.map_or_else(|status| refusal_in(&status), tonic::Response::into_inner)
-    }
-}
-
-fn refusal_in(status: &Status) -> Reply {
-    let trailer = status.metadata().get(REFUSAL_TRAILER).and_then(|value| value.to_str().ok());
-    match trailer.and_then(Reason::from_str_name) {
-        Some(reason) => Refusal::new(reason, status.message()).into(),
-        None => unknown(status.message()),
+        result.map_or_else(|status| Refusal::from(status).into(), tonic::Response::into_inner)
     }
 }

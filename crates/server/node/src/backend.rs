@@ -46,10 +46,13 @@ impl Backend for Front {
         self.0.client_address(node)
     }
 
+    fn holds(&self, group: u64) -> bool {
+        self.0.view.load().as_ref().is_some_and(|view| view.own_replica(group).is_some())
+    }
+
     fn holders_elsewhere(&self, group: u64) -> Vec<u32> {
         let view = self.0.view.load();
-        let elsewhere = view.as_ref().filter(|view| view.own_replica(group).is_none());
-        let assignment = elsewhere.and_then(|view| view.assignment(group));
+        let assignment = view.as_ref().and_then(|view| view.assignment(group));
         let holders = assignment.into_iter().flat_map(Assignment::replicas).map(ReplicaId::node);
         holders.filter(|&node| node != self.0.settings.id).collect()
     }

@@ -16,6 +16,9 @@ pub(crate) enum Act {
     BreakStream,
 }
 
+/// Added to a node's id, for a request that it is asked to relay.
+pub(crate) const RELAY: u32 = 10;
+
 type Script = dyn Fn(u32, &Request) -> Act + Send + Sync;
 
 /// Nodes 1 to 4 listen, and node 5 refuses connections. At first every group is on 1, 2 and 3.
@@ -97,8 +100,12 @@ type Answer<T> = Result<Response<T>, Status>;
 impl ledger_server::Ledger for FakeNode {
     type PipelineStream = BoxStream<'static, Result<ReplyBatch, Status>>;
 
-    async fn execute(&self, _: tonic::Request<Request>) -> Answer<Reply> {
-        Err(Status::unimplemented("the client uses only Pipeline"))
+    async fn execute(&self, call: tonic::Request<Request>) -> Answer<Reply> {
+        let relay = FakeNode { id: RELAY + self.id, ..self.clone() };
+        match relay.answer(RequestBatch { requests: vec![call.into_inner()] })? {
+            Some(mut batch) => Ok(Response::new(batch.replies.remove(0))),
+            None => std::future::pending().await,
+        }
     }
 
     async fn pipeline(

@@ -14,9 +14,11 @@ use crate::{
 };
 use bytes::Bytes;
 use prost::Message;
-use quillmark_proto::{Refusal, Reply, Request, group_of, refusal::Reason, reply::Outcome};
+use quillmark_proto::{
+    RELAY_HEADER, Refusal, Reply, Request, group_of, refusal::Reason, reply::Outcome,
+};
 use std::{
-    slice,
+    iter, slice,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -31,6 +33,10 @@ use tonic::{Response, Status};
 const GRACE: Duration = Duration::from_millis(100);
 /// A request that is safe to repeat gives up on another node after this long: it may be paused.
 const TIMEOUT: Duration = Duration::from_millis(750);
+/// A failover takes no longer. After this, the leader may be one that only other nodes can reach.
+const RELAY_AFTER: Duration = Duration::from_millis(500);
+/// More than a group has members, even while it moves.
+const MAX_RELAY_ATTEMPTS: usize = 8;
 /// About what an open call takes in memory, apart from its request.
 const CALL_BYTES: u32 = 16 << 10;
 
@@ -41,6 +47,7 @@ pub(crate) async fn run<B: Backend>(
     let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
+    let is_relay = call.metadata().contains_key(RELAY_HEADER);
     let deadline = CallDeadline::of(&call);
     let outline =
         Outline::of(call.get_ref()).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
@@ -60,9 +67,9 @@ pub(crate) async fn run<B: Backend>(
     yield_now().await;
 
     let call = Call { ledger, caller, outline, request, deadline: began + allowed };
-    match if forwarded { call.try_here().await } else { call.redirect_policy().await } {
+    match if forwarded { call.try_here().await } else { call.find_leader(is_relay).await } {
         // The forwarding node does the redirecting, so it needs the refusal whole, hint and all.
-        Reply { outcome: Some(Outcome::Refusal(refusal)), .. } if !forwarded => {
+        Reply { outcome: Some(Outcome::Refusal(refusal)), .. } if !forwarded && !is_relay => {
             Err(ledger.shared.refuse(refusal))
         }
         // Only a read can truthfully be refused after it has run.
@@ -86,7 +93,7 @@ struct Call<'a, B> {
 }
 
 impl<B: Backend> Call<'_, B> {
-    async fn redirect_policy(&self) -> Reply {
+    async fn find_leader(&self, is_relay: bool) -> Reply {
         let Ok(_room) =
             self.ledger.redirecting.try_acquire_many(self.outline.weight().charge + CALL_BYTES)
         else {
@@ -95,9 +102,37 @@ impl<B: Backend> Call<'_, B> {
             let elsewhere = reply.refusal().is_some_and(|why| why.reason() == Reason::NotLeader);
             return if elsewhere { Refusal::busy(10_000).into() } else { reply };
         };
+        if is_relay { self.relay().await } else { self.persist().await }
+    }
+
+    /// Asks no node twice, and stops at the first that may have run the request.
+    async fn relay(&self) -> Reply {
+        let repeatable = RedirectPolicy::new(&self.request).repeatable;
+        let (mut reply, mut tried) = (self.try_here().await, vec![0]);
+        while let Some(refusal) = reply.refusal() {
+            if refusal.reason() == Reason::OutcomeUnknown {
+                return Refusal::unanswered(self.outline.writes, &refusal.message).into();
+            }
+            let may_go_on = refusal.reason() == Reason::NotLeader
+                && tried.len() <= MAX_RELAY_ATTEMPTS
+                && !self.time_left().is_zero();
+            let mut nodes = iter::once(refusal.leader).chain(self.guesses());
+            let Some(node) = nodes.find(|node| may_go_on && !tried.contains(node)) else { break };
+            tried.push(node);
+            reply = match self.ledger.backend.client_address(node) {
+                Some(address) => self.try_at(node, address, repeatable, FORWARDED_HEADER).await,
+                None => Refusal::not_leader(0).into(),
+            };
+        }
+        reply
+    }
+
+    /// Goes on until there is an answer, or no time for another attempt.
+    async fn persist(&self) -> Reply {
         let mut redirect_policy = RedirectPolicy::new(&self.request);
+        let relay_at = Instant::now() + RELAY_AFTER;
         let mut reply = self.try_here().await;
-        let (mut last, mut guesses) = (0, 0);
+        let (mut last, mut guesses, mut relays, mut is_relayed) = (0, 0, 0, false);
         loop {
             let (node, after) = match redirect_policy.next(reply, self.time_left()) {
                 Step::Answer(reply) => return reply,
@@ -106,24 +141,36 @@ impl<B: Backend> Call<'_, B> {
             if !after.is_zero() {
                 sleep(after).await;
             }
-            let node = if node == 0 { self.guess(last, &mut guesses) } else { node };
+            // Every other attempt that has no hint to go by.
+            is_relayed = node == 0 && !is_relayed && Instant::now() >= relay_at;
+            let (node, header) = match node {
+                _ if is_relayed => (next_of(&self.holders(), last, &mut relays), RELAY_HEADER),
+                0 => (next_of(&self.guesses(), last, &mut guesses), FORWARDED_HEADER),
+                hinted => (hinted, FORWARDED_HEADER),
+            };
             last = node;
             let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
             reply = match address {
-                Some(address) => self.try_at(node, address, redirect_policy.repeatable).await,
+                Some(address) => {
+                    self.try_at(node, address, redirect_policy.repeatable, header).await
+                }
                 None => self.try_here().await,
             };
         }
     }
 
-    /// Where to go when `last` was no help: here, if this node holds the group. Otherwise it has
-    /// only its map to go by, and would name the same node every time, so each holder gets its turn.
-    fn guess(&self, last: u32, guesses: &mut usize) -> u32 {
-        let backend = &self.ledger.backend;
-        let holders = backend.holders_elsewhere(group_of(self.outline.account, backend.groups()));
-        let in_turn = holders.iter().cycle().skip(*guesses).take(holders.len());
-        let next = in_turn.inspect(|_| *guesses += 1).find(|&&node| node != last);
-        next.copied().unwrap_or(0)
+    fn group(&self) -> u64 {
+        group_of(self.outline.account, self.ledger.backend.groups())
+    }
+
+    fn holders(&self) -> Vec<u32> {
+        self.ledger.backend.holders_elsewhere(self.group())
+    }
+
+    /// Where to go without a hint. A node that holds the group knows best itself. Any other has only
+    /// its map to go by, so each holder gets its turn.
+    fn guesses(&self) -> Vec<u32> {
+        if self.ledger.backend.holds(self.group()) { Vec::new() } else { self.holders() }
     }
 
     async fn try_here(&self) -> Reply {
@@ -141,7 +188,13 @@ impl<B: Backend> Call<'_, B> {
         }
     }
 
-    async fn try_at(&self, node: u32, address: String, repeatable: bool) -> Reply {
+    async fn try_at(
+        &self,
+        node: u32,
+        address: String,
+        repeatable: bool,
+        header: &'static str,
+    ) -> Reply {
         let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
             return Refusal::not_leader(0).into();
         };
@@ -151,11 +204,18 @@ impl<B: Backend> Call<'_, B> {
         let deadline_unix_micros = self.outline.deadline_unix_micros;
         let as_it_came = Request { deadline_unix_micros, ..self.request.clone() };
         let reply =
-            timeout(time, peer.forward(as_it_came, self.request.deadline_unix_micros)).await;
+            timeout(time, peer.forward(as_it_came, self.request.deadline_unix_micros, header))
+                .await;
         reply.unwrap_or_else(|_| unknown("the leader did not answer in time"))
     }
 
     fn time_left(&self) -> Duration {
         self.deadline.saturating_duration_since(Instant::now())
     }
+}
+
+/// The one of `nodes` whose turn it is, passing over `last`, which was no help. 0 is this node.
+fn next_of(nodes: &[u32], last: u32, turns: &mut usize) -> u32 {
+    let in_turn = nodes.iter().cycle().skip(*turns).take(nodes.len());
+    in_turn.inspect(|_| *turns += 1).find(|&&node| node != last).copied().unwrap_or(0)
 }

@@ -45,6 +45,10 @@ impl Io for Node {
         quillmark_proto::unix_micros()
     }
 
+    fn guess(&self) -> usize {
+        rand::random::<u16>().into()
+    }
+
     fn view(&self) -> Option<ViewGuard> {
         let view = self.view.load();
         view.is_some().then_some(ViewGuard(view))

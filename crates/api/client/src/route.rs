@@ -1,0 +1,49 @@
+//! Which node gets a call's next copy.
+
+use crate::{Map, hints::Hints, links::Links};
+use tokio::time::Instant;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Route {
+    /// The hinted leader, or else the first of the group's nodes that answers.
+    Leader,
+    /// The group's next node after this one, which was no help.
+    After(u32),
+    /// By way of this node, which has named a leader that is out of reach.
+    Through(u32),
+}
+
+impl Route {
+    /// The node, and whether it is to relay the copy.
+    pub(crate) fn choose(
+        self,
+        group: u64,
+        map: &Map,
+        hints: &Hints,
+        links: &mut Links,
+        now: Instant,
+    ) -> Option<(u32, bool)> {
+        let nodes = map.nodes_of(group);
+        let (hint, skipped) = match self {
+            Route::Through(node) => return links.usable(node, map, now).then_some((node, true)),
+            Route::Leader => (hints.get(group), 0),
+            Route::After(node) => {
+                (None, nodes.iter().position(|&other| other == node).map_or(0, |at| at + 1))
+            }
+        };
+        let mut likely = hint.into_iter().chain(rotated(nodes, skipped).copied());
+        if let Some(node) = likely.find(|&node| links.usable(node, map, now)) {
+            return Some((node, false));
+        }
+        // Counted, so that each is noted now.
+        if nodes.iter().filter(|&&node| links.is_out_of_reach(node, now)).count() < nodes.len() {
+            return None;
+        }
+        let all = rotated(map.nodes(), rand::random_range(0..=map.nodes().len()));
+        all.map(|node| (node.id, true)).find(|&(node, _)| links.usable(node, map, now))
+    }
+}
+
+fn rotated<T>(items: &[T], by: usize) -> impl Iterator<Item = &T> {
+    items[by..].iter().chain(&items[..by])
+}
