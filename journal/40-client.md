@@ -51,4 +51,4 @@ At first some runs of the last row never recovered. The client was not at fault:
 map from the node about to be cut off, and that map named the test's proxies, so the cut hit the
 client too. Tests that route by the map now leave client ports unproxied. The episode shows a real
 limit, though: the client only ever talks to leaders, so a group is unavailable to it while its
-leader is reachable by the other nodes and not by the client.
+leader is reachable by the other nodes and not by the client. That became [bug 88](bugs/88-leader-out-of-reach.md), and is fixed.

@@ -39,5 +39,5 @@ The first fix was broken in three ways, and each is now fixed, with tests in `ba
 - A bookmark that came and went during a backup left one that was reported complete, and that `restore` refused. A backup whose plan has `was_empty` now has such keys left out:
   `a_bookmark_that_comes_and_goes_during_a_backup_does_not_spoil_it`.
 
-A client that may write can still stop backups by a key in the bookmark's account. They then fail, and name the key to delete.
+A client that may write could still stop backups by a key in the bookmark's account. That is [bug 89](89-writer-blocks-backups.md).
 A backup that was paused while its cluster was replaced at the same addresses failed, as it should.

@@ -14,6 +14,7 @@ A node that holds no replica, and hears none of the group's nodes, always names 
 
 When an attempt brings no hint, a node that holds no replica tries each of the group's nodes in turn. A write without an id still moves on only after a failed probe or a refusal.
 `Pipeline` never forwards, and its hint is still a guess, which the API now says. The project's clients go through the map's nodes.
+Since [bug 88](88-leader-out-of-reach.md) the guess varies.
 
 ## Test
 

@@ -107,3 +107,11 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |
 | 102 | [A compaction could take the last of the disk, and end the process](102-compaction-has-no-floor.md) | fixed |
 | 103 | [A restarted node took its groups back before its store could serve them](103-node-leads-before-it-is-warm.md) | fixed, not measured at full size |
+| 88 | [A group was down for a client that could not reach its leader](88-leader-out-of-reach.md) | fixed |
+| 89 | [Any writer could stop all backups](89-writer-blocks-backups.md) | fixed |
+| 90 | [The data directory and the audit log were readable by all](90-readable-by-all.md) | fixed |
+| 91 | [A very long duration crashed the command](91-endless-durations.md) | fixed |
+| 92 | [`move` asked again for a move that had been called off](92-move-hides-its-reason.md) | fixed |
+| 93 | [A client that met no setback never learnt of new nodes](93-client-outlives-its-map.md) | fixed |
+| 99 | [A listing's token could go backwards](99-listing-goes-back.md) | fixed |
+| 100 | [`recover` asked for a backup when only the metadata group was lost](100-recover-asks-for-a-backup.md) | fixed |

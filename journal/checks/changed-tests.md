@@ -590,3 +590,13 @@ It now looks a second time, but only for disks that no node's map knew at the fi
 |---|---|
 | `what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file` are no longer expected to fail. The second also scans backwards, and through a snapshot. | [Bug 44](../bugs/44-bad-block-costs-too-much.md). Stricter. |
 | `cleanup_leaves_a_file_with_a_bad_block_alone` is now `cleanup_of_a_copy_with_a_bad_block_spares_its_neighbours`. | The file is no longer left alone. Only the name has changed. |
+
+## Cuts between clients and nodes
+
+`partitions.rs` cuts client ports again, for [bug 88](../bugs/88-leader-out-of-reach.md). The older partition tests are unchanged, since they need a client that still reaches the deposed leader.
+So is the benchmark's `cut-off`. Its clients may take their map from the node that is then isolated, and so be on the minority's side, where nobody can serve them.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The Rust client's scripted nodes answer `Execute`, which they used to refuse. The script sees it as a request to another node. | No. The client did not use that call. | Yes. No earlier script or assertion changed. |
+| `obey.py` can be given other addresses for some nodes, and `s3_server.py` has a third access key, which meets faults. | No. | Yes. Only the new tests use them. |

@@ -21,3 +21,15 @@ This is what became of each.
 | `cluster retire` waits for ever while the rebalancer is paused. | Real: [bug 111](../bugs/111-retire-while-paused.md). |
 | One large `Move` silences heartbeats. | Not by itself. Applying and comparing an edit of 100,000 scattered groups took 62 ms of processor time, and 191 ms on a map of 4.8 million spans. Suspicion begins at 500. But one edit could hold 512 such commands. It now takes no further one beyond 20,000 groups: `large_moves_that_are_asked_for_together_are_not_made_in_one_edit`. No running cluster was timed. |
 | A large map escapes `--memory`. | Real by measurement, though no node was driven past its limit: 4.8 million spans took 530 MB, which no share allowed for. Each node now sets 128 bytes aside for each of the cluster's groups, at the expense of its caches: `the_shares_leave_room_for_a_map_in_which_every_group_has_moved`. The second copy that it holds while it reads or fetches a whole map is not counted. |
+| The name of a backup's new location is not synced. | It was real, and was mended with [bug 21](../bugs/21-resume-beside-the-original.md): `the_name_of_a_new_location_is_synced`. |
+| A listing's token can go backwards. | [Bug 99](../bugs/99-listing-goes-back.md). |
+| A backup during `cluster recover` may be wrong. | No bug was found. It waits for the revival, and holds what the revived groups hold. A later one is not misled by a version that the group has reached twice: `backups_before_during_and_after_a_revival_each_restore_what_the_cluster_then_held`. |
+| Errors from S3 may spoil a backup or a restore. | No bug was found. `a_backup_that_is_complete_despite_errors_from_s3_restores_exactly` has 500, 503, 409, dropped connections, writes whose answer is lost or that are stored in part, and reads that are cut off, short or garbled. Some make a command fail, and it must be run again. A part that the store changes and keeps at its size is found only by `--verify`. |
+| Any writer can stop backups. | [Bug 89](../bugs/89-writer-blocks-backups.md). |
+| Under the systemd unit, every share of a backup to a directory goes by way of the command. | No bug: the backup is sound. [The document](../../docs/backup.md#backing-up) now names `ReadWritePaths`. |
+| A very long `--timeout` panics. | [Bug 91](../bugs/91-endless-durations.md). |
+| `move` takes `ABORTED` for a passing error. | [Bug 92](../bugs/92-move-hides-its-reason.md). |
+| Clients refresh the map only after a setback. | [Bug 93](../bugs/93-client-outlives-its-map.md). |
+| The data directory and the audit log are readable by all. | [Bug 90](../bugs/90-readable-by-all.md). |
+| `recover` asks for a backup if the whole metadata group is destroyed. | [Bug 100](../bugs/100-recover-asks-for-a-backup.md). |
+| A group is down for a client that cannot reach its leader, and a hint may name a dead node. | [Bug 88](../bugs/88-leader-out-of-reach.md). |

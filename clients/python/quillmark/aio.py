@@ -43,6 +43,7 @@ class AsyncClient:
         self._links: dict[int, Link] = {}
         self._missed_since: dict[int, float] = {}
         self._refresh: asyncio.Task[None] | None = None
+        self._lookout: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
         await self.connect()
@@ -57,6 +58,9 @@ class AsyncClient:
         known = self._map
         found = await (self._discovery.next_map(known) if known else self._discovery.first_map())
         self._adopt(found)
+        if not self._is_closed and (self._lookout is None or self._lookout.done()):
+            looking = self._discovery.keep_looking(lambda: cast(Map, self._map))
+            self._lookout = asyncio.create_task(looking)
 
     async def close(self) -> None:
         """Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run."""
@@ -64,9 +68,9 @@ class AsyncClient:
         for link in self._links.values():
             link.close()
         tasks = [link.task for link in self._links.values()]
-        if self._refresh:
-            self._refresh.cancel()
-            tasks.append(self._refresh)
+        for task in filter(None, (self._refresh, self._lookout)):
+            task.cancel()
+            tasks.append(task)
         self._links.clear()
         await asyncio.gather(*tasks, return_exceptions=True)
 

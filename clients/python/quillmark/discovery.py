@@ -2,12 +2,13 @@
 
 import asyncio
 import random
-from collections.abc import Iterable
-from contextlib import aclosing
+from collections.abc import Callable, Iterable
+from contextlib import aclosing, suppress
 
 import grpc
 
 from . import errors
+from . import quillmark_pb2 as wire
 from .node import CLUSTER_HEADER, Node, has_trailer
 from .routing import Map
 
@@ -16,6 +17,7 @@ PAGE_SPANS = 20_000
 SECOND_OPINIONS_SECONDS = 0.25
 # How long a node may take to show that it is there, once the cluster is known.
 GREETING_SECONDS = 1.0
+LOOK_AROUND_SECONDS = 30.0
 
 
 class Discovery:
@@ -23,6 +25,7 @@ class Discovery:
         self, seeds: Iterable[str], credentials: grpc.ChannelCredentials | None, timeout: float
     ):
         self._seeds, self._credentials, self._timeout = set(seeds), credentials, timeout
+        self.latest: set[str] = set()  # The nodes' addresses, at the last look around.
 
     async def first_map(self) -> Map:
         """The map of the seeds' cluster. It is an error if they are of several."""
@@ -30,11 +33,26 @@ class Discovery:
 
     async def next_map(self, known: Map) -> Map:
         """The same cluster's map, from a random node, or else from any."""
-        addresses = self._seeds | set(known.addresses.values())
+        addresses = self._addresses(known)
         try:
             return await self._find([random.choice([*addresses])], known.cluster, GREETING_SECONDS)
         except errors.NotRun:
             return await self._find(addresses, known.cluster, max(GREETING_SECONDS, self._timeout))
+
+    async def keep_looking(self, known: Callable[[], Map]) -> None:
+        """Otherwise every node but the one in use could be replaced unseen. It fetches no whole map."""
+        while True:
+            await asyncio.sleep(LOOK_AROUND_SECONDS)
+            addresses, cluster = self._addresses(known()), known().cluster
+            for address in random.sample([*addresses], len(addresses)):
+                with suppress(grpc.RpcError, OSError):
+                    async with asyncio.timeout(2 * GREETING_SECONDS):
+                        page = await self._first_span(address, cluster, GREETING_SECONDS)
+                    self.latest = {node.client_address for node in page.nodes}
+                    break
+
+    def _addresses(self, known: Map) -> set[str]:
+        return self._seeds | self.latest | set(known.addresses.values())
 
     async def _find(
         self, addresses: Iterable[str], cluster: str, timeout: float, patience: float = 0
@@ -74,12 +92,15 @@ class Discovery:
         raise errors.NotRun("no node answered: " + "; ".join(problems))
 
     async def _greet(self, address: str, cluster: str, timeout: float) -> str:
+        return (await self._first_span(address, cluster, timeout)).cluster
+
+    async def _first_span(self, address: str, cluster: str, timeout: float) -> wire.ClusterMap:
         async with aclosing(Node(address, self._credentials, cluster)) as node:
-            found = (await node.get_map(0, 1, timeout)).cluster
+            page = await node.get_map(0, 1, timeout)
         # Nodes of version 0.2 give no name, and ignore the one in a call.
-        if cluster and found != cluster:
+        if cluster and page.cluster != cluster:
             raise ConnectionError("it belongs to another cluster")
-        return found
+        return page
 
     async def _fetch(self, address: str, cluster: str) -> Map:
         async with aclosing(Node(address, self._credentials, cluster)) as node:

@@ -68,7 +68,7 @@ struct Size {
     #[arg(long)]
     rate: Option<f64>,
     /// Measure for this long in all, by stretching or cutting the last window
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = crate::duration::parse)]
     duration: Option<Duration>,
     /// Do not wait for the end of cleanup
     #[arg(long)]

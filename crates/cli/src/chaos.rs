@@ -11,7 +11,7 @@ pub(crate) struct Arguments {
     #[arg(long)]
     seed: Option<u64>,
     /// How long load and faults go on
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = crate::duration::parse)]
     duration: Duration,
     /// Also write the report to this file, as JSON
     #[arg(long, value_name = "FILE")]

@@ -16,7 +16,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "CERTDIR")]
     tls: Option<PathBuf>,
     /// How long to wait for every node in the file to be up
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = crate::duration::parse)]
     timeout: Duration,
 }
 

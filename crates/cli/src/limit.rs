@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
     #[arg(long, default_value_t = 60_000)]
     hot: u32,
     /// How long to measure for
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "15s", value_parser = crate::duration::parse)]
     duration: Duration,
     #[command(flatten)]
     disk: Disk,
@@ -41,10 +41,10 @@ enum Part {
         #[arg(value_name = "HOST:PORT", required = true, value_parser = resolve)]
         addresses: Vec<SocketAddr>,
         /// Stop after this long
-        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "60s", value_parser = crate::duration::parse)]
         duration: Duration,
         /// Read and write the sockets at most once in this long, where packets are scarce
-        #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "0s", value_parser = crate::duration::parse)]
         interval: Duration,
         #[command(flatten)]
         disk: Disk,
@@ -60,7 +60,7 @@ enum Part {
         #[arg(long)]
         hot: bool,
         /// How long to measure for
-        #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "15s", value_parser = crate::duration::parse)]
         duration: Duration,
     },
 }
@@ -71,7 +71,7 @@ struct Disk {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Add this to every sync
-    #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1ms", value_parser = crate::duration::parse)]
     inject_fsync_delay: Duration,
 }
 

@@ -4,6 +4,7 @@ use quillmark_tls::audit;
 use std::{
     fs::File,
     io::{self, IsTerminal, Write, stderr},
+    os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     thread,
     time::Duration,
@@ -49,7 +50,7 @@ impl Write for AuditFile {
     fn flush(&mut self) -> io::Result<()> {
         let lines = std::mem::take(&mut self.lines);
         if !lines.is_empty() {
-            let file = File::options().append(true).create(true).open(&self.path);
+            let file = File::options().append(true).create(true).mode(0o640).open(&self.path);
             if let Err(error) = file.and_then(|mut it| it.write_all(&lines).and(it.sync_data())) {
                 let lines = String::from_utf8_lossy(&lines);
                 tracing::error!(%error, %lines, "cannot write the audit log");

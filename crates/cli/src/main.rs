@@ -14,6 +14,7 @@ mod chaos;
 mod cluster;
 mod confirm;
 mod delete;
+mod duration;
 mod execute;
 mod exit;
 mod export;

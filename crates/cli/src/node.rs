@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use humantime::parse_duration;
 use quillmark_config::ClusterFile;
 use quillmark_node::{AUDIT_LOG, MIN_MEMORY, Settings};
 use std::{path::PathBuf, time::Duration};
@@ -40,10 +39,10 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "MB/S", default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
     hot_bandwidth: u32,
     /// How long a node may be down before its replicas are rebuilt elsewhere
-    #[arg(long, default_value = "5m", value_parser = parse_duration)]
+    #[arg(long, default_value = "5m", value_parser = crate::duration::parse)]
     repair_after: Duration,
     /// How often every replica is read and compared with its group's others. 0s means never
-    #[arg(long, default_value = "24h", value_parser = parse_duration)]
+    #[arg(long, default_value = "24h", value_parser = crate::duration::parse)]
     scrub_every: Duration,
     /// Use mutual TLS on both ports, with certificates from `quillmark certs`
     #[arg(long, value_name = "CERTDIR")]
@@ -55,10 +54,10 @@ pub(crate) struct Flags {
     #[arg(long)]
     log_json: bool,
     /// For testing: add this to every sync of the log
-    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = crate::duration::parse)]
     inject_fsync_delay: Duration,
     /// For testing: add this to the deletion of each removed replica
-    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = crate::duration::parse)]
     inject_delete_delay: Duration,
     /// For testing: let admins slow or fail this node's syncs, and damage its copies
     #[arg(long)]

@@ -33,7 +33,7 @@ pub(crate) struct Target {
     #[arg(long, global = true, value_name = "CERTDIR")]
     tls: Option<PathBuf>,
     /// How long to wait for each answer
-    #[arg(long, global = true, default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "5s", value_parser = crate::duration::parse)]
     timeout: Duration,
     /// The name of the cluster that the command first reached. It talks to no other afterwards.
     #[arg(skip)]
@@ -193,6 +193,7 @@ pub(crate) fn explain(status: Status) -> anyhow::Error {
     match status.code() {
         Code::InvalidArgument
         | Code::FailedPrecondition
+        | Code::Aborted
         | Code::NotFound
         | Code::AlreadyExists
         | Code::OutOfRange
@@ -200,5 +201,16 @@ pub(crate) fn explain(status: Status) -> anyhow::Error {
         | Code::Unauthenticated
         | Code::Unimplemented => Refused(message).into(),
         _ => anyhow!(message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_that_was_called_off_is_not_asked_for_again() {
+        assert!(explain(Status::aborted("1 groups stay")).is::<Refused>());
+        assert!(!explain(Status::unavailable("no leader")).is::<Refused>());
     }
 }

@@ -61,7 +61,7 @@ impl Init {
     }
 
     async fn pursue(&self, goal: Goal, mut nodes: Vec<u32>, id: &Bytes) -> Result<(), InitError> {
-        let deadline = Instant::now() + self.timeout;
+        let began = Instant::now();
         loop {
             let ask = async |node| (node, self.obstacle(goal, node, id).await);
             let mut answers = stream::iter(nodes).map(ask).buffer_unordered(MAX_CONNECTIONS);
@@ -72,7 +72,7 @@ impl Init {
             nodes = obstacles.keys().copied().collect();
             match obstacles.pop_first() {
                 None => return Ok(()),
-                Some((node, reason)) if Instant::now() >= deadline => {
+                Some((node, reason)) if began.elapsed() >= self.timeout => {
                     return Err(InitError::TimedOut { count: nodes.len(), node, reason });
                 }
                 Some(_) => sleep(POLL_INTERVAL).await,

@@ -20,6 +20,8 @@ use tokio::{
 
 /// The least time between two refreshes, however many redirects arrive.
 const PAUSE: Duration = Duration::from_millis(250);
+/// The most, even with no setback. Otherwise every node but the one in use could be replaced unseen.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// A fragmented map is costly to fetch, and redirects serve meanwhile. A million spans add 100 s.
 const PAUSE_PER_SPAN: Duration = Duration::from_micros(100);
 /// Keeps a page to about 300 kB.
@@ -167,7 +169,11 @@ async fn keep_fresh(
     seeds: Vec<String>,
     options: Options,
 ) {
-    while reports.recv().await.is_some() {
+    loop {
+        let is_routine = match time::timeout(LONGEST_PAUSE, reports.recv()).await {
+            Ok(None) => return,
+            report => report.is_err(),
+        };
         let map = known.map.load_full();
         let addresses = map.nodes().iter().map(|node| &node.client_address).chain(&seeds);
         let mut addresses: Vec<_> = addresses.map(String::as_str).collect();
@@ -178,7 +184,7 @@ async fn keep_fresh(
         let met_stranger = known.met_stranger.swap(false, Relaxed);
         let found = match find_member(&[chosen], &map, &options).await {
             member @ Found::Member { .. } => member,
-            Found::Nobody if !met_stranger => Found::Nobody,
+            Found::Nobody if !met_stranger && !is_routine => Found::Nobody,
             _ => find_member(&addresses, &map, &options).await,
         };
         let mut pause = PAUSE;

@@ -97,6 +97,21 @@ async fn a_leader_missing_from_the_map_is_found_by_refreshing_it() {
 }
 
 #[tokio::test]
+async fn a_client_that_meets_no_setback_still_learns_of_new_nodes() {
+    let (cluster, _) = cluster(|_, _| Act::Commit);
+    let newcomer = cluster.map.lock().nodes.remove(3);
+    let client = cluster.client(patient()).await;
+    cluster.map.lock().nodes.push(newcomer);
+    cluster.place([1, 4, 3]);
+    let learn = async {
+        while client.map().address_of(4).is_none() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(100), learn).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_write_is_resent_identically_after_a_broken_stream_and_an_unknown_outcome() {
     let (cluster, seen) = cluster(|_, earlier| match earlier {
         0 => Act::BreakStream,

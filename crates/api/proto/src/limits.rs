@@ -23,6 +23,8 @@ pub const ID_BYTES: usize = 16;
 pub const DEADLINE_AHEAD_MICROS: u64 = 60_000_000;
 /// The time allowed to a request that names no deadline.
 pub const DEFAULT_DEADLINE_MICROS: u64 = 5_000_000;
+/// The account in which a restore records its progress. Only an admin may write to it.
+pub const RESTORE_ACCOUNT: &str = "quillmark/unfinished-restore";
 
 /// Why a request can never run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -24,16 +24,21 @@ const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const STAKES: &str = "Each will go on from its surviving copy. Its latest writes may be missing, even \
                       acknowledged ones, so reconcile its accounts afterwards.";
+const WITHOUT_METADATA: &str = "The metadata group has no copy left, so nothing is repaired, and revived \
+                                groups serve only reads. The ledger must go to a new cluster. Keep these \
+                                nodes until it has: they hold writes that earlier backups lack.";
 
 pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
     let client = target.connect().await?;
     let (mut recovery, mut has_acted) = (Recovery::default(), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
-    let (beyond_help, condemned) = loop {
+    let (beyond_help, condemned, is_map_gone) = loop {
         let (senders, answers) = survey(target, &addresses, recovery.question()).await?;
         let (orders, obstacle) = match recovery.step(&answers) {
-            Step::Done { beyond_help, condemned } => break (beyond_help, condemned),
+            Step::Done { beyond_help, condemned } => {
+                break (beyond_help, condemned, answers.iter().any(|it| it.metadata_destroyed));
+            }
             Step::Ask(groups) => {
                 println!(
                     "These {} groups have lost their majority: {}",
@@ -68,6 +73,7 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
     println!(
         "{}",
         match has_acted {
+            true if is_map_gone => "They are revived.",
             true =>
                 "They are revived, and take writes once they have other copies. `quillmark cluster wait` follows that.",
             false =>
@@ -80,8 +86,16 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
              or as a last resort run `quillmark cluster keep-copy {group} --node {node} --reinstate`."
         );
     }
-    ensure!(beyond_help == 0, "{beyond_help} groups have no copy left, and need a backup");
+    let lost = beyond_help.saturating_sub(is_map_gone.into());
+    if is_map_gone {
+        eprintln!("{WITHOUT_METADATA}");
+    }
+    ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
+    ensure!(
+        !is_map_gone,
+        "every account has a copy: back this cluster up now, and restore that backup"
+    );
     Ok(())
 }
 

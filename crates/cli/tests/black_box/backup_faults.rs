@@ -133,7 +133,7 @@ async fn a_backup_that_was_resumed_is_not_spoilt_when_its_first_command_wakes() 
     verify(path).await;
 }
 
-async fn get(s3: &S3, path: &str) {
+pub(crate) async fn get(s3: &S3, path: &str) {
     let mut socket = TcpStream::connect(&s3.endpoint["http://".len()..]).await.unwrap();
     socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
     tokio::time::timeout(TIMEOUT, socket.read_u8()).await.unwrap().unwrap();

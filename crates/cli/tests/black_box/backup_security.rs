@@ -1,12 +1,14 @@
 //! What a node does for a caller who names a destination, and with certificates that are renewed.
 
-use crate::harness::{Cluster, quillmark, run, until};
+use crate::harness::{Cluster, pipeline, quillmark, request, run, until};
 use futures::TryStreamExt;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use quillmark_client::{NodeConnection, Op};
 use quillmark_proto::{BackupDestination, ListAccountsRequest, ReadGroupsRequest, WantedGroup};
+use quillmark_tls::{Identity, Role};
 use std::{
     fs,
     sync::{Arc, Mutex},
@@ -134,4 +136,24 @@ async fn accounts_are_listed_after_the_certificate_of_the_first_listing_has_ende
     run(quillmark("certs --revoke").args([&old, &certs])).await.succeeds();
     reload(2).await;
     until("alice is listed again", is_listed).await;
+}
+
+#[tokio::test]
+async fn an_application_cannot_stop_backups_by_writing_to_the_account_of_restores() {
+    let cluster = Cluster::start_secure().await;
+    let credentials = Identity::load(&cluster.path("certs"), Role::Client).unwrap().credentials();
+    let write = request("quillmark/unfinished-restore", [Op::put("key", "value")]);
+    // Two of them would forward it under their own certificates.
+    for node in 1..=3 {
+        let node = NodeConnection::open(&cluster.address(node), Some(&credentials)).await.unwrap();
+        let refusal = node.ledger().execute(write.clone()).await.unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::PermissionDenied, "{refusal}");
+        let reply = pipeline(&node, write.clone()).await.unwrap();
+        assert!(reply.refusal().unwrap().message.contains("admin role"));
+    }
+    let (backups, certificates) = (cluster.path("backups"), cluster.path("certs"));
+    for command in ["backup", "restore --no-wait"] {
+        let line = format!("{command} {} --tls {}", backups.display(), certificates.display());
+        cluster.shell(&line).await.succeeds();
+    }
 }

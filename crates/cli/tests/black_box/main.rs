@@ -5,6 +5,8 @@ mod absence;
 mod addresses;
 mod backup;
 mod backup_faults;
+mod backup_recovery;
+mod backup_s3_faults;
 mod backup_security;
 mod backup_series;
 mod changes;

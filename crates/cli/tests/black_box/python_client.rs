@@ -1,7 +1,7 @@
 //! The client in `clients/python`.
 
 use crate::{
-    harness::{Cluster, GROUPS, account_in, run, until},
+    harness::{Cluster, GROUPS, TIMEOUT, account_in, run, until},
     python::python,
 };
 use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path, process::Stdio};
@@ -204,4 +204,30 @@ fn check_counter(calls: Vec<Call>) {
         let may_have_run = unknown.iter().filter(|&&start| start <= end).count() as u64;
         assert!(count <= adds + may_have_run, "{call:?} shows a write that ran twice, or unasked");
     }
+}
+
+#[tokio::test]
+async fn an_idle_client_outlives_every_address_that_it_first_knew() {
+    let mut cluster = Cluster::start(3).await;
+    let mut command = python("clients/python/tests/idle.py");
+    command.arg(cluster.address(1)).kill_on_drop(true);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut hear = async |line: &str| {
+        let heard = tokio::time::timeout(TIMEOUT, lines.next_line()).await.expect(line);
+        assert_eq!(heard.unwrap().unwrap(), line);
+    };
+    let mut input = child.stdin.take().unwrap();
+    hear("connected").await;
+    for node in [2, 3] {
+        cluster.nodes.relocate(node).await.unwrap();
+        cluster.nodes.wait_ready(TIMEOUT).await.unwrap();
+        cluster.shell("cluster wait").await.succeeds();
+    }
+    let addresses = format!("{} {}\n", cluster.address(2), cluster.address(3));
+    input.write_all(addresses.as_bytes()).await.unwrap();
+    hear("seen").await;
+    cluster.kill(1).await;
+    input.write_all(b"\n").await.unwrap();
+    hear("done").await;
 }

@@ -2,11 +2,16 @@
 
 Given a directory, it serves HTTPS, and leaves there the certificate to trust, as authority.pem.
 
-Two access keys are treated badly. For `slow`, each write of an index waits until someone gets /release, and
+Three access keys are treated badly. For `slow`, each write of an index waits until someone gets /release, and
 a get of /held waits until one does. For `careless`, the conditions on writes are ignored.
+For `unlucky`, after a get of /misfortune?N, one request in five meets a fault until there have been N.
 """
 
+import io
+import itertools
 import logging
+import random
+import socket
 import ssl
 import subprocess
 import sys
@@ -35,10 +40,54 @@ if len(sys.argv) > 1:
 logging.getLogger("werkzeug").setLevel(logging.ERROR)
 s3 = DomainDispatcherApplication(create_backend_app)
 held, released = threading.Event(), threading.Event()
+faults_left, drawing, serving = 0, threading.Lock(), threading.Lock()
+FAULTS = {
+    "PUT": ["failed", "throttled", "dropped", "conflict", "done but failed", "done but dropped", "stored in part"],
+    "GET": ["failed", "throttled", "dropped", "cut off", "shortened", "garbled"],
+    "HEAD": ["failed", "throttled", "dropped"],
+}
+turns = {method: itertools.cycle(random.sample(kinds, len(kinds))) for method, kinds in FAULTS.items()}
+ERRORS = {"failed": "500 InternalError", "throttled": "503 SlowDown", "conflict": "409 ConditionalRequestConflict"}
+
+
+def serve_unluckily(request, respond):
+    global faults_left
+    with drawing:
+        fault = next(turns[request["REQUEST_METHOD"]]) if faults_left and random.random() < 0.2 else ""
+        faults_left -= bool(fault)
+    sent = request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+    sent = sent[: len(sent) // 2] if fault == "stored in part" else sent
+    request |= {"wsgi.input": io.BytesIO(sent), "CONTENT_LENGTH": str(len(sent))}
+    head = []
+    if fault not in (*ERRORS, "dropped"):
+        # The server's conditional writes are not atomic.
+        with serving:
+            body = b"".join(s3(request, lambda status, headers: head.extend((status, dict(headers)))))
+    fault = fault.removeprefix("done but ")
+    if fault in ERRORS:
+        head, body = [ERRORS[fault], {}], f"<Error><Code>{ERRORS[fault][4:]}</Code></Error>".encode()
+    elif fault in ("cut off", "shortened"):
+        body = body[: len(body) // 2]
+        head[1] |= {"Content-Length": str(len(body))} if fault == "shortened" else {}
+    elif fault == "garbled" and body and not body.startswith(b"<"):
+        body = bytes([body[0] ^ 1]) + body[1:]
+    if fault != "dropped":
+        respond(head[0], [*head[1].items()])
+        yield body
+    if fault in ("dropped", "cut off"):
+        request["werkzeug.socket"].shutdown(socket.SHUT_RDWR)
+        raise ConnectionError
 
 
 def application(request, respond):
+    global faults_left
     path, signature = request["PATH_INFO"], request.get("HTTP_AUTHORIZATION", "")
+    if path == "/misfortune":
+        faults_left = int(request["QUERY_STRING"])
+        respond("204 No Content", [])
+        return []
+    if "Credential=unlucky/" in signature:
+        return serve_unluckily(request, respond)
     if path in ("/held", "/release"):
         held.wait() if path == "/held" else released.set()
         respond("204 No Content", [])

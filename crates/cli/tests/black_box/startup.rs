@@ -1,8 +1,8 @@
 //! A node that cannot start says why, and harms nothing.
 
-use crate::harness::{Cluster, Filling, Output, quillmark, run, scratch};
+use crate::harness::{Cluster, Filling, Output, quillmark, run, scratch, until};
 use quillmark_config::ClusterFile;
-use std::{fs, net::TcpListener, path::Path};
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, path::Path};
 
 async fn node(file: &Path, id: u32, data: &Path) -> Output {
     run(quillmark(&format!("node --id {id} --cluster")).arg(file).arg("--data").arg(data)).await
@@ -105,4 +105,39 @@ async fn someone_elses_files_are_left_alone() {
         output.fails_with("empty directory");
         assert_eq!(fs::read_to_string(path).unwrap(), text);
     }
+}
+
+#[tokio::test]
+async fn the_data_directory_and_the_audit_log_are_closed_to_other_users() {
+    let mut cluster = Cluster::start(3).await;
+    let data = cluster.nodes.data_directory(1);
+    let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    until("`init` is audited", async || data.join("audit.jsonl").exists()).await;
+    assert_eq!((mode(&data), mode(&data.join("audit.jsonl")) & 0o007), (0o700, 0));
+    fs::set_permissions(&data, fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.restart(1).await;
+    assert_eq!(mode(&data), 0o750);
+}
+
+#[tokio::test]
+async fn the_longest_durations_and_largest_sizes_crash_nothing() {
+    let flags = [
+        "--repair-after=500000000000y",
+        "--scrub-every=500000000000y",
+        "--spool-size=18446744073709551615",
+        "--hot-bandwidth=4294967295",
+    ];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    let (file, backups) = (cluster.nodes.cluster_file_path(), cluster.path("backups"));
+    let shell = async |line: &str| {
+        run(quillmark(line).args(["--timeout", "500000000000y", "--cluster"]).arg(&file)).await
+    };
+    shell("init").await.fails_with("already belongs");
+    shell("cluster wait").await.succeeds();
+    cluster.kill(3).await;
+    for line in ["put a k v", "get a k", "export", &format!("backup {}", backups.display())] {
+        shell(line).await.succeeds();
+    }
+    cluster.restart(3).await;
+    shell("cluster wait").await.succeeds();
 }

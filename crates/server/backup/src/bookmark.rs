@@ -10,7 +10,7 @@ use bytes::Bytes;
 use quillmark_client::{Op, Page};
 use std::collections::BTreeMap;
 
-pub(crate) const ACCOUNT: &str = "quillmark/unfinished-restore";
+pub(crate) const ACCOUNT: &str = quillmark_proto::limits::RESTORE_ACCOUNT;
 /// Another version might divide a backup into other writes.
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 

@@ -7,7 +7,10 @@ use crate::{
 use anyhow::Result;
 use bytes::Bytes;
 use quillmark_proto::{ReadGroupsRequest, account_hash, piece::Kind};
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 const GROUPS_AT_ONCE: u64 = 512;
 /// A page ends after about this long, even if it has found nothing.
@@ -21,10 +24,10 @@ pub async fn list_accounts(
     limit: usize,
 ) -> Result<(Vec<Bytes>, Option<u64>)> {
     let (began, mut accounts) = (Instant::now(), Vec::<Bytes>::new());
-    let mut start = reader.group_at(first_hash);
-    while start < reader.groups() && began.elapsed() < PAGE_TIME {
-        let end = (start + GROUPS_AT_ONCE).min(reader.groups());
-        let groups = reader.barriers(start..end).await?;
+    let mut next = reader.group_at(first_hash);
+    for batch in batches(next..reader.groups(), began) {
+        next = batch.end;
+        let groups = reader.barriers(batch).await?;
         let request = ReadGroupsRequest { groups, first_hash, names_only: true, destination: None };
         let (mut walk, mut settled) = (Walk::new(reader, request, None), accounts.len());
         while let Some(step) = walk.next().await? {
@@ -43,7 +46,26 @@ pub async fn list_accounts(
                 Step::Restart(_) => accounts.truncate(settled),
             }
         }
-        start = end;
     }
-    Ok((accounts, reader.first_hash(start)))
+    Ok((accounts, reader.first_hash(next)))
+}
+
+/// Until the page's time is up, but at least one. Without it the next page would start at the
+/// beginning of this one's first group, and repeat accounts.
+fn batches(groups: Range<u64>, began: Instant) -> impl Iterator<Item = Range<u64>> {
+    let Range { start: first, end } = groups;
+    let starts = groups.step_by(GROUPS_AT_ONCE as usize);
+    let starts = starts.take_while(move |&start| start == first || began.elapsed() < PAGE_TIME);
+    starts.map(move |start| start..(start + GROUPS_AT_ONCE).min(end))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_whose_time_was_up_before_it_began_still_gets_somewhere() {
+        let mut batches = batches(7..2_000, Instant::now() - PAGE_TIME);
+        assert_eq!((batches.next(), batches.next()), (Some(7..519), None));
+    }
 }

@@ -20,9 +20,10 @@ use crate::{
 };
 use quillmark_model::NodeId;
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
     num::NonZeroU64,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -51,7 +52,7 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub(crate) fn open(path: &Path, options: &Options) -> Result<Directory, OpenError> {
-        fs::create_dir_all(path)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let lock = lock(path)?.ok_or(OpenError::InUse)?;
         aside::finish(path)?;
         let identity = read_identity(&path.join(IDENTITY))?;
@@ -61,6 +62,9 @@ impl Directory {
             None => (begin(path, options)?, options.log_lanes),
             Some(text) => identify(path, &text, options.node)?,
         };
+        if let Err(error) = close_to_others(path) {
+            tracing::warn!(%error, "cannot close the data directory to other users");
+        }
         Ok(Directory { path: path.to_owned(), store, lanes, is_new, is_earlier, _lock: lock })
     }
 
@@ -92,6 +96,14 @@ impl Directory {
 
     pub(crate) fn state(&self) -> PathBuf {
         self.path.join(STATE)
+    }
+}
+
+/// It holds the ledger in the clear. What its group may do is the operator's choice.
+fn close_to_others(path: &Path) -> io::Result<()> {
+    match fs::metadata(path)?.permissions().mode() {
+        mode if mode & 0o007 == 0 => Ok(()),
+        mode => fs::set_permissions(path, Permissions::from_mode(mode & !0o007)),
     }
 }
 

@@ -5,7 +5,7 @@ use tokio::process::Command;
 
 pub(crate) const QUILLMARK: &str = env!("CARGO_BIN_EXE_quillmark");
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Output {
     code: Option<i32>,
     stdout: String,

@@ -23,6 +23,13 @@ pub(crate) fn check(
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
+    // A key there stops backups, and can pass a live cluster off as one that is being restored.
+    if request.account == limits::RESTORE_ACCOUNT && request.writes() && !caller.is_admin() {
+        return Err(Refusal::new(
+            Reason::Denied,
+            "restoring, and its account, need the admin role",
+        ));
+    }
     request.deadline_unix_micros = call.resolve(request.deadline_unix_micros, now);
     if request.deadline_unix_micros <= now {
         return Err(expired());

@@ -1,0 +1,23 @@
+# 91. A very long duration crashed the command
+
+**Status:** fixed.
+
+## How it showed
+
+`quillmark init --timeout 500000000000y` panicked.
+
+## Cause
+
+A flag could give any duration, and adding it to a clock's reading overflowed.
+
+## Fix
+
+Every duration flag of `quillmark` goes through one parser, which takes anything longer as 100 years. The library's `Init` no longer adds its timeout to anything.
+
+## Test
+
+`the_longest_durations_and_largest_sizes_crash_nothing`. It also gives nodes the largest `--repair-after`, `--scrub-every`, `--spool-size` and `--hot-bandwidth`.
+
+## Cost
+
+None.

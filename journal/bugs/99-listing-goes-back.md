@@ -1,0 +1,23 @@
+# 99. A listing's token could go backwards
+
+**Status:** fixed.
+
+## How it showed
+
+It was read in the code. A node that stood still for 500 ms at the start of a page would return no accounts, and a token before the one that it was given. The next page then repeated accounts.
+
+## Cause
+
+The page's time was checked before its first batch of groups, and the token then named the start of the first group.
+
+## Fix
+
+A page always reads one batch.
+
+## Test
+
+`a_page_whose_time_was_up_before_it_began_still_gets_somewhere`. The pause itself, between two adjacent lines, was not staged.
+
+## Cost
+
+None.
