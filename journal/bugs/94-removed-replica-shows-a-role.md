@@ -1,6 +1,6 @@
 # 94. On an old disk, a removed replica shows its role for a moment
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,22 +8,27 @@
 a learner under an id that an acknowledged removal covered. With 6,000 such replicas on a disk that went back in time, 14 to 19 of 20 that were watched showed a role, in three runs of three. It does so on 7c70588 too.
 
 None was seen to serve data. By reading none can, and none can vote, since a replica obeys the map before any input. But the role is all that a client can see of a vote,
-so `chaos` and the verifier rightly take it for a breach of the third promise, and **any test that brings an old disk back can fail by it.**
+so `chaos` and the verifier rightly take it for a breach of the third promise, and any test that brought an old disk back could fail by it.
 
 ## Cause
 
-`describe`, in `server/node`, hides a replica until its group is vouched for. A view vouches for every group in which its map lists no replica of this disk. So from the moment that the newer map
-is published until the replica's next turn, the old occupant is described as it stands. `Replica::condition` compares the occupant with the map first, and `describe` does not.
+`describe`, in `server/node`, hid a replica until its group was vouched for. A view vouches for every group in which its map lists no replica of this disk. So from the moment that the newer map
+was published until the replica's next turn, the old occupant was described as it stood.
 
 ## Fix
 
-Not made yet. `describe` should show no role for an occupant that is not `own_replica` in the same view that it asks whether the group is vouched for.
-A trial of that made the reproduction hold in three runs of three.
+The rule is now the replica's own, `Replica::shown`: an occupant shows only if it has woken in this boot, or if one and the same view both lists it and vouches for it. That is what its next turn would demand.
+One that has woken is never hidden, so that the checks would still see a replica that went on after its removal.
+
+Everything else that a node tells of a replica already compared its id with the map: the census, the survivors that `recover` asks for, copies and digests.
+The count of a node's replicas includes those that wait, but names none.
+
+A process that was wrongly declared destroyed, or whose clone confirmed a removal, still shows its role until it hears of that. [No node can know sooner](../../docs/guarantees.md#two-processes-for-one-node), and it serves nothing.
 
 ## Test
 
-`known-issues/plain/removed_replica_shows_a_role.py`, which is expected to fail.
+`a_removed_replica_on_an_old_disk_shows_no_role_between_the_new_map_and_its_turn` fails without the comparison of ids.
 
 ## Cost
 
-None yet.
+None.

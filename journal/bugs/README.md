@@ -94,7 +94,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | fixed |
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed |
 | 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed |
-| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | open |
+| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | fixed |
 | 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
 | 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
 | 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | open |

@@ -79,7 +79,7 @@ impl<T> Replica<T> {
         }
     }
 
-    /// Looks without waking.
+    /// Looks without waking. Callers outside the node are told only what is [`shown`](Self::shown).
     pub fn status(&self) -> Status {
         let empty = |role| Status { id: None, role, term: 0, applied: 0 };
         match &self.occupant {
@@ -88,6 +88,15 @@ impl<T> Replica<T> {
             _ if self.tombstone.is_some() => empty(Role::Removed),
             _ => empty(Role::Absent),
         }
+    }
+
+    /// What a caller may be told. A disk that went back in time may hold a replica that was removed
+    /// long ago, so an occupant shows only once it has woken, or would if it had a turn in `world`.
+    pub fn shown(&self, group: GroupId, world: &dyn World) -> Option<Status> {
+        let status = self.status();
+        // A world also vouches for every group in which it places nothing here.
+        let would_wake = || status.id == world.own_replica(group) && world.vouched(group);
+        (status.id.is_none() || self.vouched || would_wake()).then_some(status)
     }
 
     /// How the replica that `world` places here is doing. Looks without waking.

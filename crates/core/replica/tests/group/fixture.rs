@@ -176,6 +176,19 @@ impl Group {
         self.node(node).replica.status()
     }
 
+    /// The role that a caller would see.
+    pub(crate) fn shown(&self, node: NodeId) -> Option<Role> {
+        let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
+        let world = &Surroundings { node, assignment, boots, full: self.full, floor };
+        self.nodes[node as usize - 1].replica.shown(GROUP, world).map(|status| status.role)
+    }
+
+    /// Has the map list just these replicas, and gives nobody a turn.
+    pub(crate) fn publish(&mut self, wanted: [ReplicaId; 3]) {
+        let wanted = wanted.into_iter().collect();
+        self.assignment = Assignment { wanted, leaving: ids(&[]), moving: None };
+    }
+
     pub(crate) fn answers_needed(&mut self, node: NodeId) -> u8 {
         self.node(node).replica.answers_needed()
     }

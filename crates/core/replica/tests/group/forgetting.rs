@@ -1,7 +1,7 @@
 //! Disks that go back in time.
 
 use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
-use quillmark_model::{Body, Entry, EntryKind, Envelope, NodeId, Position};
+use quillmark_model::{Body, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId};
 use quillmark_replica::{Input, Limits, Role};
 use std::time::Duration;
 
@@ -185,4 +185,19 @@ fn a_leader_in_joint_consensus_sends_no_entry_before_it_has_synced_it() {
     group.node(1).stalled = false;
     group.turn(1, None);
     assert!(group.in_flight.iter().any(is_append));
+}
+
+#[test]
+fn a_removed_replica_on_an_old_disk_shows_no_role_between_the_new_map_and_its_turn() {
+    // The group may have moved away, or away and back.
+    for successor in [id(4), ReplicaId::new(3, 5)] {
+        let mut group = written_once();
+        group.restart(3);
+        group.turn(3, None);
+        assert_eq!(group.shown(3), Some(Role::Follower));
+        group.publish([id(1), id(2), successor]);
+        assert_eq!(group.shown(3), None);
+        group.turn(3, None);
+        assert_eq!(group.shown(3), Some(Role::Removed));
+    }
 }

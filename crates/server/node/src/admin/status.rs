@@ -2,7 +2,7 @@
 
 use crate::Node;
 use quillmark_coordinator::View;
-use quillmark_model::{Condition, Disk, NodeId, Strain, World};
+use quillmark_model::{Condition, Disk, NodeId, Strain};
 use quillmark_placement::{Map, NodeRecord, NodeState};
 use quillmark_proto::{
     self as proto, Census, ClusterMap, DiskView, GetMapRequest, Inspection, NodeStatus, NodeView,
@@ -42,12 +42,8 @@ fn complaints(node: &Node) -> Vec<String> {
 }
 
 fn describe(node: &Node, group: u64) -> ReplicaStatus {
-    // A disk that nobody has vouched for may hold replicas that were removed long ago.
-    let is_vouched = || node.view.load().as_ref().is_some_and(|view| view.vouched(group));
-    let found = node.replicas.inspect(group, |replica| (replica.status(), replica.is_vouched()));
-    let Some((status, _)) =
-        found.filter(|&(status, vouched)| vouched || status.role == Role::Removed || is_vouched())
-    else {
+    let shown = |view: &View| node.replicas.inspect(group, |it| it.shown(group, view))?;
+    let Some(status) = node.view.load().as_deref().and_then(shown) else {
         return ReplicaStatus {
             group,
             role: replica_status::Role::Absent.into(),
