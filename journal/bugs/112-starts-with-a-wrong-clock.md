@@ -1,6 +1,6 @@
 # 112. A node that has just started with a wrong clock calls sound requests invalid
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -9,16 +9,18 @@ With [the fix of bug 54](54-wrong-clock.md), a node was started under load with 
 
 ## Cause
 
-By its timing: the client port judges deadlines by the node's own clock until heartbeats have compared that with the others'.
+The client port judges deadlines by the node's own clock until heartbeats have compared that with the others'. With a clock that was ahead, it said `EXPIRED` in the same way.
 
 ## Fix
 
-Not tried. Until it has compared its clock, a node could refuse such a request in a way that clients retry.
+Until other clocks have borne out its own or overruled it, a node answers `BUSY` where a deadline seems past or too far ahead.
+
+A request that names no deadline still gets one by the node's own clock in that moment. A node that holds no replica has no neighbours, and so always goes by its own.
 
 ## Test
 
-`known-issues/plain/starts_with_a_wrong_clock.py`, which is expected to fail. It did in three runs of three.
+`a_node_that_starts_with_a_wrong_clock_refuses_no_sound_request_for_good`.
 
 ## Cost
 
-None yet.
+In that moment a request that really is late, or too far ahead, gets `BUSY` too.

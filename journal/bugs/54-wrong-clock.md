@@ -25,6 +25,7 @@ What remains:
 
 - A clock that jumps ahead is believed for a round trip of heartbeats, in which sound requests can get `EXPIRED`.
 - A machine that was frozen with both its clocks is behind until it hears its peers.
+- A node that holds no replica has no neighbours, so it forwards by its own clock, and reports nothing.
 - Where most clocks are wrong alike, the right ones give way. Where two disagree from the start and no third is heard, each is believed, and both are reported.
 
 ## Test

@@ -97,7 +97,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | fixed |
 | 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
 | 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
-| 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | open |
+| 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | fixed |
 | 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
 | 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
 | 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |

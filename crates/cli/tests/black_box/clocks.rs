@@ -14,6 +14,27 @@ async fn await_complaint(cluster: &Cluster, complaint: &str) {
 }
 
 #[tokio::test]
+async fn a_node_that_starts_with_a_wrong_clock_refuses_no_sound_request_for_good() {
+    let mut cluster = Cluster::start_with_clocks(3).await;
+    let read = || request("shop", [Op::get("k")]);
+    for seconds in [-120, 120] {
+        // So that it has no clock to compare its own with.
+        cluster.pause(2).await;
+        cluster.pause(3).await;
+        cluster.set_clock(1, seconds);
+        cluster.restart(1).await;
+        let node = cluster.connect(1).await;
+        let reply = pipeline(&node, read()).await.unwrap();
+        assert_eq!(reply.refusal().map(|it| it.reason()), Some(Reason::Busy));
+        let status = node.ledger().execute(read()).await.unwrap_err();
+        assert_eq!(status.code(), tonic::Code::ResourceExhausted);
+
+        [2, 3].into_iter().for_each(|other| cluster.nodes.resume(other).unwrap());
+        until("it forwards", async || node.ledger().execute(read()).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
 async fn a_node_whose_clock_is_wrong_goes_by_the_others_and_health_says_so() {
     let cluster = Cluster::start_with_clocks(3).await;
     let node = cluster.connect(1).await;

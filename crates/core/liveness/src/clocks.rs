@@ -69,6 +69,7 @@ pub struct TimeOfDay {
     agreed: Option<i64>,
     /// Whether its own clock is not among those.
     is_overruled: bool,
+    is_doubtful: bool,
     trouble: Option<ClockTrouble>,
 }
 
@@ -93,6 +94,11 @@ impl TimeOfDay {
             }
             _ => own,
         }
+    }
+
+    /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.
+    pub fn is_doubtful(self) -> bool {
+        self.is_doubtful
     }
 
     /// What an operator should be told.
@@ -146,8 +152,8 @@ impl Clocks {
         Reading { unix_micros: self.unix_micros, moment: self.now.0, answers }
     }
 
-    /// Takes the origins of the neighbours that are linked.
-    pub(crate) fn judge(&mut self, peers: impl Iterator<Item = i64>) {
+    /// Takes the origins of the neighbours that are linked. If it `is_cut_off`, it has some and hears none.
+    pub(crate) fn judge(&mut self, peers: impl Iterator<Item = i64>, is_cut_off: bool) {
         let own = origin(self.unix_micros, self.now);
         let mut all: Vec<_> = peers.chain([own]).collect();
         all.sort_unstable();
@@ -156,6 +162,7 @@ impl Clocks {
             _ => self.agreement(own, &all),
         };
         self.last_agreed = agreed.or(self.last_agreed);
+        self.verdict.is_doubtful = self.last_agreed.is_none() && (is_cut_off || all.len() > 1);
         let is_overruled = agreed.is_some_and(|it| !agree(it, own));
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);

@@ -299,7 +299,8 @@ impl Monitor {
     fn judge(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
         let linked = self.peers.values().filter(|peer| peer.linked().is_some());
-        self.clocks.judge(linked.filter_map(|peer| peer.clock()?.origin()));
+        let is_cut_off = !self.peers.is_empty() && linked.clone().next().is_none();
+        self.clocks.judge(linked.filter_map(|peer| peer.clock()?.origin()), is_cut_off);
         self.condition.is_clock_wrong =
             self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
         if self.returning {

@@ -44,6 +44,11 @@ pub trait Backend: Send + Sync + 'static {
         quillmark_proto::unix_micros()
     }
 
+    /// Whether nothing has yet borne that time out. It must not block.
+    fn doubts_clock(&self) -> bool {
+        false
+    }
+
     /// The name of the node's cluster, which is empty until it has one. It must not block.
     fn cluster(&self) -> String {
         String::new()

@@ -34,6 +34,10 @@ impl Backend for Front {
         self.0.agreed_unix_micros()
     }
 
+    fn doubts_clock(&self) -> bool {
+        self.0.view.load().as_ref().is_none_or(|view| view.time_of_day().is_doubtful())
+    }
+
     fn cluster(&self) -> String {
         self.0.cluster_name()
     }

@@ -53,11 +53,11 @@ pub(crate) async fn run<B: Backend>(
         Outline::of(call.get_ref()).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
     // Without a timeout, the default runs from the arrival too.
     let deadline = deadline.or_default(caller.arrived_unix_micros);
-    let (began, now) = (Instant::now(), ledger.backend.unix_micros());
+    let (began, now) = (Instant::now(), ingress::Now::of(&*ledger.backend));
     let request =
         ingress::check(&outline, caller, deadline, now).map_err(|why| ledger.shared.refuse(why))?;
 
-    let allowed = Duration::from_micros(request.deadline_unix_micros - now);
+    let allowed = Duration::from_micros(request.deadline_unix_micros - now.unix_micros);
     let is_exact =
         outline.deadline_unix_micros != 0 || matches!(deadline, CallDeadline::Absolute(_));
     if outline.writes && !is_exact && timeout(allowed, caller.roll_call.take()).await.is_err() {

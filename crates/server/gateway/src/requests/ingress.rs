@@ -11,15 +11,41 @@ use quillmark_proto::{Refusal, Request, group_of, limits, refusal::Reason};
 use quillmark_telemetry::Stage;
 use std::{fmt::Display, time::Instant};
 
+/// The time by which a request's deadline is judged.
+#[derive(Clone, Copy)]
+pub(crate) struct Now {
+    pub(crate) unix_micros: u64,
+    is_doubtful: bool,
+}
+
+impl Now {
+    /// The doubt is read first, since the time may be corrected as it ends.
+    pub(crate) fn of(backend: &impl Backend) -> Now {
+        Now { is_doubtful: backend.doubts_clock(), unix_micros: backend.unix_micros() }
+    }
+
+    /// A client takes a `refusal` of its deadline as final, so none may rest on a doubtful clock.
+    pub(crate) fn refuse(self, refusal: Refusal) -> Refusal {
+        if !self.is_doubtful {
+            return refusal;
+        }
+        let message = "this node has yet to compare its clock with the others'".into();
+        Refusal { message, ..Refusal::busy(100_000) }
+    }
+}
+
 /// Decodes a request, checks it, and resolves its deadline, which must not have passed.
 pub(crate) fn check(
     outline: &Outline<'_>,
     caller: &Caller,
     call: CallDeadline,
-    now: u64,
+    now: Now,
 ) -> Result<Request, Refusal> {
     let mut request = outline.decode().map_err(invalid)?;
-    limits::check(&request, now).map_err(invalid)?;
+    limits::check(&request, now.unix_micros).map_err(|why| match why {
+        limits::Invalid::DeadlineTooFar => now.refuse(invalid(why)),
+        _ => invalid(why),
+    })?;
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
@@ -30,9 +56,9 @@ pub(crate) fn check(
             "restoring, and its account, need the admin role",
         ));
     }
-    request.deadline_unix_micros = call.resolve(request.deadline_unix_micros, now);
-    if request.deadline_unix_micros <= now {
-        return Err(expired());
+    request.deadline_unix_micros = call.resolve(request.deadline_unix_micros, now.unix_micros);
+    if request.deadline_unix_micros <= now.unix_micros {
+        return Err(now.refuse(expired()));
     }
     Ok(request)
 }

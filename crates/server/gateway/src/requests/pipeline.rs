@@ -9,7 +9,7 @@ use crate::{
     replies::queue::ReplyQueue,
     replies::{answer::Answer, ticket::Destination},
     requests::deadline::CallDeadline,
-    requests::ingress::{self, expired, invalid},
+    requests::ingress::{self, Now, expired, invalid},
     requests::outline::Outline,
     requests::service::LedgerService,
     requests::wire,
@@ -168,7 +168,7 @@ impl<B: Backend> Reader<B> {
 
     /// Starts or refuses requests from the front of `batch`, until it is time to let others run.
     fn take_slice(&mut self, batch: &mut &[u8]) -> Result<(), Status> {
-        let (mut requests, now) = (Vec::new(), self.ledger.backend.unix_micros());
+        let (mut requests, now) = (Vec::new(), Now::of(&*self.ledger.backend));
         let split = self.split(batch, &mut requests, now);
         self.submit(&requests, now);
         if !self.refusals.is_empty() {
@@ -181,7 +181,7 @@ impl<B: Backend> Reader<B> {
         &mut self,
         batch: &mut &'a [u8],
         requests: &mut Vec<Outline<'a>>,
-        now: u64,
+        now: Now,
     ) -> Result<(), Status> {
         while !batch.is_empty() && self.work < SLICE_BYTES {
             let before = batch.len();
@@ -189,8 +189,8 @@ impl<B: Backend> Reader<B> {
                 Some(Ok(Outline { tag, .. })) if self.is_oversized => {
                     self.refusals.push(Answer::turned_away(tag, invalid(Invalid::Batch), None));
                 }
-                Some(Ok(late)) if (1..=now).contains(&late.deadline_unix_micros) => {
-                    self.refusals.push(Answer::turned_away(late.tag, expired(), None));
+                Some(Ok(late)) if (1..=now.unix_micros).contains(&late.deadline_unix_micros) => {
+                    self.refusals.push(Answer::turned_away(late.tag, now.refuse(expired()), None));
                 }
                 Some(Ok(request)) => requests.push(request),
                 Some(Err((tag, why))) => {
@@ -204,7 +204,7 @@ impl<B: Backend> Reader<B> {
     }
 
     /// Only what is let in is decoded, and quiet requests go on their way before the others are.
-    fn submit(&mut self, requests: &[Outline<'_>], now: u64) {
+    fn submit(&mut self, requests: &[Outline<'_>], now: Now) {
         let mut classes = [Vec::new(), Vec::new()];
         for (request, verdict) in requests.iter().zip(self.ledger.admit(&self.caller, requests)) {
             match verdict {
