@@ -33,6 +33,7 @@ Three more parts came later.
 For the later parts: `the_cluster_is_not_well_while_a_full_disk_stops_its_writes`, `a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group`,
 `a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_room`, `a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced`
 and `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far`. No test has several snapshots give way in turn.
+By hand, the node was killed just after its surrender, three times, and twice its leader was restarted too. Each time the cluster became healthy, with the disk emptied.
 
 ## Cost
 
