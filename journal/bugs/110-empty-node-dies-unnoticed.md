@@ -16,7 +16,7 @@ The members of the metadata group watch each node that has no neighbour. When th
 
 ## Test
 
-`no_repair_waits_for_a_node_that_died_while_it_had_no_replica`.
+`no_repair_waits_for_a_node_that_died_while_it_had_no_replica`. On 20 real nodes the empty one was given up on before the second death, and the repair took one round.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 80. A clean stop just after a zone has failed leaves without its marks
 
-**Status:** fixed in part. It can still show where every sync takes well over 200 ms.
+**Status:** fixed in part. It can still show where every sync takes well over 200 ms, or the machines are badly overloaded.
 
 ## How it showed
 
@@ -23,6 +23,9 @@ The rest is the metadata group's move off its dead members, which comes before t
 |---|---|---|
 | The stop, with syncs of 1 ms | 3.1 to 4.6 s | 1.2 to 1.8 s |
 | With syncs of 200 ms | 6.5 to 9.6 s | 5.4 to 6.3 s |
+
+On 24 real nodes with syncs of 200 ms, the node served at once in five rounds of seven, after stops of 4.9 to 6.9 s. In the other two it did not, and the stop took over 10 s, which is past even its watchdog.
+The machine had 150 to 380 runnable threads on 32 cores throughout. It has not been run on an idle one.
 
 **What is left.** A stop must end in 10 s, and a fence takes a fixed number of syncs on other nodes, so slow enough disks defeat any such fix. The restart then waits, and loses nothing.
 A record of a clean stop cannot stand in for the mark, since an old copy of the disk has one too. Fencing a member of the metadata group before that has moved could cost it the majority that lifts fences.
