@@ -1,7 +1,7 @@
 //! Copies that go bad, or that the scrubber condemns.
 
 use crate::{scenario::VICTIM, simulation::Simulation};
-use quillmark_model::Data;
+use quillmark_model::{Applied, Data, GroupId, Position, ReplicaId};
 use quillmark_wiring::snapshots::condemn;
 
 impl Simulation {
@@ -21,5 +21,44 @@ impl Simulation {
             self.process(VICTIM).data.condemn(group, applied.copy);
             self.wire(VICTIM, |io| condemn(io, group, applied.replica));
         }
+    }
+
+    /// Whether a bad copy was given an entry that the `logs` of the other voters lack. Its replica need
+    /// not have kept that entry, and the copy may go to nobody.
+    pub(crate) fn is_left_in_bad_copy(
+        &self,
+        group: GroupId,
+        mut logs: impl Iterator<Item = (ReplicaId, Position)>,
+    ) -> bool {
+        let Some(bad) = self.bad_copy(group) else { return false };
+        let seat = self.running(VICTIM).and_then(|process| process.replicas.get(&group));
+        let entrusted = seat.map_or(bad.position, |seat| seat.entrusted);
+        let lacks = |last: Position| last.is_behind(bad.position) || last.is_behind(entrusted);
+        let memberships = self.oracle.memberships(group);
+        let is_voter = |id| memberships.iter().all(|it| it.votes(id));
+        logs.all(|(id, last)| id == bad.replica || !is_voter(id) || lacks(last))
+    }
+
+    /// Whether some group is in that state for good, since no disk of its members is left to come back.
+    pub(crate) fn has_lost_entries_to_bad_copy(&self) -> bool {
+        self.scenario.all_groups().any(|group| {
+            let members = self.members(group);
+            let log_of = |&id: &ReplicaId| {
+                let replica = self.view_of(id).and(self.replica(id.node(), group))?;
+                Some((id, replica.summary().filter(|_| replica.status().id == Some(id))?.last))
+            };
+            let is_accounted_for = |&id: &ReplicaId| match self.view_of(id) {
+                Some(_) => self.replica(id.node(), group).is_some(),
+                None => self.disk_of(id).is_none_or(|disk| self.is_lost(disk)),
+            };
+            self.bad_copy(group).is_some_and(|bad| members.contains(&bad.replica))
+                && members.iter().all(is_accounted_for)
+                && self.is_left_in_bad_copy(group, members.iter().filter_map(log_of))
+        })
+    }
+
+    fn bad_copy(&self, group: GroupId) -> Option<Applied> {
+        let data = &self.running(VICTIM)?.data;
+        data.applied(group).filter(|it| data.is_condemned(group, it.copy))
     }
 }

@@ -44,6 +44,10 @@ impl Simulation {
         self.await_goal("acknowledge its removals", |simulation| {
             simulation.call_owed_an_answer().map_or(Ok(()), |command| Err(format!("{command:?}")))
         })?;
+        self.await_goal("acknowledge the removals from destroyed disks", |simulation| {
+            simulation.destroy_awaited_disks();
+            simulation.calls.first().map_or(Ok(()), |call| Err(format!("{:?}", call.command)))
+        })?;
         let removed: Vec<_> = self.oracle.maps.removed().collect();
         removed.into_iter().for_each(|(group, replica)| self.probe(group, replica));
         self.run_for(POLL);
@@ -71,6 +75,9 @@ impl Simulation {
     ) -> Result<(), Stranded> {
         let deadline = self.event_queue.now() + TIMEOUT + self.scenario.repair_after;
         while let Err(complaint) = check(self) {
+            if self.event_queue.now() >= deadline && self.has_lost_entries_to_bad_copy() {
+                return Err(Stranded::BadCopy);
+            }
             assert!(self.event_queue.now() < deadline, "the cluster did not {goal}: {complaint}");
             self.help_where_needed()?;
             self.run_for(POLL);

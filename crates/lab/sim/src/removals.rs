@@ -1,6 +1,7 @@
 //! The callers of `Move`, who ask until every removal is acknowledged, and are then owed silence.
 
 use crate::{
+    disk::Disk,
     event_queue::{MILLISECOND, Micros},
     simulation::Simulation,
     world::{Call, Event},
@@ -10,6 +11,7 @@ use quillmark_coordinator::{
 };
 use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::{Command, Outcome};
+use std::collections::BTreeSet;
 
 const POLL: Micros = 50 * MILLISECOND;
 
@@ -75,6 +77,24 @@ impl Simulation {
         if self.is_raging() && self.rng.percent(50) {
             self.counts.note("commands: move, repeated");
             self.place_call(call.command, call.from);
+        }
+    }
+
+    /// Destroys every disk that an open call waits for, and says so. None of them can give its word.
+    pub(crate) fn destroy_awaited_disks(&mut self) {
+        let watches = self.calls.iter().filter_map(|call| call.watch.as_ref());
+        let awaited = watches.flat_map(RemovalWatch::awaited);
+        let disks: BTreeSet<_> = awaited.filter_map(|it| self.disk_of(it.replica)).collect();
+        for disk in disks {
+            if self.mounted(disk.node) != Some(disk) {
+                self.machine(disk.node).shelf.retain(|it| it.id != Some(disk.id));
+            } else if self.machine(disk.node).retired {
+                self.machine(disk.node).disk = Disk::default();
+            } else {
+                continue;
+            }
+            self.counts.note("removals: awaited from a disk that is then destroyed");
+            self.declare_destroyed(disk);
         }
     }
 

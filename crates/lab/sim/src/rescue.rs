@@ -12,9 +12,16 @@ const REACTION_TIME: Micros = 6 * SECOND;
 /// How often disks are swapped for a group that has two of them at fault.
 const MAX_SWAPS: u32 = 6;
 
-/// A group needs two disks that share a machine, and neither may be declared destroyed, since
-/// another of its disks is at fault. Nothing is lost, but no service is promised.
-pub(crate) struct Stranded;
+/// Why no service is promised.
+pub(crate) enum Stranded {
+    /// A group needs two disks that share a machine, and neither may be declared destroyed, since
+    /// another of its disks is at fault. Nothing is lost.
+    TwoDisks,
+    /// A group's last entries are in a bad copy, and every other disk that had them has lost them.
+    BadCopy,
+    /// A disaster has left a group no copy.
+    NoCopy,
+}
 
 impl Simulation {
     pub(crate) fn help_where_needed(&mut self) -> Result<(), Stranded> {
@@ -59,7 +66,7 @@ impl Simulation {
             self.rescue.swaps += 1;
             self.mount(disk.node, disk.id);
         } else {
-            return Err(Stranded);
+            return Err(Stranded::TwoDisks);
         }
         Ok(())
     }

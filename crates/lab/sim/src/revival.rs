@@ -41,7 +41,7 @@ impl Simulation {
             // The last node that was to survive may have retired before the disaster.
             if is_late && self.nodes().all(|it| self.running(it).is_none_or(|it| it.view.is_none()))
             {
-                return Err(Stranded);
+                return Err(Stranded::NoCopy);
             }
             assert!(!is_late, "recover does not end: {obstacle}");
             match obstacle {
@@ -128,7 +128,7 @@ impl Simulation {
             !self.scenario.all_groups().all(has_copy),
             "recover gave up on a group with a copy"
         );
-        Stranded
+        Stranded::NoCopy
     }
 
     /// Runs until every group has got over its lost disks. The command is given again only if a node

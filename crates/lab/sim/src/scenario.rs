@@ -54,9 +54,13 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 
 impl Scenario {
-    /// A bad copy is its group's one fault, so no disk is lost or stays away as well. Some entries
-    /// might then be left in that copy alone, and the group would rightly stop.
     pub(crate) fn add_bad_copies(&mut self) {
+        use Fault::*;
+        self.faults.extend([BadCopy, BadCopy, BadCopy, Crash, Starve]);
+    }
+
+    /// The disaster brings its own lost disks and old copies, and the other faults all pass.
+    pub(crate) fn add_disaster(&mut self) {
         use Fault::*;
         let lasting = [
             LongAbsence,
@@ -69,14 +73,9 @@ impl Scenario {
             ForgetSync,
             Clone,
         ];
-        self.faults.retain(|fault| !lasting.contains(fault));
-        self.faults.extend([BadCopy, BadCopy, BadCopy, Crash, Starve]);
-    }
-
-    /// The disaster brings its own lost disks and old copies, and the other faults all pass.
-    pub(crate) fn add_disaster(&mut self) {
-        self.add_bad_copies();
-        self.faults.retain(|fault| ![Fault::BadCopy, Fault::Relocate].contains(fault));
+        self.faults
+            .retain(|fault| !lasting.contains(fault) && ![BadCopy, Relocate].contains(fault));
+        self.faults.extend([Crash, Starve]);
         self.storms.truncate(1);
         self.has_disaster = true;
     }

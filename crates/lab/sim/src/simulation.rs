@@ -4,6 +4,7 @@ use crate::{
     Counts,
     event_queue::{EventQueue, Micros},
     oracle::Oracle,
+    rescue::Stranded,
     rng::Rng,
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS, Scenario,
@@ -98,10 +99,13 @@ impl Simulation {
             self.run_storm(duration);
             self.run_lull();
         }
-        if self.scenario.has_disaster && self.run_disaster().is_err() {
-            self.counts.note("seeds: ended with a group that has no copy left");
-        } else if self.recover().is_err() {
-            self.counts.note("seeds: ended with two disks of a group at fault");
+        let disaster = if self.scenario.has_disaster { self.run_disaster() } else { Ok(()) };
+        if let Err(stranded) = disaster.and_then(|()| self.recover()) {
+            self.counts.note(match stranded {
+                Stranded::TwoDisks => "seeds: ended with two disks of a group at fault",
+                Stranded::BadCopy => "seeds: ended with entries in a bad copy alone",
+                Stranded::NoCopy => "seeds: ended with a group that has no copy left",
+            });
         }
 
         self.counts.note("seeds");

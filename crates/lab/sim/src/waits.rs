@@ -11,6 +11,8 @@
 //! 5. It restarted, and has not yet spoken, while its group lists two destroyed disks, and so may have
 //!    been revived. It then waits for newcomers too, and for a majority of the metadata group.
 //!
+//! Nor need it serve while its last entries are in a bad copy alone, among the members that count.
+//!
 //! What a node says that it waits for is never consulted.
 
 use crate::simulation::Simulation;
@@ -129,7 +131,9 @@ impl Simulation {
             present.iter().any(|(present, _)| *present == id)
                 && !members.iter().any(is_out_of_reach)
         };
-        !memberships.is_empty() && memberships.iter().all(|it| it.has_quorum(counts))
+        !memberships.is_empty()
+            && memberships.iter().all(|it| it.has_quorum(counts))
+            && !self.is_left_in_bad_copy(group, present.iter().map(|(id, log)| (*id, log.last)))
     }
 
     pub(crate) fn awaits_absent_member(

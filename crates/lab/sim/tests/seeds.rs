@@ -31,6 +31,7 @@ fn three_thousand_seeds_keep_every_promise() {
         "nodes: retired",
         "nodes: superseded",
         "removals: acknowledged",
+        "removals: awaited from a disk that is then destroyed",
         "removals: probed",
         "replicas: held up by a floor",
         "replicas: paced writes",
@@ -62,6 +63,12 @@ fn five_hundred_seeds_replace_their_bad_copies() {
     for name in ["copies: made unreadable", "copies: condemned"] {
         assert!(report.counts.get(name) > 500, "few seeds reached `{name}`");
     }
+    for name in ["absences: long", "disks: rolled back", "disks: wiped", "twins: started"] {
+        assert!(report.counts.get(name) > 0, "no seed reached `{name}`");
+    }
+    // These seeds are excused from recovering, so they must stay rare. About 2 are expected.
+    let excused = report.counts.get("seeds: ended with entries in a bad copy alone");
+    assert!(excused <= 15, "{excused} seeds ended early");
 }
 
 #[test]

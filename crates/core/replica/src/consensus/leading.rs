@@ -47,6 +47,12 @@ impl Consensus {
         Body::Notice { held, commit: self.committed().min(held.index), settled }
     }
 
+    /// An append that is accepted by any follower whom the entries in memory can bring up to date.
+    pub(crate) fn probe_of_reach(&self) -> Body {
+        let previous = self.raft.store().base;
+        Body::Append { previous, entries: Vec::new(), commit: 0, settled: 0 }
+    }
+
     /// `follower` has forgotten what it acknowledged, and now ends at `last`.
     pub(crate) fn rewind(&mut self, follower: ReplicaId, last: u64) {
         let progress = self.probe(follower);

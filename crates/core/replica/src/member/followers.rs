@@ -82,6 +82,16 @@ impl Followers {
         self.laggards.iter_mut().filter_map(|it| it.tend(consensus, situation, turn)).min()
     }
 
+    /// What a condemned leader does besides. Returns when to look again.
+    pub(super) fn probe_in_place_of_snapshots<T>(
+        &mut self,
+        consensus: &Consensus,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        let laggards = self.laggards.iter_mut();
+        laggards.filter_map(|it| it.probe_in_place_of_snapshot(consensus, turn)).min()
+    }
+
     /// The index up to which no member needs entries.
     pub(super) fn settled(&self, consensus: &Consensus) -> u64 {
         self.laggards.iter().map(|laggard| laggard.matched).fold(consensus.secured(), u64::min)

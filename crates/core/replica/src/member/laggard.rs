@@ -9,7 +9,7 @@ use crate::{
     Budget, Delivery, EntriesOrder, SnapshotOrder, SpoolTask, Task, Turn, budget::BackgroundTask,
     consensus::Consensus,
 };
-use quillmark_model::{METADATA_GROUP, Moment, ReplicaId};
+use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Urgency};
 use std::time::Duration;
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -139,6 +139,21 @@ impl Laggard {
         if matches!(self.wait, Wait::Snapshot { .. }) {
             self.wait = Wait::Answer(self.back_off(now));
         }
+    }
+
+    /// For a condemned leader, which can send no snapshot. The follower may hold more than it is known to.
+    pub(super) fn probe_in_place_of_snapshot<T>(
+        &mut self,
+        consensus: &Consensus,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        matches!(self.wait, Wait::Snapshot { .. }).then(|| {
+            let probe = consensus.probe_of_reach();
+            turn.send(consensus.id(), self.id, consensus.term(), probe, Urgency::Quiet);
+            let until = self.back_off(turn.now);
+            self.wait = Wait::Answer(until);
+            until
+        })
     }
 
     pub(super) fn entries_ended<T>(

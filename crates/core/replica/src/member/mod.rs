@@ -252,6 +252,9 @@ impl<T> Member<T> {
     }
 
     fn trim(&mut self, turn: &mut Turn<'_, T>) {
+        if self.lasting.is_condemned {
+            return self.lasting.retention.hold(&mut self.consensus, turn);
+        }
         // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
         let is_hot = || self.lasting.pace.urgency(turn.now) == Urgency::Hot;
         let may_sleep = self.is_idle() && !(self.consensus.is_leader() && is_hot());

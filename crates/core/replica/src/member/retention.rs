@@ -54,6 +54,13 @@ impl Retention {
         self.account(LogBytes { stranded, ..bytes }, turn);
     }
 
+    /// Drops only what every member has. No snapshot of a condemned copy could make up for the rest, and
+    /// its replica takes no more entries.
+    pub(super) fn hold<T>(&mut self, consensus: &mut Consensus, turn: &Turn<'_, T>) {
+        consensus.trim(self.settled, 0, usize::MAX);
+        self.account(consensus.log_bytes(), turn);
+    }
+
     /// Gives back all the memory and disk that the replica holds for entries.
     pub(super) fn retire<T>(&mut self, turn: &mut Turn<'_, T>) {
         self.release(turn);

@@ -40,6 +40,8 @@ impl<T> Member<T> {
         let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
         let has_spool = retention.has_spool();
         let retry = followers.tend(&mut self.consensus, reviewing, has_spool, urgency, turn);
+        let probe =
+            is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);
         followers.announce(&self.consensus, retention.settled, reviewing, turn);
         let in_flight = self.requests.is_in_flight();
@@ -51,7 +53,7 @@ impl<T> Member<T> {
             urgency,
             turn,
         );
-        earliest([resume, move_at, sweep_at, retry, leader_transfer])
+        earliest([resume, move_at, sweep_at, retry, probe.flatten(), leader_transfer])
     }
 
     pub(super) fn follow(

@@ -4,10 +4,11 @@ use crate::fixture::{A_WHILE, Group, id, written_once};
 use bytes::Bytes;
 use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{
-    Applied, Change, CopyId, Data, Entry, EntryKind, GroupId, NodeId, ReplicaId, Strain,
+    Applied, Body, BootId, Change, CopyId, Data, Entry, EntryKind, GroupId, NodeId, ReplicaId,
+    Strain,
 };
 use quillmark_proto::{Op, Request, refusal::Reason};
-use quillmark_replica::{Applier, Budget, Input, Outcome, Role, Snapshot, Task};
+use quillmark_replica::{Applier, Budget, Input, Limits, Outcome, Role, Snapshot, Task};
 use std::fmt::Debug;
 
 /// Lets the group run, with its snapshots, and returns who sent one to whom.
@@ -250,4 +251,49 @@ fn a_worker_leaves_an_entry_to_the_appliers_if_a_snapshot_may_follow_it() {
     };
     assert!(is_run_by_worker(&data.clone()));
     assert!(!is_run_by_worker(&Awaiting(data)));
+}
+
+/// A group whose members keep no entry in memory that a majority has, and have no spool.
+fn group_without_room() -> Group {
+    Group::with_limits(Limits { group_log_bytes: 0, retained_bytes: 0, ..Limits::default() })
+}
+
+/// Node 1 is condemned, and node 3 goes away. The other two must serve `writes` versions again.
+fn assert_mended_by_the_second(mut group: Group, writes: u64) {
+    group.boots[3] = None;
+    group.review();
+    assert_eq!(settle(&mut group, |node| node != 3), [(2, 1)]);
+    assert_eq!(contents(&mut group, 1), contents(&mut group, 2));
+    group.replies.clear();
+    group.read(1);
+    settle(&mut group, |node| node != 3);
+    assert_eq!(group.versions(), [Some(writes)]);
+}
+
+#[test]
+fn a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged() {
+    let mut group = group_without_room();
+    for _ in 0..3 {
+        group.write(1);
+        group.deliver(|it| it.from != id(2));
+    }
+    // The leader gives up on its appends having arrived.
+    group.boots[2] = None;
+    group.review();
+    group.in_flight.clear();
+    group.turn(1, Some(Input::Condemn(id(1))));
+    group.boots[2] = Some(BootId(0));
+    assert_mended_by_the_second(group, 3);
+}
+
+#[test]
+fn a_condemned_member_keeps_the_entries_that_it_could_not_apply() {
+    let mut group = group_without_room();
+    for _ in 0..3 {
+        group.write(1);
+    }
+    group.turn(1, Some(Input::Condemn(id(1))));
+    group.node(1).data.damage(0);
+    group.deliver(|it| it.to != id(2) && it.body != Body::TimeoutNow);
+    assert_mended_by_the_second(group, 3);
 }

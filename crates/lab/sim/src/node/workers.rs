@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{Seat, Step, Ticket, Waiter},
 };
-use quillmark_model::{GroupId, NodeId, Stored};
+use quillmark_model::{GroupId, NodeId, Position, Stored};
 use quillmark_proto::Request;
 use quillmark_replica::{Effects, Input, Replica, Role};
 use quillmark_wiring::{self as wiring, loading};
@@ -72,6 +72,7 @@ impl Simulation {
         let (status, boot) = (replica.status(), process.boot);
         let seat = self.seat(node, group);
         (seat.replica, seat.woken, seat.has_had_turn) = (replica, !seat.mailbox.is_empty(), true);
+        effects.tasks.iter().for_each(|(_, task)| seat.note_handed(task));
 
         if mem::replace(&mut seat.timer, timer) != timer
             && let Some(at) = timer
@@ -148,6 +149,8 @@ impl Simulation {
             scheduled: false,
             woken: false,
             has_had_turn: false,
+            entrusted: Position::default(),
+            knows_of_damage: false,
         })
     }
 }

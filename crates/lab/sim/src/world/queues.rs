@@ -1,7 +1,7 @@
 //! What waits inside a process: mail, tasks, the log's jobs and the spool.
 
 use crate::{event_queue::Micros, oracle::AttemptId};
-use quillmark_model::{Excerpt, GroupId, Urgency};
+use quillmark_model::{Excerpt, GroupId, Position, Urgency};
 use quillmark_replica::{Applier, Input, Replica, Task};
 use quillmark_wiring::{self as wiring, AfterSync, Write};
 use std::collections::VecDeque;
@@ -25,6 +25,24 @@ pub(crate) struct Seat {
     /// Whether it has been woken since its last turn began.
     pub(crate) woken: bool,
     pub(crate) has_had_turn: bool,
+    /// The last entry that it handed to its present copy before it heard of any damage.
+    pub(crate) entrusted: Position,
+    pub(crate) knows_of_damage: bool,
+}
+
+impl Seat {
+    pub(crate) fn note_handed(&mut self, task: &Task<Waiter>) {
+        match task {
+            Task::Apply { index, entry, .. } if !self.knows_of_damage => {
+                self.entrusted = Position { index: *index, term: entry.term };
+            }
+            Task::Condemn => self.knows_of_damage = true,
+            Task::Install(_) | Task::Destroy => {
+                (self.entrusted, self.knows_of_damage) = (Position::default(), false);
+            }
+            _ => {}
+        }
+    }
 }
 
 #[derive(Default)]

@@ -1,0 +1,29 @@
+# 97. A condemned leader stalled a group whose entries it could have passed on
+
+**Status:** fixed.
+
+## How it showed
+
+Seeds with bad copies had been spared lost disks and long absences, since 47 of 3,000 stalled. With those faults back, 34 of 3,000 did. In five, a member with a bad copy had the longest log,
+the third was away or had lost its own, and the second lacked only entries that the first one's log held. Seeds 1000000890 and 1000000626 were two of them.
+
+## Cause
+
+A condemned leader can send no snapshot, but acted as if it could. It dropped entries from memory once they had been handed to a copy that passed them over.
+And if a follower's acknowledgements had been lost, it ordered a snapshot and waited for ever, where an ordinary append would have been accepted.
+
+## Fix
+
+A condemned replica keeps every entry that some member may lack (`Retention::hold`). In place of a snapshot, a condemned leader asks whether the follower has the entry before its first, and repeats that.
+
+The simulator has all nine kinds of fault again. It excuses a group only while no other voter has an entry that the bad copy was given before its replica heard of the damage.
+That takes a second fault or an absence, and [the guarantees](../../docs/guarantees.md) then promise no service. Two such cases could still be served in principle, and are not:
+a learner has the entry, or it is in the bad member's log on disk but neither in its memory nor in its spool.
+
+## Test
+
+`a_condemned_member_keeps_the_entries_that_it_could_not_apply`, `a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged`, `five_hundred_seeds_replace_their_bad_copies`. SWEEP
+
+## Cost
+
+Until it is repaired, a condemned replica holds its entries in memory beyond its group's share. It takes no new ones.
