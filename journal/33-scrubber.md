@@ -65,7 +65,7 @@ Rebuilding the whole node by itself was rejected: two nodes that did so at once 
 
 ## The price
 
-The metadata group is not scrubbed, and a group that is moving, or has a node down, waits for the next pass. Until its turn comes, a leader whose copy differs can give wrong answers.
+The metadata group was not scrubbed until [bug 95](bugs/95-damaged-metadata.md). A group that is moving, or has a node down, waits for the next pass. Until its turn comes, a leader whose copy differs can give wrong answers.
 A group that has moved since the last pass gets a dispute where it might have been repaired. A verdict was kept only in memory, until [bug 14](bugs/14-damaged-copy-returns.md).
 
 ## Evidence
@@ -77,4 +77,5 @@ of a group at once, 187 times on three nodes and 94 times on five.
 
 The simulator's seeds from 1,000,000,000 on damage one node's copies, under crashes, cuts and moves. They found two faults in the first version: a request was dropped unanswered behind
 one that met a bad block, and a condemned leader in joint consensus had nobody to hand over to. With lost disks and long absences as well, 47 of 3,000 seeds stalled and none gave a wrong answer.
-Those that were read had some entries left in the bad copy alone. Such a group rightly waits, so these seeds leave those faults out.
+Those that were read had some entries left in the bad copy alone. Such a group rightly waits, so these seeds left those faults out.
+**That hid [bug 97](bugs/97-condemned-leader-stalls.md).** They have them again, and only such a group is excused.

@@ -17,6 +17,7 @@ Otherwise the copies that leave must equal its own. If they do not, the move wai
 Each node tells which copies it last found equal, so the scrubber's findings count whoever leads.
 
 What cannot be compared is still replaced unchecked: a laggard that needs a snapshot, a copy that lags on a full disk, and one whose node has been given up on, retired, or given another disk while it is away.
+That became [bug 98](98-laggard-gets-a-damaged-copy.md).
 
 ## Test
 

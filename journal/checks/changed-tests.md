@@ -600,3 +600,16 @@ So is the benchmark's `cut-off`. Its clients may take their map from the node th
 |---|---|---|
 | The Rust client's scripted nodes answer `Execute`, which they used to refuse. The script sees it as a request to another node. | No. The client did not use that call. | Yes. No earlier script or assertion changed. |
 | `obey.py` can be given other addresses for some nodes, and `s3_server.py` has a third access key, which meets faults. | No. | Yes. Only the new tests use them. |
+## Where the simulator had been narrowed
+
+These have yet to be read by someone who did not make them.
+
+| What it no longer covered | What became of that |
+|---|---|
+| Lost, old, unmounted or cloned disks, or long absences, beside a bad copy | **Restored,** which found [bug 97](../bugs/97-condemned-leader-stalls.md). There is one new excuse: no other voter that counts has an entry that the bad copy was given before its replica heard of the damage. At the end of a seed it applies only once the goal's time is up, and only if no member's disk is left to bring back. At most 15 of 500 seeds may end so. Seeds with disasters draw the same faults as before. |
+| That a removal from a lost disk is acknowledged after `cluster destroyed` | **Restored.** Every seed now destroys each disk that a caller of `Move` still waits for, a retired node's too, and demands that no call stays open. |
+| A twin that serves what the other removed, a superseded twin's health, and a twin's early acknowledgement | These had been restored already, and are listed above. |
+| Loss of every copy of the first map | **Impossible.** No disk then knows of the cluster, so the nodes cannot tell their state from that before `init`, in which they must not found one. |
+| Waits for a newcomer that only a deposed leader proposed, and of a learner that only its own log made a voter | **Left,** by reasoning alone. The restarted replica sees the same log as if that entry had been committed, and then the absent member may hold a write that it has forgotten. |
+| Service in seeds with two disks of a group at fault | **Left.** The guarantees promise none, and those seeds are still checked for safety. |
+| A new address while a node has yet to join | **Left.** If every address in that node's file has gone, it can reach nobody. The cases in which one is still right remain untried. |

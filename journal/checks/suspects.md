@@ -33,3 +33,8 @@ This is what became of each.
 | The data directory and the audit log are readable by all. | [Bug 90](../bugs/90-readable-by-all.md). |
 | `recover` asks for a backup if the whole metadata group is destroyed. | [Bug 100](../bugs/100-recover-asks-for-a-backup.md). |
 | A group is down for a client that cannot reach its leader, and a hint may name a dead node. | [Bug 88](../bugs/88-leader-out-of-reach.md). |
+| The metadata group's records have no checksum, and it is never scrubbed. | It was real: [bug 95](../bugs/95-damaged-metadata.md). |
+| A merchant over 57 GB is never scrubbed. | It was real: [bug 96](../bugs/96-large-group-is-never-scrubbed.md). |
+| An interrupted snapshot is resumed from a copy that has since been replaced. | It was real, and was mended with [bug 15](../bugs/15-condemned-copy-is-sent.md). The sender asks whether that very copy is still current before it resumes, as it goes and at the end, and the receiver joins only parts of one copy. `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` covers it. |
+| Copies that cannot be compared are replaced unchecked. | That could still spread damage over both sound copies: [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md). |
+| 47 of 3,000 seeds stalled when bad copies met lost disks or long absences. | Most had entries in the bad copy alone. The others were [bug 97](../bugs/97-condemned-leader-stalls.md). |

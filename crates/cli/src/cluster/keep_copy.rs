@@ -4,15 +4,15 @@ use crate::{confirm::confirm, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use quillmark_client::Client;
-use quillmark_model::ReplicaId;
+use quillmark_model::{METADATA_GROUP, ReplicaId};
 use quillmark_proto::{
     CondemnRequest, CopyName, Digest, ExamineCopyRequest, condemn_request::Step,
 };
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
 
-/// Long enough to read or replace the copy of a hot merchant's group.
-const PATIENCE: Duration = Duration::from_secs(3600);
+/// Long enough to read or replace a copy that fills a disk. A node gives up a reading that stands still.
+const PATIENCE: Duration = Duration::from_secs(7 * 86_400);
 /// A node that fails midway may have passed its copy on, and then it takes another.
 const ROUNDS: u32 = 4;
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,7 +48,11 @@ pub(crate) async fn run(arguments: Arguments, target: &Target) -> Result<()> {
     let Arguments { group, node, reinstate, yes } = arguments;
     let client = target.connect().await?;
     let groups = client.map().groups();
-    ensure!(group < groups, "there is no group {group}: the last is {}", groups - 1);
+    ensure!(
+        group < groups || group == METADATA_GROUP,
+        "there is no group {group}: the last is {}",
+        groups - 1
+    );
     let dispute = Dispute { target, client, group, keeper: node };
     if reinstate { dispute.reinstate(yes).await } else { dispute.settle(yes).await }
 }
@@ -163,13 +167,17 @@ impl Dispute<'_> {
     }
 
     /// Every copy, beginning with the kept one, or `None` while a voter shows none. All their nodes
-    /// must answer, or one that was left out could pass its copy on.
+    /// must answer, or one that was left out could pass its copy on. Only those that the cluster no
+    /// longer waits for need not, since the dispute may be what keeps them from being replaced.
     async fn survey(&self, kept: CopyName, index: Option<u64>) -> Result<Option<Vec<Digest>>> {
         let own = self.examine_kept(None).await?;
         self.check_kept(kept, &own)?;
-        let voters: BTreeSet<_> = own.voters.iter().map(|&id| ReplicaId(id).node()).collect();
-        let mut others = voters.clone();
-        others.extend(self.client.map().nodes_of(self.group));
+        let node_of = |&id: &u64| ReplicaId(id).node();
+        let awaited = own.voters.iter().filter(|id| !own.written_off.contains(id));
+        let voters: BTreeSet<_> = awaited.map(node_of).collect();
+        let mut others = BTreeSet::from_iter(self.client.map().nodes_of(self.group).to_vec());
+        others.retain(|&node| own.written_off.iter().all(|id| node_of(id) != node));
+        others.extend(&voters);
         others.remove(&self.keeper);
         let nodes: Vec<_> = [self.keeper].into_iter().chain(others).collect();
         let mut all = try_join_all(nodes.iter().map(|&node| self.examine(node, index))).await?;

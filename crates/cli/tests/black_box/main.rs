@@ -42,6 +42,7 @@ mod revival;
 mod scrub;
 mod security;
 mod shutdown;
+mod spread;
 mod stalled_store;
 mod startup;
 mod transfers;

@@ -1,6 +1,7 @@
 //! Copies are damaged behind the nodes' backs, and the scrubber has them replaced.
 
 use crate::harness::{Cluster, Filling, GROUPS, Load, until};
+use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Digest, GetDigestRequest, InjectFaultRequest, replica_status::Role};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 
@@ -176,4 +177,48 @@ async fn neither_a_backup_nor_a_client_notices_a_flipped_bit_in_the_leaders_copy
     filling.verify(&cluster).await;
     assert_eq!(cluster.shell("export").await.succeeds(), exported);
     assert_replaced(cluster, group, filling).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_the_metadata_group_that_differs_is_replaced() {
+    let cluster = Cluster::start_with(3, &FLAGS).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    alter(&cluster, 1, METADATA_GROUP).await;
+    until("it is found", async || total(&cluster, "scrub_damaged_total").await > 0).await;
+    let repaired = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    assert_ne!(repaired[0].copy, sound[0].copy);
+    assert_eq!(repaired[0].checksum, sound[0].checksum);
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_dispute_in_the_metadata_group_is_settled_like_any_other() {
+    let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await.remove(2);
+    for node in 1..=2 {
+        alter(&cluster, node, METADATA_GROUP).await;
+    }
+    cluster.shell(&format!("cluster keep-copy {METADATA_GROUP} --node 3 --yes")).await.succeeds();
+    let repaired = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    assert_eq!(repaired[0].checksum, sound.checksum);
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_reading_ends_when_its_caller_leaves() {
+    let cluster = Cluster::start_with(3, &["--scrub-every=0s"]).await;
+    let group = cluster.group_led_by(1);
+    Filling::write(&cluster, group, 48).await;
+    let read_on = async |node| cluster.inspect(node).await.counters["scrub_read_bytes_total"];
+    tokio::select! {
+        _ = digests(&cluster, &[1], group) => return,
+        () = until("the reading begins", async || read_on(1).await > 0) => {}
+    }
+    let left_at = read_on(1).await;
+    // This takes as long as the first would have.
+    digests(&cluster, &[2], group).await;
+    let (whole, read) = (read_on(2).await, read_on(1).await);
+    assert!(read < whole || left_at > whole / 2, "all {whole} bytes were read for nobody");
 }

@@ -4,9 +4,12 @@ use crate::StartError;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The first byte of everything encoded here.
+/// The first byte of a note, and of a value that has no checksum.
 const FORMAT: u8 = 1;
+/// The first byte of a value that ends with a checksum of itself and its key.
+const CHECKED_FORMAT: u8 = 2;
 
 /// The values that earlier boots stored.
 pub(crate) type Recovered = BTreeMap<String, Bytes>;
@@ -21,11 +24,36 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     rest.is_empty().then_some(value)
 }
 
+/// For the map's records. Whatever one node reads of those spreads to all, and the checksums of disks
+/// and links do not cover its memory.
+pub(crate) fn encode_checked(key: &str, value: &impl Serialize) -> Bytes {
+    let mut bytes =
+        postcard::to_extend(value, vec![CHECKED_FORMAT]).expect("plain data always encodes");
+    bytes.extend(checksum(key.as_bytes(), &bytes));
+    bytes.into()
+}
+
+/// A value of either format that was stored under `key`, or `None` if it is damaged.
+pub(crate) fn decode_stored<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Option<T> {
+    if bytes.first() != Some(&CHECKED_FORMAT) {
+        return decode(bytes);
+    }
+    let (checked, _) = bytes.split_last_chunk().filter(|(it, sum)| checksum(key, it) == **sum)?;
+    let (value, rest) = postcard::take_from_bytes(checked.get(1..)?).ok()?;
+    rest.is_empty().then_some(value)
+}
+
+fn checksum(key: &[u8], bytes: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(bytes, xxh3_64(key)).to_le_bytes()
+}
+
 /// The stored value of `key`, if there is one.
 pub(crate) fn recover<T: DeserializeOwned>(
     recovered: &Recovered,
     key: &str,
 ) -> Result<Option<T>, StartError> {
-    let read = |bytes: &Bytes| decode(bytes).ok_or_else(|| StartError::Unreadable(key.into()));
+    let read = |bytes: &Bytes| {
+        decode_stored(key.as_bytes(), bytes).ok_or_else(|| StartError::Unreadable(key.into()))
+    };
     recovered.get(key).map(read).transpose()
 }

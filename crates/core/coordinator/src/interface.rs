@@ -120,6 +120,9 @@ pub enum Action {
     Answer { token: u64, result: Result<Committed, CommandError> },
     /// This disk has replaced another, which no group lists any more. Comes at most once in a boot.
     Rebuilt,
+    /// This node's copy of the metadata group holds a damaged record. Have it replaced, unless it is
+    /// the last. Comes again for as long as that record is needed.
+    CondemnMetadata,
     /// Exit, leaving the data alone. No action follows.
     Stop(StopReason),
 }

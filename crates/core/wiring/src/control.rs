@@ -32,6 +32,9 @@ pub trait ControlIo {
 
     /// Deletes what was set aside of this node's earlier disk.
     fn drop_set_aside(&mut self);
+
+    /// Condemns this node's copy of the metadata group, if another voter has one to replace it with.
+    fn condemn_metadata(&mut self);
 }
 
 /// Begins an action. Actions must be given in the order that the coordinator made them. Returns why
@@ -65,6 +68,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
         Action::Rebuilt => control.drop_set_aside(),
+        Action::CondemnMetadata => control.condemn_metadata(),
         Action::Stop(reason) => return Some(reason),
     }
     None

@@ -3,7 +3,7 @@
 use crate::admin::{changes, init, moves, revival, status};
 use crate::{Node, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals, Room};
-use quillmark_model::{Assignment, METADATA_GROUP, ReplicaId, World};
+use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
@@ -117,17 +117,10 @@ impl Backend for Front {
     }
 
     async fn digest(&self, request: GetDigestRequest) -> Result<Digest, Status> {
-        if request.group >= self.groups() {
-            return Err(Status::invalid_argument("there is no such group"));
-        }
         crate::scrub::digest::of(&self.0, request).await
     }
 
     async fn examine_copy(&self, request: ExamineCopyRequest) -> Result<Digest, Status> {
-        let describes_metadata = request.group == METADATA_GROUP && request.index.is_none();
-        if request.group >= self.groups() && !describes_metadata {
-            return Err(Status::invalid_argument("there is no such group"));
-        }
         crate::scrub::digest::examine(&self.0, request).await
     }
 

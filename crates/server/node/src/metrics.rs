@@ -77,7 +77,7 @@ impl ScrubMetrics {
     fn new(telemetry: &Telemetry) -> ScrubMetrics {
         let count = |name, help| telemetry.counter(name, help);
         ScrubMetrics {
-            compared: count("scrub_compared_total", "Groups whose copies were compared from here"),
+            compared: count("scrub_compared_total", "Data groups that were compared from here"),
             skipped: count("scrub_skipped_total", "Groups that could not be compared in this pass"),
             damaged: count("scrub_damaged_total", "Copies here that were unreadable, or outvoted"),
             disputed: count("scrub_disputed_total", "Groups whose copies differ, with no verdict"),

@@ -19,6 +19,12 @@ const PAGE_PREFIX: &str = "page/";
 /// A record to set, or without a value to delete.
 pub(crate) type Record = (String, Option<Bytes>);
 
+/// The record that sets `key`.
+pub(crate) fn record(key: String, value: &impl Serialize) -> Record {
+    let value = codec::encode_checked(&key, value);
+    (key, Some(value))
+}
+
 /// One of two sets of pages, of which the head names the valid one. A map that does not follow from
 /// the stored one is written to the other side, so that a crash leaves one of the two whole.
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
@@ -34,11 +40,11 @@ impl Side {
     }
 
     pub(crate) fn page(self, map: &Map, page: u64) -> Record {
-        (self.page_key(map, page), Some(codec::encode(&map.page(page))))
+        record(self.page_key(map, page), &map.page(page))
     }
 
     pub(crate) fn head(self, map: &Map) -> Record {
-        (HEAD_KEY.into(), Some(codec::encode(&(self, map.head()))))
+        record(HEAD_KEY.into(), &(self, map.head()))
     }
 
     /// What to write for `delta`. The `map` must be of its version or later.
@@ -48,7 +54,7 @@ impl Side {
         let turn = (version - 2) % lap(map);
         let piece = if turn < map.pages() { self.page(map, turn) } else { self.head(map) };
         let needless = version.checked_sub(lap(map)).map(|old| (delta_key(old), None));
-        [(delta_key(version), Some(codec::encode(delta))), piece].into_iter().chain(needless)
+        [record(delta_key(version), delta), piece].into_iter().chain(needless)
     }
 
     fn prefix(self) -> String {

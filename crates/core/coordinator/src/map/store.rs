@@ -129,7 +129,7 @@ impl MapStore {
         let is_bootstrap = map.version() == 1;
         let pages = if is_bootstrap { Vec::new() } else { transfer::pages_from(&map, first) };
         let next = first + pages.len() as u64;
-        let record = |(index, page)| (side.page_key(&map, index), Some(codec::encode(&page)));
+        let record = |(index, page)| records::record(side.page_key(&map, index), &page);
         let mut values: Vec<_> = (first..).zip(pages).map(record).collect();
         // This map may not overwrite them all.
         let mut strays = mem::take(&mut self.strays);

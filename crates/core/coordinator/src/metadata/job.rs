@@ -1,6 +1,10 @@
 //! Work that may visit every span, and so must not run where it would hold up a heartbeat.
 
-use crate::{codec::Recovered, map::records, metadata::layout};
+use crate::{
+    codec::Recovered,
+    map::records,
+    metadata::layout::{self, Damaged},
+};
 use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused, plan, rebalance};
 use quillmark_proto::Op;
 use std::sync::Arc;
@@ -56,7 +60,7 @@ pub(crate) enum Output {
         /// Whether the rebalancer was asked.
         rebalanced: bool,
     },
-    Restored(Option<Arc<Map>>),
+    Restored(Result<Option<Arc<Map>>, Damaged>),
 }
 
 impl Job {
@@ -82,9 +86,8 @@ impl Job {
                 }
             }
             Work::Restore(records) => {
-                let restored =
-                    records::restore(&records).expect("the metadata group's map is readable");
-                Output::Restored(restored.map(|(_, map)| Arc::new(map)))
+                let restored = records::restore(&records).map_err(|_| Damaged);
+                Output::Restored(restored.map(|found| found.map(|(_, map)| Arc::new(map))))
             }
         };
         Computed { token: self.token, output }

@@ -1,12 +1,13 @@
 //! How the map is laid out in the metadata group's one account.
 //!
 //! `version` guards every write, and is missing at version 1, which every node has without asking.
-//! The other keys are those of [`records`](crate::map::records).
+//! The other keys are those of [`records`](crate::map::records). Every value has a checksum, unless an
+//! earlier release wrote it.
 
 use crate::{
     codec::{self, Recovered},
     map::batch::batch_of,
-    map::records::{Record, Side, delta_key, lap},
+    map::records::{Record, Side, delta_key, lap, record},
 };
 use bytes::Bytes;
 use quillmark_model::MapVersion;
@@ -18,6 +19,18 @@ const ACCOUNT: &str = "map";
 const VERSION_KEY: &str = "version";
 const RECORDS_PER_READ: u32 = 64;
 const DEADLINE_MICROS: u64 = 3_000_000;
+
+/// What was read from this node's copy of the metadata group cannot be what was written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Damaged;
+
+/// The version that the metadata group is at.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Found {
+    Checked(MapVersion),
+    /// As an earlier release wrote it. It fails every [`expect`] until it has had an [`upgrade`].
+    Plain(MapVersion),
+}
 
 pub(crate) fn request(ops: Vec<Op>, unix_micros: u64) -> Request {
     Request {
@@ -32,8 +45,17 @@ pub(crate) fn request(ops: Vec<Op>, unix_micros: u64) -> Request {
 pub(crate) fn expect(version: MapVersion) -> Op {
     match version {
         1 => Op::expect_missing(VERSION_KEY),
-        _ => Op::expect(VERSION_KEY, version.to_string()),
+        _ => Op::expect(VERSION_KEY, codec::encode_checked(VERSION_KEY, &version)),
     }
+}
+
+fn put_version(version: MapVersion) -> Op {
+    write(record(VERSION_KEY.into(), &version))
+}
+
+/// Gives a plain `version` its checksum.
+pub(crate) fn upgrade(version: MapVersion) -> Vec<Op> {
+    vec![Op::expect(VERSION_KEY, version.to_string()), put_version(version)]
 }
 
 /// Appends `delta`, if the metadata group is still at `map`.
@@ -42,20 +64,15 @@ pub(crate) fn append(map: &Map, delta: &Delta) -> Vec<Op> {
     let mut next = map.clone();
     next.apply(delta).expect("no node could follow the metadata group past an invalid delta");
     let records = Side::default().edit(delta, &next).map(write);
-    [expect(map.version()), Op::put(VERSION_KEY, version.to_string())]
-        .into_iter()
-        .chain(records)
-        .collect()
+    [expect(map.version()), put_version(version)].into_iter().chain(records).collect()
 }
 
 /// The version that the metadata group was at when it failed an [`expect`].
-pub(crate) fn version_in(aborted: &Aborted) -> MapVersion {
-    let parse = |text: &Bytes| str::from_utf8(text).ok()?.parse().ok();
-    aborted
-        .current
-        .as_ref()
-        .map_or(Some(1), parse)
-        .expect("the metadata group's version is a number")
+pub(crate) fn version_in(aborted: &Aborted) -> Result<Found, Damaged> {
+    let Some(bytes) = &aborted.current else { return Ok(Found::Checked(1)) };
+    let plain = || str::from_utf8(bytes).ok()?.parse().ok().map(Found::Plain);
+    let checked = codec::decode_stored(VERSION_KEY.as_bytes(), bytes).map(Found::Checked);
+    checked.or_else(plain).ok_or(Damaged)
 }
 
 /// Writes a whole map over a directory that is behind it, a page at a time. Only a directory that was
@@ -82,7 +99,7 @@ impl Rewrite {
         } else if *page == map.pages() {
             let deltas = behind.saturating_sub(lap(map))..=*behind;
             ops.extend(deltas.map(|version| Op::delete(delta_key(version))));
-            ops.extend([write(side.head(map)), Op::put(VERSION_KEY, map.version().to_string())]);
+            ops.extend([write(side.head(map)), put_version(map.version())]);
         } else {
             return None;
         }
@@ -102,12 +119,12 @@ pub(crate) fn read_deltas_after(version: MapVersion) -> Vec<Op> {
     vec![Op::scan(delta_key(version + 1), delta_key(MapVersion::MAX), RECORDS_PER_READ)]
 }
 
-pub(crate) fn deltas_in(done: &Done) -> impl Iterator<Item = Arc<Delta>> {
-    let entries = done.results.iter().flat_map(|result| &result.entries);
-    // No later edit could follow one that was skipped.
-    let decode =
-        |bytes| codec::decode(bytes).expect("the metadata group holds an undecodable delta");
-    batch_of(entries.map(move |entry| decode(&entry.value)))
+/// Those before the first that is damaged, since no later edit could follow one that was skipped.
+pub(crate) fn deltas_in(done: &Done) -> Result<Vec<Arc<Delta>>, Damaged> {
+    let entries = || done.results.iter().flat_map(|result| &result.entries);
+    let sound = entries().map_while(|entry| codec::decode_stored(&entry.key, &entry.value));
+    let deltas: Vec<_> = batch_of(sound).collect();
+    if deltas.is_empty() && entries().next().is_some() { Err(Damaged) } else { Ok(deltas) }
 }
 
 /// All the records, read a few at a time.
@@ -145,25 +162,11 @@ impl Reading {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Job, metadata::job::Work};
-    use quillmark_proto::{Entry, OpResult};
 
     #[test]
-    fn a_value_that_cannot_be_decoded_is_fatal() {
-        let value = Bytes::from_static(b"noise");
-        let entries = vec![Entry { key: delta_key(2).into(), value: value.clone() }];
-        let done = || Done {
-            results: vec![OpResult {
-                value: Some(value.clone()),
-                entries: entries.clone(),
-                more: false,
-            }],
-        };
-        assert!(std::panic::catch_unwind(|| deltas_in(&done()).count()).is_err());
-        let restore = || {
-            let work = Work::Restore(Recovered::from([("map".into(), value.clone())]));
-            Job { token: 0, work }.run()
-        };
-        assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(restore)).is_err());
+    fn a_checked_record_of_format_2_is_still_understood() {
+        let current = Some(Bytes::from_static(include_bytes!("../../tests/samples/version-2")));
+        let found = version_in(&Aborted { current, ..Aborted::default() });
+        assert_eq!(found, Ok(Found::Checked(300)));
     }
 }

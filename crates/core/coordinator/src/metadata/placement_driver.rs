@@ -10,7 +10,7 @@ use crate::{
     message::{Body, MetadataRequest, PendingId},
     metadata::absences::{Absences, Findings, REPORT_LIFE},
     metadata::job::{Output, Work, round_size},
-    metadata::layout::{self, Reading, Rewrite},
+    metadata::layout::{self, Damaged, Found, Reading, Rewrite},
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
@@ -68,6 +68,9 @@ enum Step {
         version: MapVersion,
         results: Vec<Result<Outcome, Refused>>,
     },
+    Upgrade,
+    /// The metadata group seems to be behind the map, at this version. If so, it has no later delta.
+    CheckBehind(MapVersion),
     ReadDeltas,
     ReadMap(Reading),
     RestoreMap,
@@ -260,7 +263,8 @@ impl PlacementDriver {
                 };
                 self.request(Step::Round { delta, version, results }, ops, &mut desk);
             }
-            (Some(_), Output::Restored(map)) => {
+            (Some(_), Output::Restored(Err(Damaged))) => self.reject_copy(&mut desk),
+            (Some(_), Output::Restored(Ok(map))) => {
                 self.caught_up(map.is_some_and(|map| desk.map_store.replace(map)), desk.now);
             }
             _ => {}
@@ -288,16 +292,22 @@ impl PlacementDriver {
         };
         match reply.outcome {
             Some(reply::Outcome::Done(done)) => self.complete(step, &done, &mut desk),
-            Some(reply::Outcome::Aborted(aborted)) => {
-                let found = layout::version_in(&aborted);
-                if let Step::Round { delta, version, .. } = step
-                    && found < version - u64::from(delta.is_some())
-                {
-                    return self.rewrite(Rewrite::new(desk.map(), found), &mut desk);
+            Some(reply::Outcome::Aborted(aborted)) => match (layout::version_in(&aborted), step) {
+                (Err(Damaged), _) => self.reject_copy(&mut desk),
+                (Ok(Found::Plain(found)), _) => {
+                    self.request(Step::Upgrade, layout::upgrade(found), &mut desk);
                 }
-                let ops = layout::read_deltas_after(desk.map_store.version());
-                self.request(Step::ReadDeltas, ops, &mut desk);
-            }
+                (Ok(Found::Checked(found)), Step::Round { delta, version, .. })
+                    if found < version - u64::from(delta.is_some()) =>
+                {
+                    let ops = [vec![layout::expect(found)], layout::read_deltas_after(found)];
+                    self.request(Step::CheckBehind(found), ops.concat(), &mut desk);
+                }
+                (Ok(Found::Checked(_)), _) => {
+                    let ops = layout::read_deltas_after(desk.map_store.version());
+                    self.request(Step::ReadDeltas, ops, &mut desk);
+                }
+            },
             Some(reply::Outcome::Refusal(refusal)) if refusal.reason() == Reason::NotLeader => {
                 self.step_down(refusal.leader, desk.outbox);
             }
@@ -324,10 +334,15 @@ impl PlacementDriver {
                     desk.outbox.send(waiting.from, Body::Verdict(waiting.pending_id, verdict));
                 }
             }
+            Step::Upgrade => self.caught_up(true, desk.now),
+            Step::CheckBehind(found) => match layout::deltas_in(done).as_deref() {
+                Ok([]) => self.rewrite(Rewrite::new(desk.map(), found), desk),
+                _ => self.reject_copy(desk),
+            },
             Step::ReadDeltas => {
                 let known = desk.map_store.version();
-                let mut deltas = layout::deltas_in(done).peekable();
-                if deltas.peek().is_some_and(|first| first.version() > known + 1) {
+                let Ok(deltas) = layout::deltas_in(done) else { return self.reject_copy(desk) };
+                if deltas.first().is_some_and(|first| first.version() > known + 1) {
                     return self.read_map(Reading::default(), desk);
                 }
                 for delta in deltas {
@@ -342,6 +357,13 @@ impl PlacementDriver {
             Step::Rewrite(rewrite) => self.rewrite(rewrite, desk),
             Step::Plan { .. } | Step::RestoreMap => unreachable!("a job's token is its own"),
         }
+    }
+
+    /// Takes nothing from a damaged copy. Another member's, or a neighbour's map, will have the edit.
+    fn reject_copy(&mut self, desk: &mut Desk) {
+        desk.outbox.push(Action::CondemnMetadata);
+        self.step_down(desk.node, desk.outbox);
+        self.next_round = desk.now + ROUTINE_INTERVAL;
     }
 
     fn rewrite(&mut self, mut rewrite: Rewrite, desk: &mut Desk) {

@@ -46,6 +46,8 @@ pub(crate) struct Cluster {
     events: BTreeMap<(Moment, u64), (NodeId, Happening)>,
     counter: u64,
     pub(crate) metadata: MemoryData,
+    /// What the other members hold, while the leader's copy is damaged.
+    pub(crate) sound_metadata: Option<MemoryData>,
     pub(crate) answers: BTreeMap<u64, Result<Committed, CommandError>>,
 }
 
@@ -69,6 +71,7 @@ impl Cluster {
             events: BTreeMap::new(),
             counter: 0,
             metadata: MemoryData::default(),
+            sound_metadata: None,
             answers: BTreeMap::new(),
         }
     }
@@ -334,6 +337,10 @@ impl Cluster {
                 assert!(self.answers.insert(token, result).is_none())
             }
             Action::Rebuilt => assert!(!std::mem::replace(&mut process.rebuilt, true)),
+            Action::CondemnMetadata => {
+                // Another member's copy takes the place of the damaged one.
+                self.metadata = self.sound_metadata.take().expect("no damage was done");
+            }
             Action::Stop(reason) => (host.stopped, host.process) = (Some(reason), None),
         }
         for event in events {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod bootstrap;
+mod damage;
 mod disks;
 mod faults;
 mod fences;

@@ -51,6 +51,13 @@ impl ControlIo for &Host<'_> {
     }
 
     fn drop_set_aside(&mut self) {}
+
+    fn condemn_metadata(&mut self) {
+        panic!(
+            "node {} finds damage in the metadata group's records, where none was done",
+            self.node
+        );
+    }
 }
 
 impl Simulation {

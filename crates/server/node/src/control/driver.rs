@@ -6,7 +6,7 @@ use super::{
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
-use crate::{Node, governor::Governor, loading};
+use crate::{Node, governor::Governor, loading, scrub};
 use bytes::Bytes;
 use quillmark_coordinator::{
     CommandError, Committed, Coordinator, DiskReport, Event, StopReason, StoreReport, StrainGauge,
@@ -170,5 +170,9 @@ impl ControlIo for Driver {
 
     fn drop_set_aside(&mut self) {
         self.store.drop_set_aside();
+    }
+
+    fn condemn_metadata(&mut self) {
+        scrub::condemn::condemn_metadata(&self.node);
     }
 }

@@ -1,13 +1,13 @@
 //! Asking a group's nodes for their digests.
 
 use super::{
-    digest::Pace,
+    digest::{GRACE, Pace},
+    gather::gather,
     peers,
     verdict::{Verdict, agreed_in, judge, name_of},
 };
 use crate::Node;
-use futures::future::try_join_all;
-use quillmark_model::{Data, GroupId, ReplicaId, World};
+use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::{CondemnRequest, CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
 use quillmark_wiring::snapshots::announce_commit;
 use std::{sync::Arc, time::Duration};
@@ -17,8 +17,6 @@ use tokio::{
 };
 
 const TRIES: u32 = 8;
-/// Long enough to read a hot merchant's group at the scrubber's pace.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(3600);
 /// How long a verdict is repeated to a node that does not confirm it. This outlasts a reboot.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(600);
 const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,7 +60,7 @@ pub(super) fn conclude(node: &Arc<Node>, group: GroupId, verdict: &Verdict, dige
             }
         }
     }
-    node.metrics.scrub.compared.add(1);
+    node.metrics.scrub.compared.add(u64::from(group != METADATA_GROUP));
 }
 
 pub(super) fn report_dispute(node: &Node, group: GroupId, digests: &[Digest]) {
@@ -103,7 +101,8 @@ pub(super) async fn compare(
             // While a learner lags, a voter that answered late is not otherwise told.
             announce_commit(node, group);
         }
-        let digests = timeout(TIMEOUT, read_all(node, group, replicas, index, pace)).await.ok()?;
+        let readings = replicas.iter().map(|&replica| read(node, group, replica, index, pace));
+        let digests = gather(readings, index, pace).await;
         let digests = digests.filter(|all| all.iter().all(|it| !it.is_condemned))?;
         match judge(&digests, &agreed_in(&digests), index, caution) {
             // A copy stands still, and has been waited for.
@@ -115,24 +114,6 @@ pub(super) async fn compare(
     None
 }
 
-/// Every copy at `index`. At [`Pace::Awaited`], where a laggard is waited for, only the first that is
-/// found to be past it, if there is one.
-async fn read_all(
-    node: &Node,
-    group: GroupId,
-    replicas: &[ReplicaId],
-    index: u64,
-    pace: Pace,
-) -> Option<Vec<Digest>> {
-    let asked = replicas.iter().map(|&replica| async move {
-        match read(node, group, replica, index, pace).await {
-            Some(digest) if pace == Pace::Awaited && digest.index > index => Err(digest),
-            digest => Ok(digest),
-        }
-    });
-    try_join_all(asked).await.map_or_else(|past| Some(vec![past]), |all| all.into_iter().collect())
-}
-
 /// The copy of `replica` at `index`. At [`Pace::Awaited`], 0 stands for wherever it is.
 pub(super) async fn read(
     node: &Node,
@@ -141,7 +122,7 @@ pub(super) async fn read(
     index: u64,
     pace: Pace,
 ) -> Option<Digest> {
-    let asked = peers::ask_with_grace(node, replica, pace.grace(), |it| async move {
+    let asked = peers::ask_with_grace(node, replica, GRACE, |it| async move {
         match pace {
             Pace::Scrubbing => it.admin().get_digest(GetDigestRequest { group, index }).await,
             Pace::Awaited => {

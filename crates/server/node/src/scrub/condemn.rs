@@ -11,7 +11,7 @@ use super::{
 use crate::Node;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, World};
+use quillmark_model::{Applied, CopyId, Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::{CondemnRequest, CopyName, Digest, condemn_request::Step};
 use std::{
     sync::{Arc, Weak},
@@ -46,12 +46,19 @@ pub(crate) async fn answer(node: &Arc<Node>, request: CondemnRequest) -> Result<
     digest::run(node, carry_out(node.clone(), request)).await?
 }
 
+/// For a copy of the metadata group in which a record has failed its checksum. It does not block.
+pub(crate) fn condemn_metadata(node: &Arc<Node>) {
+    let (group, view) = (METADATA_GROUP, node.view.load());
+    let Some(replica) = view.as_ref().and_then(|view| view.own_replica(group)) else { return };
+    tracing::error!("a record in this node's copy of the metadata group is damaged");
+    let request = CondemnRequest { group, replica: replica.0, ..CondemnRequest::default() };
+    node.snapshots.runtime().spawn(carry_out(node.clone(), request));
+}
+
 async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Status> {
     let CondemnRequest { group, replica, copy, kept, step } = request;
     let step = Step::try_from(step).map_err(|_| Status::invalid_argument("no such step"))?;
-    if group >= node.settings.cluster.groups {
-        return Err(Status::invalid_argument("there is no such group"));
-    }
+    digest::check_group(&node, group)?;
     let view = node.view.load_full().ok_or_else(|| Status::unavailable("it has no map yet"))?;
     let applied = block_in_place(|| node.state.applied(group))
         .filter(|it| view.own_replica(group) == Some(it.replica));

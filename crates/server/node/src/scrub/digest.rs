@@ -1,14 +1,21 @@
 //! Reading one copy, as it was at an agreed position in the log.
 
+use super::peers::is_written_off;
 use crate::Node;
-use quillmark_model::{Applied, Data, GroupId};
+use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
 use quillmark_store::{SnapshotReader, Unreadable};
 use quillmark_wiring::custody::Withheld;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::oneshot,
-    task::block_in_place,
+    task::{JoinSet, block_in_place},
     time::{Instant, sleep, timeout},
 };
 use tonic::Status;
@@ -17,8 +24,12 @@ use xxhash_rust::xxh3::Xxh3;
 /// How long a copy is given to reach the position, and one that is withheld to be replaced or back in touch.
 const TIMEOUT: Duration = Duration::from_millis(500);
 /// A copy that a move or an operator waits for may lag, on a node whose log stalls now and then. It is
-/// given up once it has stood still, or been out of touch, for so long.
+/// given up once it has stood still for so long.
 const STANDSTILL: Duration = Duration::from_secs(5);
+/// For how long a reading that has begun outlasts a loss of touch. It may have taken hours.
+pub(super) const GRACE: Duration = Duration::from_secs(5);
+/// A reading that gets no further in this time has met a disk that hangs.
+const HANG: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(10);
 const STEP_BYTES: usize = 256 << 10;
 
@@ -30,17 +41,11 @@ pub(super) enum Pace {
     Awaited,
 }
 
-impl Pace {
-    /// For how long a reading outlasts a loss of touch.
-    pub(super) fn grace(self) -> Duration {
-        if self == Pace::Awaited { STANDSTILL } else { Duration::ZERO }
-    }
-}
-
 /// Says where the copy was, and reads it only if that is where it was asked to be.
 pub(crate) async fn of(node: &Arc<Node>, request: GetDigestRequest) -> Result<Digest, Status> {
     let GetDigestRequest { group, index } = request;
-    run(node, take(node.clone(), group, Some(index), Pace::Scrubbing)).await
+    check_group(node, group)?;
+    read(node, group, Some(index), Pace::Scrubbing).await
 }
 
 /// The same, except that it may be asked to read nothing, or to read the copy wherever it is.
@@ -49,12 +54,16 @@ pub(crate) async fn examine(
     request: ExamineCopyRequest,
 ) -> Result<Digest, Status> {
     let (ExamineCopyRequest { group, index }, shared) = (request, node.clone());
+    check_group(node, group)?;
     match index {
-        Some(index) => {
-            run(node, take(shared, group, (index > 0).then_some(index), Pace::Awaited)).await
-        }
+        Some(index) => read(node, group, (index > 0).then_some(index), Pace::Awaited).await,
         None => run(node, async move { block_in_place(|| describe_current(&shared, group)) }).await,
     }
+}
+
+pub(super) fn check_group(node: &Node, group: GroupId) -> Result<(), Status> {
+    let exists = group < node.settings.cluster.groups || group == METADATA_GROUP;
+    exists.then_some(()).ok_or_else(|| Status::invalid_argument("there is no such group"))
 }
 
 /// Runs `work` on the threads that may wait for the disk.
@@ -64,6 +73,26 @@ pub(super) async fn run<T: Send + 'static>(
 ) -> Result<T, Status> {
     let outcome = node.snapshots.runtime().spawn(work).await;
     outcome.map_err(|_| Status::unavailable("the node is stopping"))
+}
+
+/// Reads for as long as that advances, and its caller stays.
+async fn read(
+    node: &Arc<Node>,
+    group: GroupId,
+    index: Option<u64>,
+    pace: Pace,
+) -> Result<Digest, Status> {
+    let (mut task, has_advanced) = (JoinSet::new(), Arc::new(AtomicBool::new(false)));
+    let reading = take(node.clone(), group, index, pace, has_advanced.clone());
+    task.spawn_on(reading, node.snapshots.runtime());
+    loop {
+        match timeout(HANG, task.join_next()).await {
+            Ok(Some(Ok(digest))) => return Ok(digest),
+            Ok(_) => return Err(Status::unavailable("the node is stopping")),
+            Err(_) if has_advanced.swap(false, Relaxed) => {}
+            Err(_) => return Err(Status::unavailable("the reading gets no further")),
+        }
+    }
 }
 
 fn describe_current(node: &Node, group: GroupId) -> Digest {
@@ -80,6 +109,9 @@ fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
         Err(Withheld::Removed | Withheld::OutOfTouch) => return Digest::default(),
     };
     let (membership, agreed) = (&applied.membership, node.state.agreed_copies(group));
+    let voters = || membership.members().filter(|&id| membership.votes(id));
+    let view = node.view.load();
+    let is_gone = |&id: &_| view.as_ref().is_some_and(|view| is_written_off(view, group, id));
     Digest {
         replica: applied.replica.0,
         copy: applied.copy.0,
@@ -87,13 +119,19 @@ fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
         is_condemned,
         is_doubted,
         agreed: agreed.iter().map(|it| CopyName { replica: it.0.0, copy: it.1.0 }).collect(),
-        voters: membership.members().filter(|&id| membership.votes(id)).map(|id| id.0).collect(),
+        voters: voters().map(|id| id.0).collect(),
+        written_off: voters().filter(is_gone).map(|id| id.0).collect(),
         ..Digest::default()
     }
 }
 
-async fn describe_in_touch(node: &Node, group: GroupId, applied: &Applied, pace: Pace) -> Digest {
-    let until = Instant::now() + pace.grace();
+async fn describe_in_touch(
+    node: &Node,
+    group: GroupId,
+    applied: &Applied,
+    grace: Duration,
+) -> Digest {
+    let until = Instant::now() + grace;
     loop {
         let digest = block_in_place(|| describe(node, group, applied));
         let is_removed = || !node.are_mapped(group, &[applied.replica]);
@@ -104,7 +142,13 @@ async fn describe_in_touch(node: &Node, group: GroupId, applied: &Applied, pace:
     }
 }
 
-async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -> Digest {
+async fn take(
+    node: Arc<Node>,
+    group: GroupId,
+    index: Option<u64>,
+    pace: Pace,
+    has_advanced: Arc<AtomicBool>,
+) -> Digest {
     let until = Instant::now() + TIMEOUT;
     let is_withheld_for_now = || {
         let reason = node.state.applied(group).and_then(|it| node.may_show(group, &it).err());
@@ -119,12 +163,13 @@ async fn take(node: Arc<Node>, group: GroupId, index: Option<u64>, pace: Pace) -
     };
     let Some(copy) = copy else { return Digest::default() };
     let applied = copy.applied().clone();
-    let before = describe_in_touch(&node, group, &applied, pace).await;
+    let grace = if pace == Pace::Awaited { GRACE } else { Duration::ZERO };
+    let before = describe_in_touch(&node, group, &applied, grace).await;
     if before.replica == 0 || before.is_condemned || index.is_some_and(|it| it != before.index) {
         return before;
     }
-    let read = checksum(&node, copy, pace).await;
-    let mut digest = describe_in_touch(&node, group, &applied, pace).await;
+    let read = checksum(&node, copy, pace, &has_advanced).await;
+    let mut digest = describe_in_touch(&node, group, &applied, GRACE).await;
     match read {
         _ if digest.replica == 0 || digest.is_condemned => {}
         Ok(sum) => digest.checksum = sum.to_le_bytes().to_vec().into(),
@@ -155,7 +200,12 @@ async fn freeze_at(node: &Node, group: GroupId, index: u64, pace: Pace) -> Optio
     }
 }
 
-async fn checksum(node: &Node, mut copy: SnapshotReader, pace: Pace) -> Result<u128, Unreadable> {
+async fn checksum(
+    node: &Node,
+    mut copy: SnapshotReader,
+    pace: Pace,
+    has_advanced: &AtomicBool,
+) -> Result<u128, Unreadable> {
     let mut hasher = Xxh3::new();
     let mut add = |part: &[u8]| {
         hasher.update(&(part.len() as u64).to_le_bytes());
@@ -171,6 +221,7 @@ async fn checksum(node: &Node, mut copy: SnapshotReader, pace: Pace) -> Result<u
             has_room
         };
         let is_done = block_in_place(|| copy.read_on(&mut visit))?;
+        has_advanced.store(true, Relaxed);
         node.metrics.scrub.bytes.add(bytes as u64);
         match pace {
             Pace::Scrubbing => node.snapshots.pace_scrubbing(bytes).await,

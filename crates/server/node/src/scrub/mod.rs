@@ -3,19 +3,20 @@
 //!
 //! It stands outside consensus: it proposes nothing, and wakes no group. Each group is compared
 //! from one of its nodes (`compare`), which asks all of them for a `digest` and draws a `verdict`.
-//! The node with the damaged copy is asked to `condemn` it. A move may `spread` a leader's copy only
-//! if that cannot cost the group its last sound one.
+//! The node with the damaged copy is asked to `condemn` it. A snapshot may `spread` a leader's copy
+//! only if that cannot cost the group its last sound one.
 
 mod compare;
 pub(crate) mod condemn;
 pub(crate) mod digest;
 pub(crate) mod elsewhere;
+mod gather;
 pub(crate) mod peers;
 pub(crate) mod spread;
 mod verdict;
 
 use crate::Node;
-use quillmark_model::GroupId;
+use quillmark_model::{GroupId, METADATA_GROUP};
 use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -27,7 +28,7 @@ use tokio::time::{Instant, sleep_until};
 pub(crate) struct Scrubber {
     peers: peers::Peers,
     pub(crate) doubts: condemn::Doubts,
-    disputes: spread::Disputes,
+    findings: spread::Findings,
 }
 
 /// Goes round all groups once in every `period`. The time of day says where to begin, so a node
@@ -37,9 +38,11 @@ pub(crate) async fn run(node: Arc<Node>, period: Duration) {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let first = (now.div_duration_f64(period).fract() * groups as f64) as GroupId;
     let mut due = Instant::now();
-    for group in (first..groups).chain((0..groups).cycle()) {
+    let pass = [METADATA_GROUP].into_iter().chain(0..groups);
+    for group in (first..groups).chain(pass.cycle()) {
         // What is lost to a busy spell is made up for, but no more than one pass.
-        due = due.max(Instant::now() - period.min(due.elapsed())) + period.div_f64(groups as f64);
+        due = due.max(Instant::now() - period.min(due.elapsed()))
+            + period.div_f64(groups as f64 + 1.0);
         if let Some(replicas) = compare::replicas_if_ours(&node, group) {
             sleep_until(due).await;
             compare::scrub(&node, group, &replicas, digest::Pace::Scrubbing).await;

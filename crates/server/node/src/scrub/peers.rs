@@ -3,7 +3,8 @@
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_client::NodeConnection;
-use quillmark_model::{GroupId, NodeId, ReplicaId};
+use quillmark_coordinator::View;
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_proto::{Digest, ExamineCopyRequest};
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
@@ -85,4 +86,16 @@ async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
     }
     connections.insert(id, (generation, opened.clone()));
     Some(opened)
+}
+
+/// Whether the cluster has stopped waiting for the copy of `replica`, which is absent.
+pub(super) fn is_written_off(view: &View, group: GroupId, replica: ReplicaId) -> bool {
+    let (Some(disk), Some(record)) = (view.map().disk_of(replica), view.map().node(replica.node()))
+    else {
+        return true;
+    };
+    let is_replaced = record.disk() != disk.id;
+    let is_unwanted = group == METADATA_GROUP && !view.map().metadata().wanted.contains(&replica);
+    view.presence(replica).is_none()
+        && (view.is_destroyed(disk) || is_replaced || is_unwanted || !record.stays())
 }

@@ -1,19 +1,20 @@
-//! Whether a move may make a new member from this node's copy.
+//! Whether this node's copy may be sent in place of another's.
 //!
 //! The new copy inherits any damage, and takes the place of one that may be the last without it. So
-//! either two independent copies must outlive the move, in themselves or as the source of the new one,
+//! either two independent copies must outlive a move, in themselves or as the source of the new one,
 //! or else the copies that leave must equal this one. A group's first move therefore reads nothing.
+//!
+//! A copy that lags, is lost or is condemned cannot be compared. A voter that stays is then the *reference*.
 
 use super::{
     compare::{compare, conclude, report_dispute},
     digest::Pace,
-    peers,
+    peers::{self, is_written_off},
     verdict::{CopyName, Verdict, agreed_in, is_independent, name_of},
 };
 use crate::Node;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use quillmark_coordinator::View;
 use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::Digest;
 use quillmark_replica::SnapshotOrder;
@@ -21,87 +22,112 @@ use rustc_hash::FxHashMap;
 use std::{sync::Arc, time::Duration};
 use tokio::{task::block_in_place, time::Instant};
 
-/// Copies that differ are not read again for so long, though their leader keeps asking.
+/// The same copies are not read again for so long, though their leader keeps asking.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
 
-/// The copies whose difference last held up each group's move, and when.
-#[derive(Default)]
-pub(super) struct Disputes(Mutex<FxHashMap<GroupId, (Vec<CopyName>, Instant)>>);
+type Outcome = Result<(), &'static str>;
+const DIFFERS: Outcome = Err("another voter's copy differs from this one");
 
-impl Disputes {
-    fn note(&self, group: GroupId, copies: Vec<CopyName>) {
-        self.0.lock().insert(group, (copies, Instant::now()));
+/// For each group whose snapshot is likely to be ordered again, its copies, what came of them, and when.
+#[derive(Default)]
+pub(super) struct Findings(Mutex<FxHashMap<GroupId, (Vec<CopyName>, Outcome, Instant)>>);
+
+impl Findings {
+    fn note(&self, group: GroupId, copies: Vec<CopyName>, outcome: Outcome) {
+        self.0.lock().insert(group, (copies, outcome, Instant::now()));
     }
 
-    fn is_recent(&self, group: GroupId, copies: &[CopyName]) -> bool {
-        let mut disputes = self.0.lock();
-        disputes.retain(|_, (_, at)| at.elapsed() < RECHECK_INTERVAL);
-        disputes.get(&group).is_some_and(|(known, _)| known == copies)
+    fn recent(&self, group: GroupId, copies: &[CopyName]) -> Option<Outcome> {
+        let (mut findings, now) = (self.0.lock(), Instant::now());
+        findings.retain(|_, (.., at)| now - *at < RECHECK_INTERVAL);
+        findings.get(&group).filter(|(known, ..)| known == copies).map(|it| it.1)
     }
 }
 
 /// Says why `order` must wait, if it must.
-pub(crate) async fn check(
-    node: &Arc<Node>,
-    group: GroupId,
-    order: SnapshotOrder,
-) -> Result<(), &'static str> {
+pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder) -> Outcome {
     let view = node.view.load_full().ok_or("there is no map")?;
     let applied = block_in_place(|| node.state.applied(group)).ok_or("it has no copy")?;
     let membership = applied.membership;
-    // A voter that needs a snapshot has no copy that could be compared.
-    if group == METADATA_GROUP || order.is_urgent || membership.votes(order.to) {
-        return Ok(());
-    }
     let wanted = &view.assignment(group).ok_or("there is no such group")?.wanted;
     let voters: Vec<_> = membership.members().filter(|&id| membership.votes(id)).collect();
-    let is_lost = |id: ReplicaId| id != order.from && !wanted.contains(&id);
-    let mut at_stake: Vec<_> =
-        voters.iter().copied().filter(|&id| is_lost(id) && !is_written_off(&view, id)).collect();
-    if at_stake.is_empty() {
+    let is_move = !voters.contains(&order.to);
+    let is_lost = |id| id == order.to || is_move && id != order.from && !wanted.contains(&id);
+    let lost: Vec<_> = voters.iter().copied().filter(|&id| is_lost(id)).collect();
+    // An urgent one is for a group that has no other voter at hand.
+    if order.is_urgent || lost.is_empty() {
         return Ok(());
     }
 
     let described = join_all(voters.iter().map(|&id| peers::describe(node, group, id))).await;
     let described: Vec<Digest> = described.into_iter().flatten().collect();
-    let (agreed, is_sound) = (agreed_in(&described), |it: &&Digest| !it.is_condemned);
-    let lasting = described.iter().filter(is_sound).filter(|it| !is_lost(ReplicaId(it.replica)));
-    at_stake.retain(|id| !described.iter().any(|it| it.replica == id.0 && it.is_condemned));
-    if at_stake.is_empty() || lasting.filter(|it| is_independent(it, &agreed)).count() >= 2 {
+    let agreed = agreed_in(&described);
+    let (condemned, sound): (Vec<_>, Vec<_>) = described.iter().partition(|it| it.is_condemned);
+    let lasting = || sound.iter().filter(|it| !is_lost(ReplicaId(it.replica)));
+    // The metadata group is moved when a member is in trouble, and so can wait for none.
+    let is_awaited = |&id: &ReplicaId| {
+        is_move
+            && group != METADATA_GROUP
+            && !is_written_off(&view, group, id)
+            && condemned.iter().all(|it| it.replica != id.0)
+    };
+    let awaited: Vec<_> = lost.iter().copied().filter(is_awaited).collect();
+    if awaited == lost && lasting().filter(|it| is_independent(it, &agreed)).count() >= 2 {
         return Ok(());
     }
 
-    let names: Vec<_> = described.iter().map(name_of).collect();
-    let differs = Err("the copy that leaves differs from this one");
-    if node.scrubber.disputes.is_recent(group, &names) {
-        return differs;
+    let names: Vec<_> = sound.iter().copied().map(name_of).collect();
+    if let Some(outcome) = node.scrubber.findings.recent(group, &names) {
+        return outcome;
     }
-    at_stake.push(order.from);
-    let Some((verdict, digests)) = compare(node, group, &at_stake, Pace::Awaited).await else {
+    let reference = lasting()
+        .filter(|it| it.replica != order.from.0)
+        .max_by_key(|it| (it.index, is_independent(it, &agreed)))
+        .map(|it| ReplicaId(it.replica));
+    let is_full = |id: ReplicaId| view.presence(id).is_some_and(|it| it.is_disk_full);
+    let likeness = match liken(node, group, order.from, &awaited).await {
         // A node with a full disk may never catch up, and moves are what make room on it.
-        let is_full = |&id: &ReplicaId| view.presence(id).is_some_and(|it| it.is_disk_full);
-        let is_excused = at_stake.iter().all(|id| *id == order.from || is_full(id));
-        return if is_excused { Ok(()) } else { Err("the copy that leaves cannot be compared") };
+        Likeness::Unknown if !awaited.iter().all(|&id| is_full(id)) => {
+            return Err("the copy that leaves cannot be compared");
+        }
+        Likeness::Unknown | Likeness::Unreadable => {
+            liken(node, group, order.from, reference.as_slice()).await
+        }
+        known => known,
     };
-    match verdict {
-        Verdict::Sound => return Ok(()),
-        // Only copies that leave, and cannot be read.
-        Verdict::Damaged(odd) if !odd.contains(&order.from) => return Ok(()),
-        _ => node.scrubber.disputes.note(group, names),
-    }
-    match compare(node, group, &voters, Pace::Awaited).await {
+    let Likeness::Different(digests) = likeness else {
+        if is_full(order.to) {
+            node.scrubber.findings.note(group, names, Ok(()));
+        }
+        return Ok(());
+    };
+    node.scrubber.findings.note(group, names, DIFFERS);
+    let all = sound.iter().map(|it| ReplicaId(it.replica)).filter(|&id| id != order.to);
+    match compare(node, group, &Vec::from_iter(all), Pace::Awaited).await {
+        Some((Verdict::Sound, _)) | None => report_dispute(node, group, &digests),
         Some((verdict, digests)) => conclude(node, group, &verdict, &digests),
-        None => report_dispute(node, group, &digests),
     }
-    differs
+    DIFFERS
 }
 
-/// Whether the cluster has stopped waiting for the copy of `replica`, which is absent.
-fn is_written_off(view: &View, replica: ReplicaId) -> bool {
-    let (Some(disk), Some(record)) = (view.map().disk_of(replica), view.map().node(replica.node()))
-    else {
-        return true;
-    };
-    let is_replaced = record.disk() != disk.id;
-    view.presence(replica).is_none() && (view.is_destroyed(disk) || is_replaced || !record.stays())
+/// How some other copies compare with this node's.
+enum Likeness {
+    Equal,
+    /// Or this node's cannot be read.
+    Different(Vec<Digest>),
+    /// Some of them are, and the rest are equal.
+    Unreadable,
+    Unknown,
+}
+
+async fn liken(node: &Node, group: GroupId, own: ReplicaId, others: &[ReplicaId]) -> Likeness {
+    if others.is_empty() {
+        return Likeness::Unknown;
+    }
+    match compare(node, group, &[others, &[own]].concat(), Pace::Awaited).await {
+        Some((Verdict::Sound, _)) => Likeness::Equal,
+        Some((Verdict::Damaged(odd), _)) if !odd.contains(&own) => Likeness::Unreadable,
+        Some((_, digests)) => Likeness::Different(digests),
+        None => Likeness::Unknown,
+    }
 }

@@ -23,6 +23,7 @@ use tokio::{runtime::Handle, sync::mpsc, task::block_in_place, time::Instant};
 const CHUNK_BYTES: usize = 256 << 10;
 /// What the store reads at once.
 const CHUNKS_AHEAD: usize = 12;
+const WANTED_POLL: Duration = Duration::from_millis(50);
 
 /// A snapshot holds a copy of its group's unflushed writes. One that breaks off when those that wait
 /// have used up their share of memory is kept only for as long as it takes to dial again.
@@ -43,7 +44,12 @@ pub(super) async fn send_snapshot(
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
     if !is_resumable {
-        scrub::spread::check(node, group, order).await.map_err(io::Error::other)?;
+        // A comparison can take as long as the transfer.
+        let checked = tokio::select! {
+            checked = scrub::spread::check(node, group, order) => checked,
+            reason = until_unwanted(node, group, order) => Err(reason),
+        };
+        checked.map_err(io::Error::other)?;
     }
     let reader = interrupted.map(|it| it.reader);
     let reader = (reader.or_else(|| block_in_place(|| node.state.snapshot(group))))
@@ -156,6 +162,15 @@ fn check_copy(
 /// Whether the copy that `applied` describes could ever be sent.
 fn is_worth_keeping(node: &Node, group: GroupId, applied: &Applied) -> bool {
     block_in_place(|| custody::check(node, &node.state, group, applied, Recipient::Member)).is_ok()
+}
+
+async fn until_unwanted(node: &Node, group: GroupId, order: SnapshotOrder) -> &'static str {
+    loop {
+        tokio::time::sleep(WANTED_POLL).await;
+        if let Err(reason) = check_still_wanted(node, group, order) {
+            return reason;
+        }
+    }
 }
 
 fn check_still_wanted(

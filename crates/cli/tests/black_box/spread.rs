@@ -1,0 +1,62 @@
+//! A copy that cannot be compared is not replaced by a leader's that differs from the third.
+
+use crate::{
+    harness::{Cluster, Filling, until},
+    scrub::{alter, await_all_alike, digests, holders, total},
+};
+
+/// With no spool, a member that has been away needs a snapshot.
+const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
+
+async fn has_been_disputed(cluster: &Cluster) -> bool {
+    total(cluster, "scrub_disputed_total").await > 0
+}
+
+#[tokio::test]
+async fn a_laggard_gets_no_copy_that_differs_from_the_third_members() {
+    let mut cluster = Cluster::start_with(3, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    Filling::write(&cluster, group, 1).await;
+    await_all_alike(&cluster, &[1, 2, 3], group).await;
+    alter(&cluster, 1, group).await;
+    cluster.kill(2).await;
+    let filling = Filling::write(&cluster, group, 4).await;
+    let sound = digests(&cluster, &[1, 3], group).await.remove(1);
+    cluster.restart(2).await;
+    let has_caught_up =
+        async || cluster.status(2, &[group]).await.described[0].applied >= sound.index;
+    until("node 2 is sent a copy, or is not", async || {
+        has_been_disputed(&cluster).await || has_caught_up().await
+    })
+    .await;
+    assert!(!has_caught_up().await, "it spread");
+
+    cluster.shell(&format!("cluster keep-copy {group} --node 3 --yes")).await.succeeds();
+    assert_eq!(await_all_alike(&cluster, &[1, 2, 3], group).await[0].checksum, sound.checksum);
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members() {
+    let mut cluster = Cluster::start_with(4, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(&cluster, group, 1).await;
+    let [1, reference, lost] = cluster.client.map().nodes_of(group)[..] else { panic!("1 leads") };
+    let sound = await_all_alike(&cluster, &[1, reference, lost], group).await.remove(0);
+    alter(&cluster, 1, group).await;
+    cluster.kill(lost).await;
+    let line = format!("cluster destroyed {lost} --yes");
+    until(&line, async || cluster.shell(&line).await.is_success()).await;
+    let is_repaired = async || holders(&cluster, group).await.len() == 3;
+    until("it is repaired, or is not", async || {
+        has_been_disputed(&cluster).await || is_repaired().await
+    })
+    .await;
+    assert!(!is_repaired().await, "it spread");
+
+    cluster.shell(&format!("cluster keep-copy {group} --node {reference} --yes")).await.succeeds();
+    until("it is repaired", is_repaired).await;
+    let nodes = holders(&cluster, group).await;
+    assert_eq!(await_all_alike(&cluster, &nodes, group).await[0].checksum, sound.checksum);
+    filling.verify(&cluster).await;
+}

@@ -1,0 +1,80 @@
+//! Records that bad memory has changed in the leader's copy of the metadata group.
+
+use crate::harness::{Cluster, SECOND};
+use bytes::Bytes;
+use quillmark_model::{CopyId, Data, METADATA_GROUP};
+use quillmark_placement::{Change, NodeState};
+
+const VERSION: &str = "version";
+
+/// Replaces the value whose key ends with `name`, or deletes it.
+fn rewrite(cluster: &Cluster, name: &str, change: impl Fn(&[u8]) -> Option<Vec<u8>>) {
+    let data = &cluster.metadata;
+    let mut contents = data.contents(METADATA_GROUP, CopyId::BOOTSTRAP).into_iter();
+    let (key, value) = contents.find(|(key, _)| key.ends_with(name.as_bytes())).unwrap();
+    let applied = data.applied(METADATA_GROUP).unwrap();
+    data.write(METADATA_GROUP, &applied, &[(key, change(&value).map(Bytes::from))]);
+}
+
+fn flip(cluster: &mut Cluster, name: &str, byte: usize) {
+    cluster.sound_metadata = Some(cluster.metadata.clone());
+    rewrite(cluster, name, |value| {
+        let mut value = value.to_vec();
+        let at = byte % value.len();
+        value[at] ^= 1;
+        Some(value)
+    });
+}
+
+/// Only the metadata group knows of `edits` edits. Returns the map that they led to, as text.
+fn cluster_that_missed(edits: u64) -> (Cluster, String) {
+    let mut cluster = Cluster::bootstrapped(3);
+    let disks: Vec<_> = cluster.hosts.values().map(|host| host.disk.clone()).collect();
+    for edit in 0..edits {
+        cluster.command(3, Change::PauseRebalancer(edit % 2 == 0).into()).unwrap();
+    }
+    cluster.settle();
+    let map = format!("{:?}", cluster.view(3).unwrap().map().head());
+    (1..=3).for_each(|node| cluster.kill(node));
+    (1..=3).zip(disks).for_each(|(node, disk)| cluster.start_on(node, disk));
+    (cluster, map)
+}
+
+#[test]
+fn a_damaged_record_is_not_adopted_and_its_copy_is_replaced() {
+    for (edits, name) in [(1, "delta/00000000000000000002"), (1, VERSION), (301, "\0map")] {
+        for byte in 0..24 {
+            let (mut cluster, map) = cluster_that_missed(edits);
+            flip(&mut cluster, name, byte);
+            cluster.run_until(10 * SECOND, |cluster| {
+                cluster.view(3).is_some_and(|view| view.map().version() == edits + 1)
+            });
+            assert_eq!(format!("{:?}", cluster.view(3).unwrap().map().head()), map);
+            assert!(cluster.sound_metadata.is_none(), "byte {byte} of {name} went unnoticed");
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_has_lost_its_version_is_not_taken_for_one_that_lags() {
+    let mut cluster = Cluster::bootstrapped(4);
+    cluster.command(3, Change::PauseRebalancer(true).into()).unwrap();
+    cluster.sound_metadata = Some(cluster.metadata.clone());
+    rewrite(&cluster, VERSION, |_| None);
+    cluster.run_until(10 * SECOND, |cluster| cluster.sound_metadata.is_none());
+    cluster.command(3, Change::Drain(4).into()).unwrap();
+    cluster.run_until(10 * SECOND, |cluster| {
+        cluster.view(3).unwrap().map().node(4).unwrap().standing == NodeState::Drained
+    });
+}
+
+#[test]
+fn records_without_checksums_are_still_read_and_followed() {
+    let (mut cluster, _) = cluster_that_missed(1);
+    rewrite(&cluster, VERSION, |_| Some(b"2".to_vec()));
+    rewrite(&cluster, "delta/00000000000000000002", |value| {
+        Some([&[1], &value[1..value.len() - 8]].concat())
+    });
+    cluster.run_until(10 * SECOND, |it| it.view(3).is_some_and(|view| view.map().is_paused()));
+    assert_eq!(cluster.command(3, Change::PauseRebalancer(false).into()).unwrap().version, 3);
+}
