@@ -11,10 +11,11 @@ the third was away or had lost its own, and the second lacked only entries that 
 
 A condemned leader can send no snapshot, but acted as if it could. It dropped entries from memory once they had been handed to a copy that passed them over.
 And if a follower's acknowledgements had been lost, it ordered a snapshot and waited for ever, where an ordinary append would have been accepted.
+A longer search found a third fault, in seed 1000012532: it offered the lead to the same member again and again, though that one had restarted and was silent.
 
 ## Fix
 
-A condemned replica keeps every entry that some member may lack (`Retention::hold`). In place of a snapshot, a condemned leader asks whether the follower has the entry before its first, and repeats that.
+A condemned replica keeps every entry that some member may lack (`Retention::hold`). In place of a snapshot, a condemned leader asks whether the follower has the entry before its first, and repeats that. When a leader transfer fails, it tries the next member.
 
 The simulator has all nine kinds of fault again. It excuses a group only while no other voter has an entry that the bad copy was given before its replica heard of the damage.
 That takes a second fault or an absence, and [the guarantees](../../docs/guarantees.md) then promise no service. Two such cases could still be served in principle, and are not:
@@ -22,7 +23,7 @@ a learner has the entry, or it is in the bad member's log on disk but neither in
 
 ## Test
 
-`a_condemned_member_keeps_the_entries_that_it_could_not_apply`, `a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged`, `five_hundred_seeds_replace_their_bad_copies`. SWEEP
+`a_condemned_member_keeps_the_entries_that_it_could_not_apply`, `a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged`, `a_condemned_leader_turns_to_another_successor_if_the_first_stays_silent`, `five_hundred_seeds_replace_their_bad_copies`. SWEEP
 
 ## Cost
 

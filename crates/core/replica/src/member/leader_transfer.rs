@@ -33,6 +33,7 @@ pub(super) enum LeaderTransfer {
         until: Moment,
     },
     Failed {
+        to: ReplicaId,
         doublings: u8,
         until: Moment,
     },
@@ -71,12 +72,12 @@ impl LeaderTransfer {
             LeaderTransfer::None
             | LeaderTransfer::Failed { .. }
             | LeaderTransfer::Booked { .. } => {
-                let (booked, doublings) = match mem::take(self) {
-                    LeaderTransfer::Booked { at, doublings } => (Some(at), doublings),
-                    LeaderTransfer::Failed { doublings, .. } => (None, doublings),
-                    _ => (None, 0),
+                let (booked, tried, doublings) = match mem::take(self) {
+                    LeaderTransfer::Booked { at, doublings } => (Some(at), None, doublings),
+                    LeaderTransfer::Failed { to, doublings, .. } => (None, Some(to), doublings),
+                    _ => (None, None, 0),
                 };
-                let to = successor(consensus, followers, is_condemned, turn);
+                let to = successor(consensus, followers, is_condemned, tried, turn);
                 let at = match to
                     .filter(|_| !is_condemned)
                     .and_then(|_| background_task(consensus, requests_in_flight, urgency, turn))
@@ -113,13 +114,13 @@ impl LeaderTransfer {
                 }
                 Some(until)
             }
-            LeaderTransfer::Draining { doublings, .. }
-            | LeaderTransfer::Asked { doublings, .. } => {
+            LeaderTransfer::Draining { to, doublings, .. }
+            | LeaderTransfer::Asked { to, doublings, .. } => {
                 let must_go =
                     is_condemned || !consensus.membership().voters.contains(&consensus.id());
                 let doublings =
                     MAX_DOUBLINGS.min(doublings + u8::from(requests_in_flight || must_go));
-                *self = LeaderTransfer::Failed { doublings, until: turn.now + BACKOFF };
+                *self = LeaderTransfer::Failed { to, doublings, until: turn.now + BACKOFF };
                 // Another turn at once, for the requests that were held.
                 Some(turn.now)
             }
@@ -154,11 +155,12 @@ fn may_succeed(member: ReplicaId, consensus: &Consensus, is_condemned: bool) -> 
     membership.voters.contains(&member) || is_condemned && membership.votes(member)
 }
 
-/// The member that should lead instead of this one, if it is ready to.
+/// The member that should lead instead of this one, if it is ready to. The last that was `tried` did not.
 fn successor<T>(
     consensus: &Consensus,
     followers: &Followers,
     is_condemned: bool,
+    tried: Option<ReplicaId>,
     turn: &Turn<'_, T>,
 ) -> Option<ReplicaId> {
     let id = consensus.id();
@@ -183,6 +185,11 @@ fn successor<T>(
     if !voters.contains(&id) || is_condemned {
         // Neither a move nor a repair can finish under the leader that it replaces, so anyone will do.
         let live = |other: &ReplicaId| ready(other) && willingness(*other).is_some();
+        if let Some(tried) = tried.filter(|_| is_condemned) {
+            // The group serves nothing meanwhile, and a member that has restarted may stay silent.
+            let others = consensus.membership().members().filter(live);
+            return others.min_by_key(|&other| (other <= tried, other));
+        }
         return wanted
             .iter()
             .copied()

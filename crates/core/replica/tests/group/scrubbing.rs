@@ -297,3 +297,11 @@ fn a_condemned_member_keeps_the_entries_that_it_could_not_apply() {
     group.deliver(|it| it.to != id(2) && it.body != Body::TimeoutNow);
     assert_mended_by_the_second(group, 3);
 }
+
+#[test]
+fn a_condemned_leader_turns_to_another_successor_if_the_first_stays_silent() {
+    let mut group = written_once();
+    group.turn(1, Some(Input::Condemn(id(1))));
+    let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, |node| node != 2)).collect();
+    assert_eq!(transfers, [(3, 1)]);
+}

@@ -28,9 +28,12 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
 type Outcome = Result<(), &'static str>;
 const DIFFERS: Outcome = Err("another voter's copy differs from this one");
 
-/// For each group whose snapshot is likely to be ordered again, its copies, what came of them, and when.
+/// A group's copies, what came of comparing them, and when.
+type Finding = (Vec<CopyName>, Outcome, Instant);
+
+/// For each group whose snapshot is likely to be ordered again.
 #[derive(Default)]
-pub(super) struct Findings(Mutex<FxHashMap<GroupId, (Vec<CopyName>, Outcome, Instant)>>);
+pub(super) struct Findings(Mutex<FxHashMap<GroupId, Finding>>);
 
 impl Findings {
     fn note(&self, group: GroupId, copies: Vec<CopyName>, outcome: Outcome) {
