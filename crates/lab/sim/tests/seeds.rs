@@ -66,7 +66,7 @@ fn five_hundred_seeds_replace_their_bad_copies() {
     for name in ["absences: long", "disks: rolled back", "disks: wiped", "twins: started"] {
         assert!(report.counts.get(name) > 0, "no seed reached `{name}`");
     }
-    // These seeds are excused from recovering, so they must stay rare. About 2 are expected.
+    // These seeds are excused from recovering, so they must stay rare. About 5 are expected.
     let excused = report.counts.get("seeds: ended with entries in a bad copy alone");
     assert!(excused <= 15, "{excused} seeds ended early");
 }

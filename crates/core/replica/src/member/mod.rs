@@ -252,13 +252,10 @@ impl<T> Member<T> {
     }
 
     fn trim(&mut self, turn: &mut Turn<'_, T>) {
-        if self.lasting.is_condemned {
-            return self.lasting.retention.hold(&mut self.consensus, turn);
-        }
         // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
         let is_hot = || self.lasting.pace.urgency(turn.now) == Urgency::Hot;
         let may_sleep = self.is_idle() && !(self.consensus.is_leader() && is_hot());
-        let Lasting { election, followers, retention, .. } = &mut self.lasting;
+        let Lasting { election, followers, retention, is_condemned, .. } = &mut self.lasting;
         let cut = if self.consensus.is_leader() {
             followers.cut(&self.consensus, retention.has_spool(), turn.budget)
         } else {
@@ -268,6 +265,9 @@ impl<T> Member<T> {
             true => !consensus.membership().has_quorum(|id| turn.is_present(id)),
             false => election.live_leader(turn.world).is_none(),
         };
+        if *is_condemned {
+            return retention.hold(&mut self.consensus, is_stranded, turn);
+        }
         retention.trim(&mut self.consensus, cut, is_stranded, turn);
         if may_sleep && retention.budgeted_bytes.retained > 0 && !turn.budget.may_retain_asleep() {
             retention.trim(&mut self.consensus, u64::MAX, is_stranded, turn);

@@ -48,17 +48,19 @@ impl Retention {
             self.spooled = unsettled.last().index;
             turn.hand_to_spool(SpoolTask::Keep(unsettled));
         }
-        let bytes = consensus.log_bytes();
-        let stranded =
-            if bytes.pending > 0 && is_stranded(consensus, turn) { bytes.pending } else { 0 };
-        self.account(LogBytes { stranded, ..bytes }, turn);
+        self.account(log_bytes(consensus, is_stranded, turn), turn);
     }
 
     /// Drops only what every member has. No snapshot of a condemned copy could make up for the rest, and
     /// its replica takes no more entries.
-    pub(super) fn hold<T>(&mut self, consensus: &mut Consensus, turn: &Turn<'_, T>) {
+    pub(super) fn hold<T>(
+        &mut self,
+        consensus: &mut Consensus,
+        is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
+        turn: &Turn<'_, T>,
+    ) {
         consensus.trim(self.settled, 0, usize::MAX);
-        self.account(consensus.log_bytes(), turn);
+        self.account(log_bytes(consensus, is_stranded, turn), turn);
     }
 
     /// Gives back all the memory and disk that the replica holds for entries.
@@ -76,4 +78,15 @@ impl Retention {
     fn account<T>(&mut self, bytes: LogBytes, turn: &Turn<'_, T>) {
         turn.budget.resize_log(mem::replace(&mut self.budgeted_bytes, bytes), bytes);
     }
+}
+
+fn log_bytes<T>(
+    consensus: &Consensus,
+    is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
+    turn: &Turn<'_, T>,
+) -> LogBytes {
+    let bytes = consensus.log_bytes();
+    let stranded =
+        if bytes.pending > 0 && is_stranded(consensus, turn) { bytes.pending } else { 0 };
+    LogBytes { stranded, ..bytes }
 }
