@@ -1,7 +1,7 @@
 //! The metadata group loses two disks while its members change, and a log that lags is restarted.
 
 use super::SEEDS;
-use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
+use crate::{event_queue::SECOND, lulls::MARK_TIMEOUT, simulation::Simulation, world::Absence};
 use quillmark_model::{METADATA_GROUP, Membership};
 use quillmark_placement::Change;
 
@@ -60,5 +60,33 @@ fn an_old_copy_of_a_revived_metadata_replica_elects_nobody_with_a_member_that_la
         simulation.start(1);
         simulation.run_for(30 * SECOND);
         assert!(!simulation.speaks(1, METADATA_GROUP), "the copy speaks");
+    }
+}
+
+/// Bug 114, which is open.
+#[test]
+#[should_panic(expected = "the map cannot be edited")]
+fn the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newcomer() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        simulation.begin_absence(Absence::Down(5));
+        simulation.run_for(MARK_TIMEOUT);
+        simulation.starve(METADATA_GROUP, 4);
+        simulation.end_absence(&Absence::Down(5));
+        simulation.await_state("node 4 has heard that the group grows", |it| {
+            let view = it.running(4).and_then(|process| process.view.as_ref());
+            view.is_some_and(|view| view.map().metadata().wanted.len() == 5)
+        });
+        simulation.begin_absence(Absence::Down(3));
+        simulation.crash(4);
+        simulation.run_for(MARK_TIMEOUT);
+        simulation.lose(&[1]);
+        simulation.network.filters.clear();
+        simulation.end_absence(&Absence::Down(3));
+        simulation.run_for(SECOND);
+        simulation.declare_graves();
+        let token = simulation.command_at(2, Change::PauseRebalancer(true).into());
+        let is_edited = simulation.run_until(30 * SECOND, |it| it.accepted.contains(&token));
+        assert!(is_edited, "the map cannot be edited");
     }
 }
