@@ -7,12 +7,18 @@ use quillmark_health::Survey;
 use quillmark_proto::GetCensusRequest;
 
 /// The command asks each node itself, so that no one node's view of the network decides the outcome.
-pub(crate) async fn survey(target: &Target, client: &Client) -> Survey {
+/// Those that are `given_up` count as not answering.
+pub(crate) async fn survey(target: &Target, client: &Client, given_up: &[u32]) -> Survey {
     let map = client.map();
     let nodes = || map.nodes().iter().map(|node| node.id);
-    let ask = |node| {
-        target.ask(client, node, async |it| it.admin().get_census(GetCensusRequest {}).await)
+    let ask = async |node| {
+        if given_up.contains(&node) {
+            return None;
+        }
+        let call =
+            target.ask(client, node, async |it| it.admin().get_census(GetCensusRequest {}).await);
+        call.await.ok()
     };
     let censuses = join_all(nodes().map(ask)).await;
-    Survey::new(map.groups(), nodes().zip(censuses.iter().map(|census| census.as_ref().ok())))
+    Survey::new(map.groups(), nodes().zip(censuses.iter().map(Option::as_ref)))
 }

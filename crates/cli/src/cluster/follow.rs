@@ -88,7 +88,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
             }
             // A node may have joined since the client last read the map.
             client = reconnect(target, client).await?;
-            let health = survey(target, &client).await.health();
+            let health = survey(target, &client, &[]).await.health();
             if Verdict::of(&health) == Verdict::Healthy && health.moving == 0 {
                 break "every group can serve, has three copies that have caught up, and is not moving".into();
             }

@@ -1,6 +1,6 @@
 //! Puts the nodes' censuses together.
 
-use crate::census::decode;
+use crate::{Verdict, census::decode};
 use bytes::Bytes;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_proto::{Census, ClusterHealth};
@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 
 /// How many groups and reasons a report spells out. Its counts are of all.
 const MAX_EXAMPLES: usize = 8;
+/// A move can change a group's leader twice, and each change can spoil a look or two that overlap.
+const MAX_LOOKS: u8 = 4;
 
 /// One look at every node.
 #[derive(Debug)]
@@ -21,6 +23,7 @@ pub struct Survey {
     replicated: RoaringTreemap,
     /// Everything but what those two sets give.
     rest: ClusterHealth,
+    looks: u8,
 }
 
 impl Survey {
@@ -79,17 +82,28 @@ impl Survey {
             }
         }
         censuses.values().for_each(|census| serving -= decode(&census.without_room));
-        Survey { groups, serving, replicated, rest }
+        Survey { groups, serving, replicated, rest, looks: 1 }
     }
 
     /// Also counts as sound whatever an `earlier` look found to be.
     ///
     /// The nodes do not answer at the same instant, so one look can miss a group whose leadership
-    /// is changing hands. A second look is unlikely to miss the same one.
+    /// is changing hands. A look that begins after it has ended is unlikely to miss the same one.
     pub fn or(mut self, earlier: &Survey) -> Survey {
         self.serving |= &earlier.serving;
         self.replicated |= &earlier.replicated;
+        self.looks += earlier.looks;
         self
+    }
+
+    /// Whether some group seems unable to serve, and may only have been missed.
+    pub fn needs_another_look(&self) -> bool {
+        self.looks < MAX_LOOKS && Verdict::of(&self.health()) == Verdict::Unavailable
+    }
+
+    /// The nodes that did not answer the last look.
+    pub fn unreachable(&self) -> &[NodeId] {
+        &self.rest.unreachable
     }
 
     /// Whether `group`, which may be the metadata group, can serve.

@@ -13,7 +13,10 @@ use quillmark_proto::{
 };
 use quillmark_telemetry::{Series, Telemetry};
 use std::{sync::Arc, time::Duration};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
 use tonic::{Response, Status};
 
 /// A census takes at most a tenth of one core, however often it is asked for.
@@ -21,6 +24,8 @@ const CENSUS_REST_FACTOR: u32 = 9;
 const MAX_CENSUS_REST: Duration = Duration::from_secs(1);
 const SURVEY_REST: Duration = Duration::from_millis(100);
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A survey begins no further look after this long, and so none if a node hangs.
+const LAST_LOOK_BY: Duration = Duration::from_secs(2);
 /// Allows for a survey that is under way, and then a fresh one.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(7);
 /// How many nodes are tried before this one surveys for itself.
@@ -95,6 +100,20 @@ impl<B: Backend> Surveyor<B> {
     }
 
     async fn ask_everyone(&self) -> Option<ClusterHealth> {
+        let began = Instant::now();
+        let mut survey = self.look().await?;
+        loop {
+            let add_up = move || (survey.needs_another_look(), survey.health(), survey);
+            let (is_in_doubt, health, earlier) = spawn_blocking(add_up).await.ok()?;
+            if !is_in_doubt || began.elapsed() >= LAST_LOOK_BY {
+                return Some(health);
+            }
+            sleep(SURVEY_REST).await;
+            survey = self.look().await?.or(&earlier);
+        }
+    }
+
+    async fn look(&self) -> Option<Survey> {
         let (own, members) = (self.backend.status(&[]).id, self.backend.members());
         if members.is_empty() {
             return None;
@@ -112,7 +131,6 @@ impl<B: Backend> Surveyor<B> {
         let groups = self.backend.groups();
         let add_up = move || {
             Survey::new(groups, members.into_iter().zip(censuses.iter().map(Option::as_ref)))
-                .health()
         };
         spawn_blocking(add_up).await.ok()
     }

@@ -38,6 +38,8 @@ pub(crate) struct FakeNode {
     /// The room of each read of groups that has not been dropped.
     pub(crate) reads: Mutex<Vec<Weak<Room>>>,
     pub(crate) spans: Mutex<Vec<quillmark_proto::Span>>,
+    /// What it says of its replicas, in turn. The last stands. With any, it is its cluster's only member.
+    pub(crate) censuses: Mutex<VecDeque<Census>>,
 }
 
 impl Backend for FakeNode {
@@ -78,6 +80,16 @@ impl Backend for FakeNode {
 
     fn status(&self, _: &[u64]) -> NodeStatus {
         NodeStatus { id: 1, ready: self.ready.load(Relaxed), ..NodeStatus::default() }
+    }
+
+    fn members(&self) -> Vec<u32> {
+        self.censuses.lock().front().map(|_| 1).into_iter().collect()
+    }
+
+    fn census(&self) -> Census {
+        let mut censuses = self.censuses.lock();
+        if censuses.len() > 1 { censuses.pop_front() } else { censuses.front().cloned() }
+            .unwrap_or_default()
     }
 
     fn inspect(&self) -> Inspection {
@@ -143,6 +155,7 @@ impl Port {
             holders: Mutex::default(),
             spans: Mutex::default(),
             reads: Mutex::default(),
+            censuses: Mutex::default(),
             ready: true.into(),
         };
         let (node, telemetry) = (Arc::new(node), Arc::new(Telemetry::new()));

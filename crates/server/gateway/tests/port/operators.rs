@@ -50,6 +50,23 @@ async fn health_follows_the_node() {
 }
 
 #[tokio::test]
+async fn a_group_that_one_look_misses_does_not_fail_the_probe() {
+    use quillmark_model::{Condition::Leaderless, METADATA_GROUP, ReplicaId};
+    // The one node bears itself out.
+    let census_from = |first: u64| {
+        let ready = Leaderless([ReplicaId::new(1, 1)].into_iter().collect());
+        let groups = (first..crate::harness::GROUPS).chain([METADATA_GROUP]);
+        quillmark_health::census(groups.map(|group| (group, ready.clone())))
+    };
+    let (missed, whole) = (census_from(1), census_from(0));
+    for (second, code) in [(whole, 200), (missed.clone(), 503)] {
+        let port = Port::open().await;
+        port.node.censuses.lock().extend([missed.clone(), second]);
+        assert_eq!(get(&port, "/healthz").await.0, code);
+    }
+}
+
+#[tokio::test]
 async fn what_was_served_shows_in_metrics_and_status() {
     let mut port = Port::open().await;
     let mut pipeline = port.pipeline().await;
