@@ -555,6 +555,13 @@ None of these follows a failure, and no episode has lost a demand or changed its
 | `chaos` ends by declaring destroyed each lost disk that left a removal unacknowledged, and then demands the acknowledgement. It passes over moves that are more than 50 minutes old, whose ids the cluster may forget. | Stricter. |
 | If the mover of `chaos` cannot fetch the map of the node that reported a removal, it asks for the move again. | Stricter. An older map can no longer pass for a repair that undid the removal. |
 
+A second reader agrees, with one remark: the verifier's excuses are all new, and each needs an event that only the later episodes record, so every older episode is judged as before.
+In `chaos` a removal is still recorded at its first report, so asking again cannot move that moment. Three ways to a false alarm were looked for:
+
+- A probe that a new replica serves is recorded only with a look at the roles that follows at once, and a replica that serves has a role.
+- The copies are read where one map placed them, and a move after that would fail the run. But `cluster wait` has just seen 3 s without one, and in the short test nothing gives the rebalancer work.
+- The verifier demands that `status` succeeds just as moves begin again. That could fail falsely, by [bug 113](../bugs/113-moves-pass-for-an-outage.md), and did before this change too.
+
 So, of the tests of real processes that had been narrowed:
 
 | Test | What it had ceased to demand | Now |
@@ -576,6 +583,9 @@ So, of the tests of real processes that had been narrowed:
 | Change | Why | As strict? |
 |---|---|---|
 | The simulator no longer demands that destroyed disks stop if every other node has retired. | In seed 9000011475 the one survivor had retired, and the three destroyed disks were started in the places of all three nodes that remained. [Disks that reach only each other cannot know](../bugs/04-destroyed-disk-returns.md). | Wherever any other node exists, running or not. No seed draws differently. |
+
+A second reader agrees, from the code alone. The wait is as long as before, the excuse is judged only at its end, and one node that is neither retired nor running on a destroyed disk voids it.
+The oracles still watch those disks while they run, and the seed goes on once they are stopped. It only takes a failure away, so it cannot fail falsely.
 ## A second word from the operator
 
 The coordinator's `the_cluster_recovers_and_no_node_is_stopped` failed at seed 31 once [bug 80](../bugs/80-clean-stop-as-a-zone-fails.md)'s notes had shifted its random draws.

@@ -9,7 +9,7 @@ This is what became of each.
 | A learner reports only its commit index to `recover`, which can pass over its last entry. | Real, and fixed with [bug 6](../bugs/06-stale-copy-revived.md). `a_learner_that_alone_holds_the_last_write_is_not_passed_over` fails when the planted bug `pass-over-learner` puts it back. |
 | Overload can get silence in place of `BUSY`, on two cores or in a flood of `Execute`. | Not settled. Twelve connections kept 1,000 calls each open for 10 s, with deadlines of 1 s, against a node on two cores. Every call was answered, and no connection was lost. Since [bug 68](../bugs/68-reader-exhausts-memory.md) was fixed, 2.6% of 459,000 answers came over 0.1 s late, where 65% of 80,000 had. That is one run of each, on a machine with fourteen times more work than cores, so it cannot show whose delay that was. A flood of `Pipeline` on two cores was not run again. |
 | The fixes made quiet writes of tens of kB get `BUSY` in a flood. | No bug. Those groups are hot for a moment, and as many such writes expired before. See [the comparison](promises/second-fixes.md#large-writes-in-a-flood). |
-| With 400,000 groups, `status` can fail over a few that are moving. | Not settled. It was [seen twice](promises/second-fixes.md#alarms-that-were-not-bugs), on a crowded machine. |
+| With 400,000 groups, `status` can fail over a few that are moving. | Real: [bug 113](../bugs/113-moves-pass-for-an-outage.md). |
 | A clock's jump lets a repeated `Move` run again, and returns as an outage. | Both real: [bug 104](../bugs/104-repeated-command-after-a-jump.md), and [bug 107](../bugs/107-jump-returns.md), which is open. |
 | A wrong clock lets a paused restore write after another has finished. | Real, and fixed with [bug 54](../bugs/54-wrong-clock.md). `a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back` failed before. It is still possible if most clocks go back together, to before that restore's deadline. |
 | Groups without a majority make sound groups refuse. | Real: [bug 105](../bugs/105-stranded-entries.md). |
@@ -38,3 +38,9 @@ This is what became of each.
 | An interrupted snapshot is resumed from a copy that has since been replaced. | It was real, and was mended with [bug 15](../bugs/15-condemned-copy-is-sent.md). The sender asks whether that very copy is still current before it resumes, as it goes and at the end, and the receiver joins only parts of one copy. `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` covers it. |
 | Copies that cannot be compared are replaced unchecked. | That could still spread damage over both sound copies: [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md). |
 | 47 of 3,000 seeds stalled when bad copies met lost disks or long absences. | Most had entries in the bad copy alone. The others were [bug 97](../bugs/97-condemned-leader-stalls.md). |
+| A group can need two disks of one node, and then no operator can help. | It can, and no promise is broken. The simulator ends such a seed only if neither disk may be declared destroyed, because another disk of that group is at fault too (`sim/rescue.rs`). That is two faults in one group. Nothing is lost, and safety is still checked. It stays [a documented wait](../../docs/guarantees.md#the-waits): to end it, one process would have to answer for two directories. Judged by reading. |
+| Catching up does not survive a restart. | True of a sender, and it costs only time. The spool is a cache of committed entries, and a copy that begins again replaces nothing until it is whole. It is an outage only if the third member is away too. A receiver's restart is survived: `a_copy_goes_on_after_its_receiver_was_cut_off_and_restarted`. Judged by reading, and not measured on a large node. |
+| In version 0.1, sixteen balances failed an audit. | It cannot be proved now, since that record is gone. The audit read a balance and its doubtful entries in two steps, and a write in doubt may rightly run between them (e01cc3a). No bug that has been found since is known to explain it, and no balance was wrong in [the later checks](promises/second-fixes.md). |
+| In version 0.1, `chaos` saw 90 answers from removed replicas. | It cannot be proved either, since that record had no ids. Neither [bug 94](../bugs/94-removed-replica-shows-a-role.md) nor [bug 18](../bugs/18-removed-replica-is-read.md) explains it: neither answers a request. Those replicas led with their peers' consent, as only new ones can, and [the same seed later showed such returns](changed-tests.md#two-long-runs-of-chaos) under new ids. |
+| After a plain restart, a node served its copy of a removed group while it showed no role. | Bug 18 explains it, by reading. At 7c70588 a copy was served if the node's own map listed that very replica. A removal is acknowledged only once its map is stored, so after a plain restart it was a new replica, which showed no role because it awaited its floors. Such a replica now serves nothing. The same seed raised no such alarm in 4,376 reads of copies, after 690 removals. |
+| On 20 nodes, seven answers came from a node after its removal, with no later replica in the record. | Not proved, since that record is gone. Bugs 94 and 18 answer no request. All seven fell where that checker did not look at roles, so a new replica could come and go unseen, as 41 like them were shown to. With continuous looks the same seed raised no such alarm in two runs, with 1,010 removals and 4,261 requests. Both ended early, at a `cluster wait` that took over 40 s on a crowded machine, and the first then failed to read one group back in time, which is not explained. |

@@ -57,6 +57,6 @@ When `chaos` was changed to declare no disk destroyed at its end, it reported th
 
 ## Alarms that were not bugs
 
-- **`status` failed twice in F,** just after `cluster wait`, naming 2 and 3 groups of 400,000 while as many were moving. It took 2 to 3 s, so its nodes probably described different moments of a handover. That is not proved. It promises only not to succeed wrongly.
+- **`status` failed twice in F,** just after `cluster wait`, naming 2 and 3 groups of 400,000 while as many were moving. It took 2 to 3 s, so its nodes probably described different moments of a handover. It promises only not to succeed wrongly, but this has since been mended as [bug 113](../../bugs/113-moves-pass-for-an-outage.md).
 - **One `cluster wait` of R took 55 s,** where 40 were allowed, and one in a first try of F over 300 s. Four clusters then shared under three cores. With a share for each, neither recurred on the same seeds.
 - **Three mistakes in the scripts** were corrected. One restored the latest backup though that had failed, one left out `--disk`, and one overlooked that the kernel still delivers what a killed process has sent.

@@ -1,0 +1,27 @@
+# 113. `status` and `/healthz` took moving groups for an outage
+
+**Status:** fixed.
+
+## How it showed
+
+With 400,000 groups, `status` twice failed over 2 or 3 groups while as many were moving. With 60,000 groups on five crowded nodes, and leaders moved 40 at a time,
+27 of 95 calls failed, and every group that they named had been moved. In another run `/healthz` failed 18 times in 24.
+
+## Cause
+
+A node rests for up to a second between censuses, so those of one look are taken at different times. If a group changes its leader between them, no two agree.
+`/healthz` looked once. `status` looked twice, but a node that was resting gave both looks the same census.
+
+## Fix
+
+While some group seems unable to serve, both look again, each time after the last look has ended, and up to four times in all. A group counts if any look found that it could serve.
+Every census is still taken after the question was asked. `status` does not ask a silent node again, and a node begins no look after 2 s, so a node that hangs costs no more than before.
+
+## Test
+
+`a_handover_that_spoils_two_looks_is_no_outage`, `a_group_that_one_look_misses_does_not_fail_the_probe`.
+Beside those 95 calls, on the same cluster, none of 79 failed with the fix. `/healthz` still failed twice in 31, where one look can use up its 2 s. The alert waits for a minute.
+
+## Cost
+
+In a real outage, `status` takes a second and two looks longer, and a probe up to 2 s and one look.
