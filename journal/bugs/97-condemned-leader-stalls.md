@@ -24,7 +24,7 @@ a learner has the entry, or it is in the bad member's log on disk but neither in
 ## Test
 
 `a_condemned_member_keeps_the_entries_that_it_could_not_apply`, `a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged`, `a_condemned_leader_turns_to_another_successor_if_the_first_stays_silent`, `five_hundred_seeds_replace_their_bad_copies`.
-Of 20,000 seeds, two stalled before the third fault was mended, and both pass now. Another 8,000 then passed. About 1 in 100 end with entries in a bad copy alone.
+Of 20,000 seeds, two stalled before the third fault was mended, and both pass now. Another 20,000 then passed. About 1 in 100 end with entries in a bad copy alone.
 
 ## Cost
 
