@@ -21,3 +21,7 @@ The members of the metadata group watch each node that has no neighbour. When th
 ## Cost
 
 Up to five links with heartbeats for each empty node. One that is away for 3 s shows as given up until it is back.
+
+## Review
+
+The test fails without the fix. An empty node that restarts is given up on, and so must reach [every running node](82-given-up-on-again-and-again.md) before it gets replicas. Nothing else was found by reading.

@@ -21,3 +21,7 @@ It exits 1, and says how to go on and how to call the retirement off, which stay
 ## Cost
 
 None.
+
+## Review
+
+Read, and its test rerun. Nothing was found.

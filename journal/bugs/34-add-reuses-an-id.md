@@ -39,3 +39,7 @@ A node that moves and gets an empty disk at once waits up to 5 s longer. `Admin.
 The reproduction held again. The id of a running node and that of a retired one were refused, a repeat was harmless, and the id was right with the metadata group's majority down.
 Two copies of the file gave id 6 to two nodes that had not started. Once the first had joined, the second copy's command was refused, but the line that it had printed earlier is still there to be run.
 Reservations came after this review.
+
+A later review looked for a replacement that waits for ever. On three real nodes, empty disks came up at new peer addresses after one node was lost, after one was lost while the others restarted,
+and after two were lost. Each cluster came back with its data, by the same commands as ever. While the metadata group cannot serve, the new node still advises stopping the old one,
+and what helps is `cluster destroyed`. Reservations were read, and their tests rerun.

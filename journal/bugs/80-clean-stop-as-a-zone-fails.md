@@ -37,3 +37,14 @@ A record of a clean stop cannot stand in for the mark, since an old copy of the 
 ## Cost
 
 One new note, to each node twice a second while a stop waits for a fence. Up to five copies of a report. While a node is being stopped, another that restarts at the same time is fenced sooner.
+
+## Review
+
+**The fix had a bug of its own, which is mended.** A node that was stopped just as it was cut off from its peers reported them all early. They were not urged, so they had not yet reported it,
+and so did not count as live. Its word alone then shut sound nodes out. A report now says whom it names early, and such a node still counts among the neighbours of which most must agree.
+`a_node_that_is_stopped_as_it_is_cut_off_from_its_peers_has_none_of_them_fenced` fails without that, and its first form passed before the fix.
+
+By reading: a stale or repeated report can at worst raise a fence, which is safe at any time. Only reports go to every member. Marks are made and judged as before, and never leave their node.
+The first test fails without the fix. On 24 real nodes with syncs of 200 ms and 150 to 350 runnable threads, every group served again in nine rounds of nine, 1.5 to 11.4 s after the restart.
+Eight stops took 5.4 to 7.8 s. One took 12.7 s, and outlived even SIGKILL by 2 s, which points to the crowded kernel and not to the watchdog.
+No safe way was found to close what is left.

@@ -25,3 +25,8 @@ It does not wait if fewer than three others are left.
 
 - **Capacity.** One cut link keeps a node that was given up on empty, for as long as it lasts.
 - **Protocol.** Two new notes and one command. A return from a repair may take one more edit.
+
+## Review
+
+By reading, `Unfence` is refused wherever `Join` is for the same disk, is sent only after the map is confirmed, and ends the same marks. No new attack was staged.
+A node that was given up on also stays empty for a dead node that the map does not show as missing, as when all that node's neighbours died with it.

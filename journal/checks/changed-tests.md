@@ -593,7 +593,16 @@ Every map was at version 1, and every node awaited the first of nine wiped disks
 which the nodes named as awaited, since the stand-in for logs calls every listed replica a voter. The test's operator never looked again.
 It now looks a second time, but only for disks that no node's map knew at the first. Its seeds, faults and limits are the same, and it gives the cluster 4 s more before it demands rest.
 
-`a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever` is no longer expected to fail, and also demands a full recovery.
+**Second reading: less strict, and undone.** A second word would also excuse a cluster that awaited a disk for no good reason. The test is again as it was, with one word and the old times.
+What was wrong is the stand-in for replicas. It completed a move to a disk that had never run on a map that knew it, and so made that disk a settled voter. A real leader promotes no absent replica (`next_step`).
+The old test failed for 4 seeds of 1,000 before that fix too. The stand-in now neither completes such a move nor calls such a replica a voter, and all 1,000 pass. That change has yet to be read by someone else.
+
+`a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever` is no longer expected to fail, and also demands a full recovery. Second reading: it is stricter.
+
+## Readiness just after `cluster wait`
+
+`a_restarted_node_that_waits_for_an_absent_one_is_no_help` demanded all three probes at once, and failed once for [bug 113](../bugs/113-moves-pass-for-an-outage.md). It still demands `/livez` and `/healthz` at once,
+but now waits for `/readyz`. Leaderships return just then, and a leader that has just been elected does not yet know its followers to have caught up. This has yet to be read by someone else.
 ## Bad blocks, once a damaged file could be rewritten
 
 | Change | Why |

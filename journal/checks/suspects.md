@@ -20,7 +20,7 @@ This is what became of each.
 | Nobody notices the death of a node without replicas. | Real: [bug 110](../bugs/110-empty-node-dies-unnoticed.md). |
 | `cluster retire` waits for ever while the rebalancer is paused. | Real: [bug 111](../bugs/111-retire-while-paused.md). |
 | One large `Move` silences heartbeats. | Not by itself. Applying and comparing an edit of 100,000 scattered groups took 62 ms of processor time, and 191 ms on a map of 4.8 million spans. Suspicion begins at 500. But one edit could hold 512 such commands. It now takes no further one beyond 20,000 groups: `large_moves_that_are_asked_for_together_are_not_made_in_one_edit`. No running cluster was timed. |
-| A large map escapes `--memory`. | Real by measurement, though no node was driven past its limit: 4.8 million spans took 530 MB, which no share allowed for. Each node now sets 128 bytes aside for each of the cluster's groups, at the expense of its caches: `the_shares_leave_room_for_a_map_in_which_every_group_has_moved`. The second copy that it holds while it reads or fetches a whole map is not counted. |
+| A large map escapes `--memory`. | Real by measurement, though no node was driven past its limit: 4.8 million spans took 530 MB, which no share allowed for. Each node now sets 128 bytes aside for each of the cluster's groups, at the expense of its caches: `the_shares_leave_room_for_a_map_in_which_every_group_has_moved`. The second copy that it holds while it reads or fetches a whole map is not counted. A second reader ran that test, which passes. The check of `--memory` at the start does not count the map. |
 | The name of a backup's new location is not synced. | It was real, and was mended with [bug 21](../bugs/21-resume-beside-the-original.md): `the_name_of_a_new_location_is_synced`. |
 | A listing's token can go backwards. | [Bug 99](../bugs/99-listing-goes-back.md). |
 | A backup during `cluster recover` may be wrong. | No bug was found. It waits for the revival, and holds what the revived groups hold. A later one is not misled by a version that the group has reached twice: `backups_before_during_and_after_a_revival_each_restore_what_the_cluster_then_held`. |

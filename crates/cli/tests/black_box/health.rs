@@ -108,7 +108,9 @@ async fn a_restarted_node_that_waits_for_an_absent_one_is_no_help() {
 
     cluster.restart(3).await;
     cluster.shell("cluster wait").await.succeeds();
-    assert_eq!(probes(&cluster, 1).await, [200; 3]);
+    assert_eq!(probes(&cluster, 1).await[..2], [200; 2]);
+    // About now the two take their leaderships back, and a group that is changing hands fails `/readyz`.
+    until("every probe succeeds", async || probes(&cluster, 1).await == [200; 3]).await;
 }
 
 #[tokio::test]

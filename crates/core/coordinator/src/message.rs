@@ -123,6 +123,8 @@ pub(crate) struct Absent {
     pub(crate) version: MapVersion,
     /// Those that have been down long enough to be fenced.
     pub(crate) down: Vec<NodeId>,
+    /// Those of them that are named only because a node that is stopping has urged it.
+    pub(crate) early: Vec<NodeId>,
     /// Those that have been down long enough to be given up on.
     pub(crate) overdue: Vec<NodeId>,
 }

@@ -90,6 +90,12 @@ impl Absences {
         let suspects: BTreeSet<_> = reports.flat_map(|(it, ..)| &it.down).copied().collect();
         // A neighbour is live if it reports, or if nobody misses it.
         let is_live = |node: NodeId| self.reports.contains_key(&node) || !suspects.contains(&node);
+        // One that is missed only early has not had to report yet. The reporter may be the one that is cut off.
+        let reports = self.reports.values();
+        let long_missed =
+            reports.flat_map(|(it, ..)| it.down.iter().filter(|node| !it.early.contains(node)));
+        let long_missed: BTreeSet<_> = long_missed.copied().collect();
+        let has_say = |node: NodeId| is_live(node) || !long_missed.contains(&node);
         let mut overdue = BTreeSet::new();
         for (node, neighbours) in neighbours_of(&suspects, map) {
             let Some(record) = map.node(node) else { continue };
@@ -97,7 +103,7 @@ impl Absences {
                 let reports = neighbours.iter().filter_map(|neighbour| self.reports.get(neighbour));
                 let about_this_disk = reports.filter(|(it, ..)| it.version >= record.since());
                 let agreeing = about_this_disk.filter(|(it, ..)| list(it).contains(&node));
-                agreeing.count() * 2 > neighbours.iter().filter(|&&it| is_live(it)).count()
+                agreeing.count() * 2 > neighbours.iter().filter(|&&it| has_say(it)).count()
             };
             findings.down.extend(most_say(|report| &report.down).then_some(node));
             overdue.extend(most_say(|report| &report.overdue).then_some(node));

@@ -312,11 +312,14 @@ impl MetadataClient {
     /// A report goes out as soon as it changes. It is repeated until it is answered, and for as long
     /// as it names anyone.
     fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
-        let early = monitor.lost_for(SUSPICION).filter(|_| now < self.urged_until);
-        let down = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).chain(early);
-        let down = Vec::from_iter(down.collect::<BTreeSet<_>>());
+        let mut down: Vec<_> = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).collect();
+        let lost = monitor.lost_for(SUSPICION).filter(|_| now < self.urged_until);
+        let early: Vec<_> = lost.filter(|node| !down.contains(node)).collect();
+        down.extend(&early);
+        down.sort_unstable();
         let overdue: Vec<_> = monitor.absent_for(self.repair_after).collect();
-        let is_news = (&down, &overdue) != (&self.reported.down, &self.reported.overdue);
+        let last = &self.reported;
+        let is_news = (&down, &early, &overdue) != (&last.down, &last.early, &last.overdue);
         if !is_news && (down.is_empty() && !self.is_unanswered || now < self.next_absent) {
             return None;
         }
@@ -327,7 +330,7 @@ impl MetadataClient {
             self.pending_requests.tell_all();
         }
         self.is_unanswered = true;
-        self.reported = Absent { version: map.version(), down, overdue };
+        self.reported = Absent { version: map.version(), down, early, overdue };
         Some(self.reported.clone())
     }
 }

@@ -56,17 +56,11 @@ fn the_cluster_recovers_and_no_node_is_stopped() {
                 None => cluster.start(node),
             }
         }
+        cluster.run_for(4 * SECOND);
         // A restart before a wiped disk has been replaced waits for that disk, or for this word.
-        // A silent metadata group may hold the admission of a later one, which nobody can name yet.
-        for _ in 0..2 {
-            cluster.run_for(4 * SECOND);
-            let waiting: String = (1..=NODES).map(|node| cluster.waiting(node)).collect();
-            let named = wiped.iter().copied().filter(|disk| waiting.contains(&disk.id.to_string()));
-            let named = Command::Destroy(named.collect());
-            let views = || (1..=NODES).filter_map(|node| cluster.view(node));
-            wiped.retain(|&disk| views().all(|view| view.map().state_of(disk).is_none()));
-            cluster.command(2, named).unwrap();
-        }
+        let waiting: String = (1..=NODES).map(|node| cluster.waiting(node)).collect();
+        wiped.retain(|disk| waiting.contains(&disk.id.to_string()));
+        cluster.command(2, Command::Destroy(wiped)).unwrap();
         cluster.settle();
         for (&node, host) in &cluster.hosts {
             assert_eq!(host.stopped, None, "node {node}");

@@ -45,6 +45,8 @@ pub(crate) struct Cluster {
     pub(crate) metadata_requests: u64,
     events: BTreeMap<(Moment, u64), (NodeId, Happening)>,
     counter: u64,
+    /// The disks that have run on a map which knows them. No other can have become a voter.
+    admitted: BTreeSet<quillmark_model::Disk>,
     pub(crate) metadata: MemoryData,
     /// What the other members hold, while the leader's copy is damaged.
     pub(crate) sound_metadata: Option<MemoryData>,
@@ -70,6 +72,7 @@ impl Cluster {
             metadata_requests: 0,
             events: BTreeMap::new(),
             counter: 0,
+            admitted: BTreeSet::new(),
             metadata: MemoryData::default(),
             sound_metadata: None,
             answers: BTreeMap::new(),
@@ -284,6 +287,8 @@ impl Cluster {
         let (process, sync_time) =
             (host.process.as_mut().expect("no action follows the last"), host.sync_time);
         let boot = process.boot;
+        let has_run =
+            |view: &View, id| view.map().disk_of(id).is_some_and(|it| self.admitted.contains(&it));
         let mut events = Vec::new();
         match action {
             Action::Send { to, bytes } => {
@@ -299,13 +304,18 @@ impl Cluster {
             Action::Store { token, values, .. } => {
                 self.schedule(sync_time, node, Happening::Sync(boot, token, values))
             }
-            Action::Publish(view) => process.publish(view),
+            Action::Publish(view) => {
+                self.admitted.insert(view.disk());
+                process.publish(view);
+            }
             Action::Review(groups) => {
                 let view = process.view.as_deref().unwrap();
                 for group in groups {
                     process.unreviewed.remove(&group);
-                    let moving =
-                        view.assignment(group).unwrap().moving.filter(|_| can_serve(view, group));
+                    let Assignment { wanted, moving, .. } = view.assignment(group).unwrap();
+                    let is_complete =
+                        can_serve(view, group) && wanted.iter().all(|&id| has_run(view, id));
+                    let moving = moving.filter(|_| is_complete);
                     events.extend(moving.map(|epoch| Event::Sealed { group, epoch }));
                 }
             }
@@ -318,10 +328,14 @@ impl Cluster {
             }
             Action::Measure { requester, groups } => {
                 let view = process.view.as_deref().unwrap();
-                // Every listed replica is taken to be a member, and to have been a voter.
+                // Every listed replica is taken to be a member, and to have been a voter if it could.
                 let summarise = |group| {
                     let committed = membership_of(view.assignment(group).unwrap());
-                    let newest_voter = committed.members().map(ReplicaId::version).max().unwrap();
+                    let newest_voter = committed
+                        .members()
+                        .filter(|&id| has_run(view, id))
+                        .map(ReplicaId::version)
+                        .fold(1, u64::max);
                     let latest = Membership { newest_voter, ..committed.clone() };
                     let (floor, last) = (host.floor, host.floor.last);
                     (group, LogSummary { floor, committed, latest, last, is_reviving: false })

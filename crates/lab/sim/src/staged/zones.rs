@@ -57,3 +57,21 @@ fn no_repair_waits_for_a_node_that_died_while_it_had_no_replica() {
         simulation.recover_unaided();
     }
 }
+
+#[test]
+fn a_node_that_is_stopped_as_it_is_cut_off_from_its_peers_has_none_of_them_fenced() {
+    for seed in 0..2 * SEEDS {
+        let mut simulation = Simulation::calm_with(seed, 21, 21, |_| {});
+        simulation.run_for(5 * SECOND + seed * 170 * MILLISECOND);
+        let node = simulation.rng.pick_from(simulation.nodes()).unwrap();
+        let peers = simulation.latest_map().neighbours(node);
+        let unreached = peers.iter().copied().skip(seed as usize % 2);
+        simulation.begin_absence(Absence::partition(&[node], unreached));
+        simulation.terminate(node);
+        let is_wronged = |it: &Simulation| peers.iter().any(|&peer| it.record(peer).is_missing());
+        assert!(
+            !simulation.run_until(5 * SECOND, is_wronged),
+            "seed {seed}: a sound node is shut out"
+        );
+    }
+}
