@@ -302,18 +302,27 @@ async fn nodes_back_up_straight_to_s3_and_log_no_secret() {
     let cluster = Cluster::start_with(3, &[UNTHROTTLED]).await;
     populate(&cluster).await;
     Filling::write(&cluster, 1, 10).await;
-    let output = shell(&cluster, "backup").await;
-    assert!(!format!("{output:?}").contains("by way of this command"), "{output:?}");
-    output.succeeds();
-    assert!(shell(&cluster, "backup").await.succeeds().contains("60 groups were unchanged"));
-    let audit = || fs::read_to_string(cluster.nodes.data_directory(1).join("audit.jsonl")).unwrap();
-    let lines = |command: &str| {
+    let audit =
+        |node| fs::read_to_string(cluster.nodes.data_directory(node).join("audit.jsonl")).unwrap();
+    let lines = |node, command: &str| {
         let is_it = |line: &&str| line.contains(command) && line.contains("s3://ledger/nightly");
-        audit().lines().filter(is_it).count()
+        audit(node).lines().filter(is_it).count()
     };
-    until("the backup is audited", async || lines("BeginBackup") == 2 && lines("") == 4).await;
-    let log = fs::read_to_string(cluster.path("node-1.log")).unwrap();
-    assert!(!(log + &audit()).contains("hush-hush"));
+    // A backup is announced to one node after another, until one answers promptly.
+    let announced = || [1, 2, 3].map(|node| lines(node, "BeginBackup"));
+    for backups in 1..=2 {
+        let before = announced();
+        let output = shell(&cluster, "backup").await;
+        assert!(!format!("{output:?}").contains("by way of this command"), "{output:?}");
+        assert!(output.succeeds().contains("60 groups were unchanged") || backups == 1);
+        let is_ordered_once = || lines(1, "") == lines(1, "BeginBackup") + backups;
+        until("the backup is audited", async || announced() != before && is_ordered_once()).await;
+        assert!(announced().iter().all(|&count| count <= backups), "{:?}", announced());
+    }
+    for node in 1..=3 {
+        let log = fs::read_to_string(cluster.path(&format!("node-{node}.log"))).unwrap();
+        assert!(!(log + &audit(node)).contains("hush-hush"));
+    }
     let expected = export(&cluster).await;
 
     let cluster = replace(cluster, 4, 100).await;

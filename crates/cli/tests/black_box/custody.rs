@@ -4,8 +4,10 @@ use crate::{
     harness::{Cluster, Filling, GROUPS, Move, UNTHROTTLED, find, until},
     scrub::{alter, await_all_alike, digests, total},
 };
+use futures::future::join_all;
 use quillmark_proto::{
-    CondemnRequest, GetDigestRequest, Piece, ReadGroupsRequest, WantedGroup, piece::Kind,
+    CondemnRequest, Digest, ExamineCopyRequest, GetDigestRequest, Piece, ReadGroupsRequest,
+    WantedGroup, piece::Kind,
 };
 use std::{fs, process::Command};
 use tonic::{Status, Streaming};
@@ -26,6 +28,21 @@ async fn await_new_copy(cluster: &Cluster, node: u32, group: u64) {
         admin.get_digest(request).await.unwrap().get_ref().copy != 0
     })
     .await;
+}
+
+/// As `digests`, for a large group, which the scrubber's pace would take most of a minute to read.
+async fn examine(cluster: &Cluster, nodes: [u32; 2], group: u64) -> Vec<Digest> {
+    let ask = async |node, index| {
+        let mut admin = cluster.connect(node).await.admin();
+        admin.examine_copy(ExamineCopyRequest { group, index }).await.unwrap().into_inner()
+    };
+    find("the copies are read at one index", async || {
+        let standing = join_all(nodes.map(|node| ask(node, None))).await;
+        let index = standing.iter().map(|it| it.index).max().filter(|&index| index > 0)?;
+        let copies = join_all(nodes.map(|node| ask(node, Some(index)))).await;
+        copies.iter().all(|it| it.index == index).then_some(copies)
+    })
+    .await
 }
 
 async fn open(cluster: &Cluster, node: u32, group: u64) -> Result<Streaming<Piece>, Status> {
@@ -98,7 +115,8 @@ async fn a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_repl
     cluster.await_leader(1, group).await;
     cluster.restart(4).await;
     asking.await.unwrap();
-    let copies = digests(&cluster, &[2, 4], group).await;
+    let copies = examine(&cluster, [2, 4], group).await;
+    assert!(!copies[0].checksum.is_empty());
     assert_eq!(copies[0].checksum, copies[1].checksum);
 }
 
