@@ -51,13 +51,19 @@ class Node:
         return await call(request, timeout=timeout, metadata=self._metadata)
 
     async def probe(self, timeout: float) -> None:
-        """Returns only if the node answers as one of the cluster, and has a map."""
+        """Returns only if the node answers as one of the cluster and has a map, or says that it is busy."""
         call = (await self._open()).unary_unary(
             "/quillmark.v1.Cluster/GetStatus",
             wire.GetStatusRequest.SerializeToString,
             wire.NodeStatus.FromString,
         )
-        status = await call(wire.GetStatusRequest(), timeout=timeout, metadata=self._metadata)
+        try:
+            status = await call(wire.GetStatusRequest(), timeout=timeout, metadata=self._metadata)
+        except grpc.aio.AioRpcError as error:
+            # Ending the stream would leave the writes that a busy node has started in doubt.
+            if (REFUSAL_TRAILER, "BUSY") in tuple(error.trailing_metadata() or ()):
+                return
+            raise
         if not status.map_version:
             raise EOFError
 

@@ -129,9 +129,13 @@ async fn run(
     };
     let probe = async {
         while probes.recv().await.is_some() {
-            time::timeout(TIMEOUT, node.cluster().get_status(GetStatusRequest::default()))
-                .await??;
-            reporter.report(Event::Alive).await;
+            let mut cluster = node.cluster();
+            let answer = time::timeout(TIMEOUT, cluster.get_status(GetStatusRequest::default()));
+            match answer.await? {
+                // Ending the stream would leave the writes that a busy node has started in doubt.
+                Err(status) if !is_busy(&status) => return Err(status.into()),
+                _ => reporter.report(Event::Alive).await,
+            }
         }
         Err(Closure::Broken)
     };
@@ -149,10 +153,14 @@ fn refused(status: Status) -> Closure {
     match status.code() {
         Code::PermissionDenied | Code::Unauthenticated => Closure::Denied(status.message().into()),
         _ if status.metadata().contains_key(CLUSTER_HEADER) => Closure::Stranger,
-        _ if status.metadata().get(REFUSAL_TRAILER).is_some_and(|it| it == "BUSY") => Closure::Busy,
+        _ if is_busy(&status) => Closure::Busy,
         _ if status.metadata().contains_key(REFUSAL_TRAILER) => Closure::Unreachable,
         _ => Closure::Broken,
     }
+}
+
+fn is_busy(status: &Status) -> bool {
+    status.metadata().get(REFUSAL_TRAILER).is_some_and(|it| it == "BUSY")
 }
 
 /// Each batch is whatever is queued when the connection is ready for more. Only if none of its

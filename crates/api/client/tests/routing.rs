@@ -212,6 +212,21 @@ async fn a_relayed_write_that_is_not_answered_stays_in_doubt() {
 }
 
 #[tokio::test]
+async fn a_slow_node_that_refuses_a_probe_as_busy_keeps_its_stream() {
+    // On a crowded machine a probe may time out, which rightly ends the stream.
+    for _ in 0..20 {
+        let (cluster, _) =
+            cluster(|node, earlier| if earlier == 0 { Act::Ignore } else { led_by(1, node) });
+        cluster.crowded.lock().push(1);
+        assert_eq!(write(&cluster.client(patient()).await).await, Ok(1));
+        if cluster.opened.lock().iter().filter(|&&node| node == 1).count() == 1 {
+            return;
+        }
+    }
+    panic!("it gave up the stream, and with it the answers that were still to come");
+}
+
+#[tokio::test]
 async fn an_unanswered_read_is_unavailable_rather_than_unknown() {
     let (cluster, _) = cluster(|_, _| Act::Ignore);
     let client = cluster.client(impatient()).await;

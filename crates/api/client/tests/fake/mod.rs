@@ -29,6 +29,10 @@ pub(crate) struct FakeCluster {
     pub(crate) windows: Arc<Mutex<Vec<GroupWindow>>>,
     /// The nodes that have no room for a pipeline.
     pub(crate) full: Arc<Mutex<Vec<u32>>>,
+    /// The nodes that have no room for a probe.
+    pub(crate) crowded: Arc<Mutex<Vec<u32>>>,
+    /// The node of each pipeline that has been opened.
+    pub(crate) opened: Arc<Mutex<Vec<u32>>>,
     script: Arc<Script>,
 }
 
@@ -39,6 +43,8 @@ impl FakeCluster {
             map,
             windows: Arc::default(),
             full: Arc::default(),
+            crowded: Arc::default(),
+            opened: Arc::default(),
             script: Arc::new(script),
         };
         for id in 1..=4 {
@@ -115,6 +121,7 @@ impl ledger_server::Ledger for FakeNode {
         if self.cluster.full.lock().contains(&self.id) {
             return Err(Refusal::busy(1_000_000).into());
         }
+        self.cluster.opened.lock().push(self.id);
         let node = self.clone();
         let answer = move |batch: Result<_, _>| {
             std::future::ready(batch.and_then(|batch| node.answer(batch)).transpose())
@@ -147,6 +154,9 @@ impl cluster_server::Cluster for FakeNode {
 
     /// The script sees this as an empty request, and may ignore it as a paused node would.
     async fn get_status(&self, _: tonic::Request<GetStatusRequest>) -> Answer<NodeStatus> {
+        if self.cluster.crowded.lock().contains(&self.id) {
+            return Err(Refusal::busy(100_000).into());
+        }
         if let Act::Ignore = (self.cluster.script)(self.id, &Request::default()) {
             std::future::pending::<()>().await;
         }
