@@ -9,9 +9,12 @@ use prost::Message;
 use quillmark_ledger::{Batch, Ledger};
 use quillmark_model::{Applied, Data, EntryKind, GroupId, Position};
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
+use std::mem;
 
 /// Replies up to this size were paid for on the way in.
 const PREPAID_REPLY_BYTES: usize = 4 << 10;
+/// Replies count against no share of memory until they are passed on, so no more than this gathers.
+const GATHERED_REPLY_BYTES: usize = 1 << 20;
 
 /// What a run of tasks means for the next sweep.
 pub(super) struct Sweep {
@@ -54,11 +57,15 @@ pub(super) fn run_together<T>(
     let (before, copy) = (applied.position, applied.copy);
     let is_condemned = || data.is_condemned(group, copy);
     let (mut has_passed, mut oversized_bytes) = (false, 0);
-    let (mut replies, mut reply_bytes) = (Vec::new(), 0);
+    let (mut replies, mut reply_bytes, mut passed_on_bytes) = (Vec::new(), 0, 0);
     let mut answer = |ticket: T, reply: Reply, failure: fn() -> Refusal| {
         let reply = if is_condemned() { failure().into() } else { reply };
         reply_bytes += reply.encoded_len();
         replies.push((ticket, reply));
+        (reply_bytes - passed_on_bytes > GATHERED_REPLY_BYTES).then(|| {
+            passed_on_bytes = reply_bytes;
+            Outcome::Replies(mem::take(&mut replies))
+        })
     };
     for (task, decoded) in tasks {
         match task {
@@ -76,22 +83,24 @@ pub(super) fn run_together<T>(
                 let mut waiting = tickets.into_iter().zip(&batch.requests);
                 ledger.apply(&batch, |result| {
                     let Some((Some(ticket), request)) = waiting.next() else { return };
-                    match result {
+                    let outcome = match result {
                         Ok(reply) => answer(ticket, reply, unknown_outcome),
                         // It may have run on the sound copies.
                         Err(_) if is_condemned() => {
-                            answer(ticket, Reply::default(), unknown_outcome);
+                            answer(ticket, Reply::default(), unknown_outcome)
                         }
                         Err(oversized) => {
                             oversized_bytes += oversized.reply_bytes;
-                            emit(Outcome::Oversized(Box::new(request.clone()), oversized, ticket));
+                            Some(Outcome::Oversized(Box::new(request.clone()), oversized, ticket))
                         }
-                    }
+                    };
+                    outcome.into_iter().for_each(&mut *emit);
                 });
             }
             Task::Read(reads) => {
                 for (request, ticket) in reads {
-                    answer(ticket, ledger.read(&request), || Refusal::not_leader(0));
+                    let gathered = answer(ticket, ledger.read(&request), || Refusal::not_leader(0));
+                    gathered.into_iter().for_each(&mut *emit);
                 }
             }
             _ => unreachable!("only entries and reads run together"),

@@ -96,6 +96,23 @@ fn every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too() {
 }
 
 #[test]
+fn the_results_of_many_reads_are_not_all_held_at_once() {
+    let data = written_once().node(1).data.clone();
+    let ops = vec![Op::get("key"); 256];
+    let request = Request { account: "a".into(), ops, ..Request::default() };
+    let reads = [Task::Read((0..8_000).map(|ticket| (request.clone(), ticket)).collect())];
+    let mut answered = Vec::new();
+    Applier::default().turn(0, reads.into_iter(), &data, &Budget::default(), &mut |outcome| {
+        if let Outcome::Replies(replies) = outcome {
+            let bytes: usize = replies.iter().map(|it| prost::Message::encoded_len(&it.1)).sum();
+            assert!(bytes <= 2 << 20, "it held {bytes} bytes");
+            answered.extend(replies.iter().filter(|it| it.1.refusal().is_none()).map(|it| it.0));
+        }
+    });
+    assert_eq!(answered, Vec::from_iter(0..8_000));
+}
+
+#[test]
 fn a_condemned_member_is_repaired_while_the_third_is_away() {
     for condemned in [1, 2] {
         let mut group = written_once();
