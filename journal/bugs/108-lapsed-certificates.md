@@ -22,3 +22,8 @@ What closes the connections of a revoked certificate, on both ports, now also do
 
 A cluster whose certificates are left to run out now stops at that moment, and not link by link. A link that was made before a renewal is made anew when the old certificate runs out.
 A retired node keeps the pages, and any stream that it had opened, until its certificate is revoked. A gRPC channel does not close when its server's certificate runs out.
+
+## Review
+
+Four nodes had certificates that ran out in the same second, and were given new ones beforehand by SIGHUP. At that second every link was made anew. No write failed, forwarded or not, and the slowest
+round of writes to all groups took 150 ms, as it had before. A listing then worked, and so did retiring a node, which exited as it should.

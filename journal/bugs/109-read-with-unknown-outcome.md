@@ -21,3 +21,7 @@ The attempt itself now tells them apart (`gateway/requests/execute.rs`). Such a 
 ## Cost
 
 None.
+
+## Review
+
+By reading only. The paths that try here, relay and persist all turn an unanswered read into a refusal, and only a read is refused for the size of its results.

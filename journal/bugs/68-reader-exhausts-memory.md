@@ -34,4 +34,16 @@ A small node takes less at once. With 1 GiB it has 64 MiB for calls, which is ab
 The old limits are all reached at about 8 GiB. A connection that is closed leaves its open writes with unknown outcomes. Each batch, in or out, takes one more short lock twice; the effect on latency was not measured.
 
 Not counted: the two copies that are being made, the part of one copy that exceeds five eighths of their share, and bytes that have been read from a socket and whose call has yet to be polled.
-The shares were not taken from the store's, so with every share of a node full at once, those of writers included, their sum can pass `--memory`. That was not staged.
+The shares were not taken from the store's, so with every share of a node full at once, those of writers included, their sum can pass `--memory`: [bug 118](118-every-share-at-once.md).
+
+## Review
+
+The three reproductions hold. With writers at work as well, a node with 256 MiB does pass its bound, which is [bug 118](118-every-share-at-once.md).
+
+- **No write that ran was reported as refused.** A hundred Rust clients sent 120 KB writes to nodes with 256 MiB, which closed 440 connections. Each of 4,000 counters lay between its acknowledged writes and those plus its unknown ones. The Python client's part was only read.
+- **Sound loaders can lose their connections on the smallest node,** as those did, since a batch that is arriving cannot be refused. Thirty such clients lost none, and nor did a hundred with 1 GiB.
+- At a tenth of their size and with 512 MiB, `storm` and `overload-5x` lost no connection and no pipeline, and open calls held under 1 MiB whenever they were sampled. No cluster of 60 nodes was tried.
+- **A client's probe could be refused as `BUSY`, and both clients then ended their stream,** which left the writes that the node had started in doubt. They now take that for an answer
+  (`a_slow_node_that_refuses_a_probe_as_busy_keeps_its_stream`, `clients/python/tests/busy.py`).
+- The commands ask for the status of one group at most, and `recover` sends 10,000 survivors at a time, so the bounds on lists mislead none of them. The bounds are now in the protocol's comments.
+- An open `Move` counts like any call. By that count, 2,000 of them from one caller need about 2 GiB, and the rest are `BUSY`. One call may name all their groups.

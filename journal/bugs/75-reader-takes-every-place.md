@@ -30,3 +30,12 @@ and for the clients `a_leader_that_has_no_room_for_a_pipeline_is_busy` and `a_le
 
 One connection in sixteen is kept for newcomers. On a full node the heaviest caller can lose a stream or a connection that it had. Callers that share both a certificate and a host are told apart only by connection,
 so one of them that opens very many can still crowd out the others.
+
+## Review
+
+The reproduction holds. Three exports and a backup ran side by side on nodes with 256 MiB, under writes, and all succeeded, though three to five times slower than with 8 GiB.
+
+A further cost was found. Two copies that each take over half of their share cannot be frozen at once, and equals do not give way to each other. With 1 GiB and six groups under heavy writes, an export whose output was
+not read held up a backup, a listing and another export for 60 s, until the node dropped it. They then succeeded. Two exports may wait for each other in the same way, which was not seen.
+
+Callers that share a certificate and a host can still crowd each other out of connections. Nothing on the wire tells them apart.

@@ -578,6 +578,15 @@ So, of the tests of real processes that had been narrowed:
 | The three expected failures of bugs [68](../bugs/68-reader-exhausts-memory.md) and [75](../bugs/75-reader-takes-every-place.md) gave way to `greed.rs`, in the tests of the gateway and of the command. | No. Both bugs are fixed, and the scripts pass. | The tests of real nodes allow `--memory` itself, where one script allowed a quarter more. Unfinished requests are tried only against the gateway, by its own count. |
 | The client that speaks frame by frame moved from `cancelled.rs` to `wire.rs`. | No. | Yes. No assertion changed. |
 
+A second reader agrees with both. The scripts still hold.
+
+## Two tests that assumed a prompt machine
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` reads its two copies side by side by `ExamineCopy`, where it read one after the other by `GetDigest`. | Yes. `GetDigest` goes at the scrubber's pace, which is 16 MB/s or less by design, on threads of low priority. Two copies of 96 MiB took 13 s at best, and on a crowded machine over the 55 s that are meant to catch a hang. They now take about 2 s. | Yes. It is the same checksum at one index, and may no longer be empty. The data, the faults and the limit are unchanged. |
+| `nodes_back_up_straight_to_s3_and_log_no_secret` accepts a backup's announcement in any node's audit log. | Yes. The command goes on to the next node after 2 s, so node 1 need not have it. | Yes. Each backup must add an announcement, at most one to a node, and node 1 must still record each order exactly once. The secret is now looked for on all three nodes. |
+
 ## Destroyed disks with nobody left to tell them
 
 | Change | Why | As strict? |
