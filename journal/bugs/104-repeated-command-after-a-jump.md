@@ -21,3 +21,7 @@ Ids age by a time that goes on from that of the map's latest command, on each no
 ## Cost
 
 A node that restarts does not count the time since the last command, so ids may be kept for longer. A cluster that has had 65,536 commands in an hour may then refuse more for up to another hour.
+
+## Review
+
+**Broken:** with this fix, a restart did what a jump had done. See [bug 116](116-repeated-command-after-a-restart.md).

@@ -21,4 +21,8 @@ A group that is merely slow still counts in full, or overload would have no boun
 
 ## Cost
 
-The eighth, 64 MiB at most, comes on top of what is stranded. If more groups then lose their majority with entries in flight, those are added too.
+The eighth, 64 MiB at most, comes on top of what is stranded. If more groups then lose their majority with entries in flight, those are added too, [up to a bound](117-stranded-entries-have-no-bound.md).
+
+## Review
+
+The fix had left that memory without a bound, which is [bug 117](117-stranded-entries-have-no-bound.md). It was not tried on real nodes.

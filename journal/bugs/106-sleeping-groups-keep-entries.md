@@ -21,3 +21,7 @@ A group that is about to sleep moves those entries to the spool, once the node r
 ## Cost
 
 Such entries reach the spool sooner. Sleeping groups can still exceed the budget by an eighth, and by what the leaders of hot groups keep until their next turn.
+
+## Review
+
+The change was read and its test was run, and nothing was found. The bound holds because a group looks at the node's total after it has counted its own entries. It was not attacked further.

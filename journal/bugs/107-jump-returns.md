@@ -12,8 +12,19 @@ The writes that were made during the jump have deadlines that come round again, 
 
 ## Fix
 
-None is known that keeps both the promise and a bound on storage. To tell them apart, a group would have to keep every id for as long as the clocks might yet go back, which is for ever: a step of all clocks
-looks the same whether it is a fault or its correction. Refusing to follow such a step would stop all writes after a correction instead.
+No fix can be complete. Suppose that a group of at most B bits never runs a write twice, whatever the clocks do, and runs every new write that comes in time while the clocks are right.
+
+1. Let all clocks be a year ahead from the cluster's first start. Nothing inside differs from a cluster whose clocks are right, so the group must take writes. Take n > B possible writes,
+   each with its own id, and with deadlines spread over as long a time as it takes. Clients send some subset of them.
+2. There are 2^n subsets and at most 2^B states. So two subsets S and T leave the same state, and some write w is in S and not in T. The writes can be chosen to leave the same data, by putting one value.
+3. Now the clocks are set right, and a year later w arrives before its deadline. After S it is a late copy, and must not run. After T it is new, and must. The state is the same, so one of the two demands fails.
+
+Nothing here depends on a step ahead, so watching for one with a monotonic clock does not help. Nor can the group refuse to follow the step back, which would refuse every write for a year.
+A filter of bounded size only makes the refusals rarer, and refuses nearly everything once n is far beyond B. The way out is for an id to name something that the group has issued, such as a session, and the API lets clients choose ids freely.
+So one demand must give way, and it is the one that costs only time.
+
+This does not show that short jumps cannot be eased. A group could keep the outcomes from after a step ahead, up to some bound, which would pass the test below. That would change what every replica
+stores and when it forgets, for a fault that needs most nodes and the clients to be wrong alike, and it was not tried.
 
 Since the fix of [bug 54](54-wrong-clock.md) a jump of a minority of the nodes' clocks is overruled, so it takes most of them and the clients'.
 
@@ -24,3 +35,7 @@ Since the fix of [bug 54](54-wrong-clock.md) a jump of a minority of the nodes' 
 ## Cost
 
 None.
+
+## Review
+
+The first argument held in substance, but claimed too much: it did not rule out a bounded cure for short jumps. It was replaced by the one above. The bug loses no data, and a write that it refuses has no effect.

@@ -15,7 +15,7 @@ The client port judges deadlines by the node's own clock until heartbeats have c
 
 Until other clocks have borne out its own or overruled it, a node answers `BUSY` where a deadline seems past or too far ahead.
 
-A request that names no deadline still gets one by the node's own clock in that moment. A node that holds no replica has no neighbours, and so always goes by its own.
+A request that names no deadline still gets one by the node's own clock in that moment.
 
 ## Test
 
@@ -24,3 +24,10 @@ A request that names no deadline still gets one by the node's own clock in that 
 ## Cost
 
 In that moment a request that really is late, or too far ahead, gets `BUSY` too.
+
+## Review
+
+A node whose links took over 0.4 s for a round trip stopped doubting its clock without having compared it. That is part of [bug 115](115-wrong-clock-is-believed-at-a-start.md).
+
+By reading: a node that is a cluster by itself never doubts. One that is cut off from its start, or whose clock is disputed, says `BUSY` to a late request for as long as that lasts, and runs none that it would not have run before.
+A restore that takes over waits for such a node, and gives up after about two minutes.

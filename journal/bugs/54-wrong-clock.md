@@ -13,7 +13,7 @@ Deadlines were judged by one node's clock alone, and nothing compared that with 
 ## Fix
 
 A heartbeat carries its sender's wall clock, and names the receiver's last heartbeat and how long that was held. That bounds the sender's clock from both sides, whatever
-the delay was. A clock that is not known to within 0.4 s is left out, so a pause, a queue or a crowded machine can raise no alarm (`liveness/clocks.rs`).
+the delay was. A clock that is not known to within 0.4 s counts only if it is certainly far off, so a pause, a queue or a crowded machine can raise no alarm (`liveness/clocks.rs`).
 
 A node that is over 1 s from most of the clocks that it hears goes by theirs: as leader, at its client port, when it forwards or lists, and in the metadata group. It keeps that time by its monotonic
 clock, so a wall clock that goes back is not followed even for a moment. One that steps ahead may be a machine that wakes, and is believed until a new round trip says otherwise.
@@ -25,8 +25,7 @@ What remains:
 
 - A clock that jumps ahead is believed for a round trip of heartbeats, in which sound requests can get `EXPIRED`.
 - A machine that was frozen with both its clocks is behind until it hears its peers.
-- A node that holds no replica has no neighbours, so it forwards by its own clock, and reports nothing.
-- Where most clocks are wrong alike, the right ones give way. Where two disagree from the start and no third is heard, each is believed, and both are reported.
+- Where most of the clocks that a node hears are wrong alike, the right ones give way. Where two nodes start together, disagree, and no third is heard, each is believed, and both are reported.
 
 ## Test
 
@@ -37,3 +36,14 @@ What remains:
 
 Up to about 25 bytes in each heartbeat, as part of protocol 5. A look at the view and the monotonic clock for each call and each slice of a batch, which was not measured.
 `/healthz` may have more lines after its `ok`. The Rust client's options have a `clock`.
+
+## Review
+
+**Broken in two ways,** both at a node's start: see [bug 115](115-wrong-clock-is-believed-at-a-start.md).
+
+- No false alarm or wrong correction was found. `right_clocks_stay_right_through_any_mix_of_delays_pauses_sleep_and_restarts` tries 3,600 faults on two to five nodes, with one-way delays of up to 9 s.
+  The simulator now demands of every turn that a node goes by its own clock unless clocks have differed, and never by a time that none has shown.
+- A wrong correction could not run a write twice, since a group refuses every deadline whose outcomes it has forgotten.
+- `cluster wait` waits and names the node, which is now tested. `promtool test rules deploy/alerts.test.yml` passes.
+- `status` and `/healthz` name the node and still pass. That is right: they say whether every group can serve, and every group can.
+- Since [bug 110](110-empty-node-dies-unnoticed.md) a node without replicas has heartbeats too: `a_node_without_replicas_goes_by_the_other_clocks_and_is_named`.

@@ -101,7 +101,10 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
 | 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
 | 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
-| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open |
+| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open; no complete fix is possible |
+| 115 | [A node that started with a wrong clock kept it, if it found no majority or its links were slow](115-wrong-clock-is-believed-at-a-start.md) | fixed |
+| 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed |
+| 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
 | 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
 | 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed |
 | 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |

@@ -541,8 +541,9 @@ A second reader agrees with both.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
-| The oracle holds a proposal's deadline against the time that its leader goes by, where it took that machine's wall clock. | No, but since [bug 54](../bugs/54-wrong-clock.md) a leader whose clock is ahead rightly proposes what that clock calls late. | The same for a right clock, and stricter for one that is behind. It trusts the node's reckoning, which the tests in `staged/clocks.rs` hold against the true time. |
-| The six heartbeats in `notes-5.hex` end with a reading of the clocks. | No. Protocol 5 had not been released. | Yes. |
+| The oracle holds a proposal's deadline against the time that its leader goes by, where it took that machine's wall clock. | No, but since [bug 54](../bugs/54-wrong-clock.md) a leader whose clock is ahead rightly proposes what that clock calls late. | The same for a right clock, and stricter for one that is behind. It trusts the node's reckoning, which the tests in `staged/clocks.rs` hold against the true time. Second reader: **not as strict.** In a random seed, a node that had wrongly set itself back would have passed. **Tightened:** `oracle/clocks.rs` demands that a node goes by its own clock until clocks have differed, and then by a time within what they have shown. |
+| The six heartbeats in `notes-5.hex` end with a reading of the clocks. | No. Protocol 5 had not been released. | Yes. Second reader: agreed. Each has since gained a byte for [bug 115](../bugs/115-wrong-clock-is-believed-at-a-start.md). |
+
 ## Copies, clones, clocks and timeouts
 
 None of these follows a failure, and no episode has lost a demand or changed its steps. The verifier's [new episodes](../../crates/lab/verifier/src/local/later-episodes.txt) follow the shuffled ones, so a seed draws what it drew before.

@@ -11,7 +11,7 @@ This is what became of each.
 | The fixes made quiet writes of tens of kB get `BUSY` in a flood. | No bug. Those groups are hot for a moment, and as many such writes expired before. See [the comparison](promises/second-fixes.md#large-writes-in-a-flood). |
 | With 400,000 groups, `status` can fail over a few that are moving. | Real: [bug 113](../bugs/113-moves-pass-for-an-outage.md). |
 | A clock's jump lets a repeated `Move` run again, and returns as an outage. | Both real: [bug 104](../bugs/104-repeated-command-after-a-jump.md), and [bug 107](../bugs/107-jump-returns.md), which is open. |
-| A wrong clock lets a paused restore write after another has finished. | Real, and fixed with [bug 54](../bugs/54-wrong-clock.md). `a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back` failed before. It is still possible if most clocks go back together, to before that restore's deadline. |
+| A wrong clock lets a paused restore write after another has finished. | Real, and fixed with [bug 54](../bugs/54-wrong-clock.md). `a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back` failed before. [Epochs](../bugs/24-paused-restore.md) have since closed it for any clocks. |
 | Groups without a majority make sound groups refuse. | Real: [bug 105](../bugs/105-stranded-entries.md). |
 | Sleeping groups' entries exceed the budget. | Real: [bug 106](../bugs/106-sleeping-groups-keep-entries.md). |
 | A data group's follower that loses its last notice stays behind. | It does, and no promise is broken: it holds the entry, answers no read, and applies it at the next write, review or election. See `a_follower_that_missed_the_last_notice_loses_nothing_when_its_leader_dies`. |

@@ -7,7 +7,9 @@ use nix::{
     unistd::Pid,
 };
 use quillmark_client::{NodeConnection, Op};
-use quillmark_proto::{BackupDestination, ListAccountsRequest, ReadGroupsRequest, WantedGroup};
+use quillmark_proto::{
+    BackupDestination, ListAccountsRequest, ReadGroupsRequest, Request, WantedGroup,
+};
 use quillmark_tls::{Identity, Role};
 use std::{
     fs,
@@ -149,6 +151,9 @@ async fn an_application_cannot_stop_backups_by_writing_to_the_account_of_restore
         let refusal = node.ledger().execute(write.clone()).await.unwrap_err();
         assert_eq!(refusal.code(), tonic::Code::PermissionDenied, "{refusal}");
         let reply = pipeline(&node, write.clone()).await.unwrap();
+        assert!(reply.refusal().unwrap().message.contains("admin role"));
+        let last = Request { account: "shop".into(), restore_epoch: u64::MAX, ..write.clone() };
+        let reply = pipeline(&node, last).await.unwrap();
         assert!(reply.refusal().unwrap().message.contains("admin role"));
     }
     let (backups, certificates) = (cluster.path("backups"), cluster.path("certs"));

@@ -1,6 +1,7 @@
 //! One node's clock is wrong.
 
 use crate::harness::{Cluster, GROUPS, account_in, pipeline, request, until};
+use crate::health::wait_complains;
 use futures::future::try_join_all;
 use quillmark_client::Op;
 use quillmark_proto::{ListAccountsRequest, Request, refusal::Reason, unix_micros};
@@ -65,10 +66,30 @@ async fn a_node_whose_clock_is_wrong_goes_by_the_others_and_health_says_so() {
             status.is_success() && status.succeeds().contains(complaint)
         };
         until("status says so", says_so).await;
+        wait_complains(&cluster, complaint).await;
         assert!(cluster.http_get(1, "/metrics").await.1.contains("quillmark_clock_wrong 1"));
     }
 
     cluster.set_clock(1, 0);
     until("it leads again", async || cluster.status(1, &[]).await.leaders > 0).await;
     cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_node_without_replicas_goes_by_the_other_clocks_and_is_named() {
+    let mut cluster = Cluster::start_with_clocks(5).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let node = cluster.nodes.add_node().await.unwrap();
+    let entry = cluster.nodes.file().node(node).unwrap();
+    let add = format!("cluster add --client {} --peer {}", entry.client, entry.peer);
+    cluster.shell(&add).await.succeeds();
+    cluster.set_clock(node, 120);
+    let is_named = async || {
+        let said = cluster.command("status").output().await.unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("node 6: its clock is ahead")
+    };
+    until("status names it", is_named).await;
+    let (connection, read) = (cluster.connect(node).await, || request("shop", [Op::get("k")]));
+    until("it forwards", async || connection.ledger().execute(read()).await.is_ok()).await;
+    assert_eq!(cluster.status(node, &[]).await.replicas, 0);
 }

@@ -30,7 +30,7 @@ async fn probes(cluster: &Cluster, node: u32) -> [u16; 3] {
 }
 
 /// `cluster wait` must go on waiting until it has complained in these words.
-async fn wait_complains(cluster: &Cluster, words: &str) {
+pub(crate) async fn wait_complains(cluster: &Cluster, words: &str) {
     let mut wait = cluster.command("cluster wait").stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(wait.stderr.take().unwrap()).lines();
     let complaint = async {

@@ -2,14 +2,24 @@
 
 use crate::backup::{export, replace};
 use crate::backup_faults::Running;
-use crate::harness::{Cluster, GROUPS, scratch};
+use crate::harness::{Cluster, GROUPS, request, scratch, until};
 use quillmark_client::Op;
-use std::{fs, path::Path};
+use quillmark_proto::{Request, unix_micros};
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 /// Backs up the account that this returns. Then pauses a restore at the worst moment: the write of
 /// that account has its deadline, and is about to be sent.
 async fn paused_restore(path: &Path) -> (Cluster, Running, &'static str) {
     paused_restore_into(path, async |old| replace(old, 3, GROUPS).await).await
+}
+
+async fn with_clocks(old: Cluster) -> Cluster {
+    drop(old);
+    Cluster::start_with_clocks(3).await
 }
 
 async fn paused_restore_into(
@@ -40,10 +50,6 @@ async fn a_paused_restore_does_not_put_back_keys_that_were_deleted_after_another
 #[tokio::test]
 async fn a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back() {
     let directory = scratch();
-    let with_clocks = async |old| {
-        drop(old);
-        Cluster::start_with_clocks(3).await
-    };
     let (cluster, first, shop) = paused_restore_into(directory.path(), with_clocks).await;
     cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
     cluster.client.execute(shop, [Op::delete("active"), Op::delete("owed")]).await.unwrap();
@@ -52,6 +58,39 @@ async fn a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back
     cluster.set_clock(leader, -45);
     first.finish().await;
     cluster.set_clock(leader, 0);
+    assert!(export(&cluster).await == expected, "it has written");
+}
+
+/// Returns once every node goes by a time that is `seconds()` ahead of the true one.
+async fn set_all_clocks(cluster: &Cluster, seconds: impl Fn() -> i64) {
+    for node in 1..=3 {
+        let connection = cluster.connect(node).await;
+        let follows = async || {
+            let seconds = seconds();
+            (1..=3).for_each(|node| cluster.set_clock(node, seconds));
+            // By the time that it went by before, this deadline is past, or too far ahead.
+            let ahead = if seconds < 0 { 10 + seconds } else { 55 };
+            let deadline_unix_micros = unix_micros().saturating_add_signed(ahead * 1_000_000);
+            let read = Request { deadline_unix_micros, ..request("shop", [Op::get("k")]) };
+            connection.ledger().execute(read).await.is_ok()
+        };
+        until("the node goes by that time", follows).await;
+    }
+}
+
+#[tokio::test]
+async fn a_paused_restore_puts_nothing_back_though_all_clocks_have_gone_back() {
+    let directory = scratch();
+    let (cluster, first, shop) = paused_restore_into(directory.path(), with_clocks).await;
+    let paused_at = Instant::now();
+    // Or its deadline may be in the same second as the next one's, which the group will refuse anyway.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    cluster.client.execute(shop, [Op::delete("active"), Op::delete("owed")]).await.unwrap();
+    let expected = export(&cluster).await;
+    set_all_clocks(&cluster, || -20 - paused_at.elapsed().as_secs() as i64).await;
+    first.finish().await;
+    set_all_clocks(&cluster, || 0).await;
     assert!(export(&cluster).await == expected, "it has written");
 }
 

@@ -1,7 +1,7 @@
 //! A copy as its clients see it: accounts, keys and values, with nothing of how they are stored.
 
 use crate::{
-    Summary, format,
+    Summary,
     keys::{self, Account, ENTRIES_END, NUMBERS_END, as_entry, as_number},
     overlay::{Changes, Span, Visit, scan_through},
 };
@@ -20,7 +20,7 @@ pub fn revision(summary: &[u8]) -> Revision {
         return Revision::default();
     }
     let Summary { version, changed_unix_micros, resendable_until_unix_micros, .. } =
-        format::decode("a group's summary", summary);
+        Summary::decode(summary);
     Revision { version, changed_unix_micros, resendable_until_unix_micros, ..Revision::default() }
 }
 

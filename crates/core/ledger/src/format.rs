@@ -30,10 +30,14 @@ pub(crate) fn encode(version: u8, value: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> T {
+    let (value, rest) = decode_front(what, bytes);
+    assert!(rest.is_empty(), "{what} cannot be decoded: bytes are left over");
+    value
+}
+
+/// Also returns what follows the value.
+pub(crate) fn decode_front<'a, T: DeserializeOwned>(what: &str, bytes: &'a [u8]) -> (T, &'a [u8]) {
     check_version(what, bytes);
-    match postcard::take_from_bytes(&bytes[1..]) {
-        Ok((value, [])) => value,
-        Ok(_) => panic!("{what} cannot be decoded: bytes are left over"),
-        Err(error) => panic!("{what} cannot be decoded: {error}"),
-    }
+    postcard::take_from_bytes(&bytes[1..])
+        .unwrap_or_else(|error| panic!("{what} cannot be decoded: {error}"))
 }

@@ -46,6 +46,31 @@ struct Summary {
     resendable_until_unix_micros: u64,
     numbers: NumberNames,
     outcomes: Outcomes,
+    /// The greatest that any write has had. It follows the rest in eight bytes, unless it is 0.
+    #[serde(skip)]
+    restore_epoch: u64,
+}
+
+impl Summary {
+    fn decode(bytes: &[u8]) -> Summary {
+        let (mut summary, rest): (Summary, _) = format::decode_front("a group's summary", bytes);
+        match rest.try_into() {
+            Ok(epoch) if bytes[0] != format::FIRST_VERSION => {
+                summary.restore_epoch = u64::from_le_bytes(epoch);
+            }
+            _ => {
+                assert!(rest.is_empty(), "a group's summary cannot be decoded: bytes are left over")
+            }
+        }
+        summary
+    }
+
+    fn encode(&self, version: u8) -> Bytes {
+        match self.restore_epoch {
+            0 => format::encode(version, self),
+            epoch => format::encode(version, &(self, epoch.to_le_bytes())),
+        }
+    }
 }
 
 /// What a copy keeps in memory between turns. It can be dropped at any time, and must be if the copy
@@ -84,7 +109,7 @@ impl<'a> Ledger<'a> {
         let format = summary.first().copied().unwrap_or(format::FIRST_VERSION);
         let summary = match summary {
             [] => Summary::default(),
-            _ => format::decode("a group's summary", summary),
+            _ => Summary::decode(summary),
         };
         let (overlay, index) = (Overlay::new(data, group, copy), &mut cache.outcomes);
         Ledger { overlay, summary, format, sweep_after: None, index }
@@ -154,7 +179,7 @@ impl<'a> Ledger<'a> {
 
     /// The new summary and the changes, which must be stored together.
     pub fn close(self) -> (Bytes, Vec<Change>) {
-        (format::encode(self.format, &self.summary), self.overlay.into_changes())
+        (self.summary.encode(self.format), self.overlay.into_changes())
     }
 
     /// One sweep is enough for all records, unless a clock that was far ahead left some. Nothing
@@ -174,10 +199,16 @@ impl<'a> Ledger<'a> {
         allowance: u32,
         index: &mut Index,
     ) -> Result<Reply, Oversized> {
-        let Some(write) = Identity::of(request) else { return self.run(request, u32::MAX) };
+        let is_superseded = (1..self.summary.restore_epoch).contains(&request.restore_epoch);
+        self.summary.restore_epoch = self.summary.restore_epoch.max(request.restore_epoch);
+        let expired = || Ok(Refusal::new(Reason::Expired, "").into());
+        let Some(write) = Identity::of(request) else {
+            return if is_superseded { expired() } else { self.run(request, u32::MAX) };
+        };
         match self.summary.outcomes.recall(&write, index, &self.overlay) {
             Recall::Seen(reply) => Ok(reply),
-            Recall::Forgotten => Ok(Refusal::new(Reason::Expired, "").into()),
+            Recall::Forgotten => expired(),
+            Recall::New if is_superseded => expired(),
             Recall::Reused => Ok(Refusal::new(Reason::Invalid, REUSED_ID).into()),
             Recall::New => {
                 let reply = self.run(request, allowance)?;

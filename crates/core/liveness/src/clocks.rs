@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// Clocks that are no further apart agree.
 const TOLERANCE_MICROS: u64 = 1_000_000;
-/// A clock that is known less exactly is left out, so that no delay can look like a wrong clock.
+/// A clock that is known less exactly gets the benefit of the doubt, so that no delay can look like a wrong clock.
 const MAX_DOUBT_MICROS: u64 = 400_000;
 /// A step ahead by more may be a machine that wakes, whose monotonic clock has stood still.
 const STEP_MICROS: i64 = 250_000;
@@ -27,6 +27,8 @@ pub(crate) struct Reading {
     unix_micros: u64,
     /// Its monotonic clock.
     moment: u64,
+    /// Whether its wall clock keeps to a time that others have agreed with.
+    is_borne_out: bool,
     /// The `moment` of the latest heartbeat that it has heard from the receiver, and how long ago that was.
     answers: Option<(u64, u64)>,
 }
@@ -38,6 +40,7 @@ pub(crate) struct PeerClock {
     heard: Option<(u64, Moment)>,
     /// The least and the most that its origin can be.
     bounds: Option<(i64, i64)>,
+    is_borne_out: bool,
 }
 
 impl PeerClock {
@@ -50,15 +53,20 @@ impl PeerClock {
         let [least, most] = [own.now, earliest].map(|at| origin(reading.unix_micros, at));
         let narrowed = self.bounds.map(|old| (old.0.max(least), old.1.min(most)));
         self.bounds = narrowed.filter(|it| it.0 <= it.1).or(Some((least, most)));
+        self.is_borne_out = reading.is_borne_out;
     }
 
     pub(crate) fn forget(&mut self) {
         self.bounds = None;
     }
 
-    pub(crate) fn origin(&self) -> Option<i64> {
+    /// Wide bounds bear nothing out, but may still show that the origin is far from `own`.
+    fn origin(&self, own: i64) -> Option<i64> {
         let (least, most) = self.bounds?;
-        (least.abs_diff(most) <= MAX_DOUBT_MICROS).then(|| least.midpoint(most))
+        match least.abs_diff(most) <= MAX_DOUBT_MICROS {
+            true => Some(least.midpoint(most)),
+            false => Some(own.max(least).min(most)).filter(|&nearest| !agree(nearest, own)),
+        }
     }
 }
 
@@ -149,17 +157,27 @@ impl Clocks {
     pub(crate) fn reading(&self, peer: Option<&PeerClock>) -> Reading {
         let heard = peer.and_then(|it| it.heard);
         let answers = heard.map(|(moment, at)| (moment, self.now.0.saturating_sub(at.0)));
-        Reading { unix_micros: self.unix_micros, moment: self.now.0, answers }
+        let own = origin(self.unix_micros, self.now);
+        let is_borne_out = self.last_agreed.is_some_and(|last| agree(own, last));
+        Reading { unix_micros: self.unix_micros, moment: self.now.0, is_borne_out, answers }
     }
 
-    /// Takes the origins of the neighbours that are linked. If it `is_cut_off`, it has some and hears none.
-    pub(crate) fn judge(&mut self, peers: impl Iterator<Item = i64>, is_cut_off: bool) {
+    /// Takes the clocks of the neighbours that are linked. If it `is_cut_off`, it has some and hears none.
+    pub(crate) fn judge<'a>(
+        &mut self,
+        peers: impl Iterator<Item = &'a PeerClock> + Clone,
+        is_cut_off: bool,
+    ) {
         let own = origin(self.unix_micros, self.now);
-        let mut all: Vec<_> = peers.chain([own]).collect();
+        let mut all: Vec<_> = peers.clone().filter_map(|it| it.origin(own)).chain([own]).collect();
         all.sort_unstable();
         let agreed = match all.len() {
             1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
-            _ => self.agreement(own, &all),
+            // A node that has just started has no time to keep to, so it takes that of one which has.
+            _ => self.agreement(own, &all).or_else(|| {
+                let mut kept = peers.filter(|it| it.is_borne_out && self.last_agreed.is_none());
+                kept.find_map(|it| it.origin(own))
+            }),
         };
         self.last_agreed = agreed.or(self.last_agreed);
         self.verdict.is_doubtful = self.last_agreed.is_none() && (is_cut_off || all.len() > 1);

@@ -300,7 +300,7 @@ impl Monitor {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
         let linked = self.peers.values().filter(|peer| peer.linked().is_some());
         let is_cut_off = !self.peers.is_empty() && linked.clone().next().is_none();
-        self.clocks.judge(linked.filter_map(|peer| peer.clock()?.origin()), is_cut_off);
+        self.clocks.judge(linked.filter_map(Peer::clock), is_cut_off);
         self.condition.is_clock_wrong =
             self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
         if self.returning {

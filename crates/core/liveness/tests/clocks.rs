@@ -38,6 +38,15 @@ impl Nodes {
         nodes
     }
 
+    fn restart(&mut self, index: usize, error: i64) {
+        let (node, count) = (index as NodeId, self.nodes.len() as NodeId);
+        let disk = Disk { node, id: DiskId(1) };
+        let mut monitor = Monitor::new(disk, BootId(self.now), false, Moment(0));
+        monitor.follow_map(1, &(0..count).filter(|&other| other != node).collect());
+        let node = &mut self.nodes[index];
+        (node.monitor, node.error, node.slept) = (monitor, error, self.now);
+    }
+
     fn clocks(&self, node: usize) -> (Moment, u64) {
         let Node { error, slept, .. } = self.nodes[node];
         (Moment(self.now - slept), (EPOCH + self.now).strict_add_signed(error * SECOND as i64))
@@ -163,4 +172,62 @@ fn clocks_that_have_never_agreed_are_reported_and_their_nodes_go_on_leading() {
     assert_eq!(nodes.troubles(), [Some(ClockTrouble::Disputed); 2]);
     let snapshot = nodes.nodes[0].monitor.liveness_snapshot();
     assert!(snapshot.iter().all(|it| it.health == Health::Healthy));
+}
+
+#[test]
+fn a_node_that_starts_while_another_is_down_goes_by_the_one_that_has_kept_its_time() {
+    for error in [-30, 30] {
+        let mut nodes = Nodes::new(&[0, 0, 0]);
+        nodes.nodes[2].is_paused = true;
+        nodes.run(3 * SECOND);
+        nodes.restart(0, error);
+        nodes.run(3 * SECOND);
+        assert_eq!([nodes.error_of(0), nodes.error_of(1)], [0, 0]);
+
+        // A clock that is overruled convinces nobody.
+        nodes.restart(1, 0);
+        nodes.run_checking(3 * SECOND, |it| assert_eq!([it.error_of(0), it.error_of(1)], [0, 0]));
+    }
+}
+
+#[test]
+fn a_clock_that_is_far_off_is_overruled_over_slow_links_too() {
+    for error in [-30, 30, 0] {
+        let mut nodes = Nodes::new(&[0, 0, 0]);
+        nodes.nodes.iter_mut().for_each(|it| it.delay = 300 * MILLISECOND);
+        nodes.restart(0, error);
+        nodes.run(6 * SECOND);
+        assert!((0..3).all(|node| nodes.error_of(node) == 0));
+        let troubled: Vec<_> = nodes.troubles().iter().map(Option::is_some).collect();
+        assert_eq!(troubled, [error != 0, false, false]);
+    }
+}
+
+#[test]
+fn right_clocks_stay_right_through_any_mix_of_delays_pauses_sleep_and_restarts() {
+    for seed in 1..=60_u64 {
+        let mut state = seed;
+        let mut draw = |below: u64| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) % below
+        };
+        let count = 2 + draw(4) as usize;
+        let mut nodes = Nodes::new(&vec![0; count]);
+        for _ in 0..60 {
+            let (index, time) = (draw(count as u64) as usize, draw(300) * 10 * MILLISECOND);
+            let fault = draw(5);
+            match fault {
+                0 => nodes.nodes[index].delay = draw(4) * time,
+                1 => nodes.nodes[index].delay = 0,
+                2 => nodes.restart(index, 0),
+                _ => nodes.nodes[index].is_paused = true,
+            }
+            nodes.run_checking(time, |it| {
+                assert!(it.troubles().iter().all(Option::is_none), "seed {seed}");
+                assert!((0..count).all(|node| it.error_of(node) == 0), "seed {seed}");
+            });
+            nodes.nodes[index].is_paused = false;
+            nodes.nodes[index].slept += if fault == 3 { time } else { 0 };
+        }
+    }
 }

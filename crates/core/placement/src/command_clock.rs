@@ -4,13 +4,18 @@
 //! when nodes restart, which only keeps ids for longer, but no jump of a wall clock can cut an hour short.
 
 use crate::{CommandId, Map, map::RecentCommand};
-use quillmark_model::Moment;
+use quillmark_model::{MapVersion, Moment};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// How far a node's reckoning may be ahead of a new command's time, as it is while that commits.
+const MAX_LEAD: Duration = Duration::from_secs(1);
 
 /// One node's reckoning of that time.
 #[derive(Debug, Default)]
 pub struct CommandClock {
     seen: Arc<BTreeMap<CommandId, RecentCommand>>,
+    /// That of the latest command.
+    version: Option<MapVersion>,
     /// The time was no earlier than this at that moment.
     anchor: Option<(Duration, Moment)>,
 }
@@ -22,8 +27,13 @@ impl CommandClock {
             return;
         }
         self.seen = map.recent_commands.clone();
-        let latest = self.seen.values().max_by_key(|it| it.version).map(|it| it.time);
-        self.anchor = latest.max(self.read(now)).map(|time| (time, now));
+        let Some(latest) = self.seen.values().max_by_key(|it| it.version) else { return };
+        if self.version.replace(latest.version) != Some(latest.version) {
+            // A node that has restarted may have given it a time that is hours behind this one's.
+            // To go on by this one's would make that command old at once.
+            let own = self.read(now).unwrap_or_default();
+            self.anchor = Some((own.clamp(latest.time, latest.time + MAX_LEAD), now));
+        }
     }
 
     /// `None` before the first command, which may have any time.

@@ -203,9 +203,11 @@ impl Budget {
     }
 
     /// Whether the entries that cannot be dropped take less than `limit`. Stranded ones may stay for
-    /// any time, so they count for only so much.
+    /// any time, so they count for only so much. But each further loss of a majority can add to them, so
+    /// what they take beyond one and a half times the memory for entries counts again.
     fn is_within(&self, limit: usize) -> bool {
-        let excused = self.stranded_bytes.load(Relaxed).saturating_sub(limit - limit / 8);
+        let most = self.limits.entry_bytes.saturating_add(self.limits.entry_bytes / 2);
+        let excused = self.stranded_bytes.load(Relaxed).min(most).saturating_sub(limit - limit / 8);
         self.needed_bytes().saturating_sub(excused) < limit
     }
 
@@ -346,6 +348,16 @@ mod tests {
     fn a_lone_hot_group_gets_twice_the_rate_unless_quiet_requests_suffer() {
         assert_eq!([millis_for(2, 1.0), millis_for(1, 1.0)], [1_000, 502]);
         assert_eq!([millis_for(2, 0.5), millis_for(1, 0.5)], [2_000, 2_000]);
+    }
+
+    #[test]
+    fn groups_that_lose_their_majorities_one_after_another_take_bounded_memory() {
+        let budget = Budget::new(Limits { entry_bytes: 64_000, ..Limits::default() });
+        let stranded = LogBytes { pending: 1_000, retained: 0, stranded: 1_000 };
+        for _ in (0..1_000).take_while(|_| !budget.is_exhausted()) {
+            budget.resize_log(LogBytes::default(), stranded);
+        }
+        assert_eq!(budget.entry_bytes(), 96_000 + 8_000);
     }
 
     #[test]

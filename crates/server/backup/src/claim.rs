@@ -1,10 +1,14 @@
 //! One command's right to restore, which a later command can take from it.
 //!
 //! The bookmark names its owner, and every change to it is guarded by that name. Writes to other
-//! accounts cannot be guarded so, and are bounded by a lease instead: the owner first records a
-//! time in the bookmark, and then gives its writes that time as their deadline. A command that takes
-//! over ends only once the recorded time has passed on the nodes. So however long an earlier one
-//! was paused, each of its writes is ahead of every client's in the log, or never commits.
+//! accounts cannot be guarded so, and are bounded by a lease instead. The owner records a time in the
+//! bookmark, which becomes its writes' deadline. The version that this made becomes their *epoch*, and a
+//! group refuses any epoch below the greatest that it has seen. A write that may still be under way is
+//! sent again in a later epoch, by this command or the next, before its slice counts as done. So
+//! whatever the clocks do, each write is ahead of every client's in the log, or never runs.
+//!
+//! A command that takes over also waits for the recorded time to pass on the nodes, which stops the
+//! writes of a command that gives no epochs.
 
 use crate::{
     Bookmark, Reader,
@@ -43,13 +47,21 @@ const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const CLAIM_ATTEMPTS: u32 = 8;
 
+/// What a command may give its writes.
+#[derive(Default, Clone, Copy)]
+struct Lease {
+    deadline: u64,
+    epoch: u64,
+}
+
 pub(crate) struct Claim<'a> {
     reader: &'a Reader,
     /// As it was just after the claim.
     pub(crate) bookmark: Bookmark,
     owner: Bytes,
-    /// The deadline that this command may give its writes.
-    lease_end: Mutex<u64>,
+    lease: Mutex<Lease>,
+    /// No write is sent in this epoch any more, or in an earlier one.
+    spent_epoch: AtomicU64,
     /// The latest deadline of a write that may be under way with no answer awaited: one of an
     /// earlier command, or one of this command's whose outcome is unknown.
     strays_end: AtomicU64,
@@ -68,8 +80,8 @@ impl<'a> Claim<'a> {
             // It was begun by a version that had no leases.
             None => unix_micros() + LEASE_MICROS,
         };
-        let (lease_end, strays_end) = (Mutex::new(0), AtomicU64::new(strays_end));
-        let claim = Claim { reader, bookmark, owner, lease_end, strays_end };
+        let (lease, spent_epoch, strays_end) = (Mutex::default(), 0.into(), strays_end.into());
+        let claim = Claim { reader, bookmark, owner, lease, spent_epoch, strays_end };
         if stage == UNCHECKED {
             // A whole restore may have come between the first look and the claim.
             if let Err(error) = ensure_empty(reader).await {
@@ -85,10 +97,13 @@ impl<'a> Claim<'a> {
     pub(crate) async fn write(&self, account: &Bytes, ops: &[Op]) -> Result<Result<(), Error>> {
         let began = Instant::now();
         loop {
-            let deadline = self.deadline().await?;
-            let outcome = execute_by(self.reader, account.clone(), ops.to_vec(), deadline).await;
+            let lease = self.lease().await?;
+            let outcome = execute_by(self.reader, account.clone(), ops.to_vec(), lease).await;
             if outcome == Err(Error::OutcomeUnknown) {
-                self.strays_end.fetch_max(deadline, Relaxed);
+                self.strays_end.fetch_max(lease.deadline, Relaxed);
+            }
+            if let Err(Error::OutcomeUnknown | Error::Expired) = outcome {
+                self.spent_epoch.fetch_max(lease.epoch, Relaxed);
             }
             match outcome {
                 Err(Error::Busy | Error::Expired | Error::Unavailable | Error::OutcomeUnknown)
@@ -98,21 +113,22 @@ impl<'a> Claim<'a> {
         }
     }
 
-    /// The end of the lease, which is renewed once half of it has gone.
-    async fn deadline(&self) -> Result<u64> {
-        let mut lease_end = self.lease_end.lock().await;
-        if *lease_end < unix_micros() + LEASE_MICROS / 2 {
-            let renewed = unix_micros() + LEASE_MICROS;
-            let recorded = renewed.max(self.strays_end.load(Relaxed));
-            self.change([Op::put(LEASE_END, recorded.to_string())]).await?;
-            *lease_end = renewed;
+    /// It is renewed once half of it has gone, or its epoch is spent.
+    async fn lease(&self) -> Result<Lease> {
+        let mut lease = self.lease.lock().await;
+        let is_spent = lease.epoch <= self.spent_epoch.load(Relaxed);
+        if is_spent || lease.deadline < unix_micros() + LEASE_MICROS / 2 {
+            let deadline = unix_micros() + LEASE_MICROS;
+            let recorded = deadline.max(self.strays_end.load(Relaxed)).max(lease.deadline);
+            let epoch = self.change([Op::put(LEASE_END, recorded.to_string())]).await?;
+            *lease = Lease { deadline, epoch };
         }
-        Ok(*lease_end)
+        Ok(*lease)
     }
 
     /// Records that all of a slice is in.
     pub(crate) async fn add(&self, slice: u64) -> Result<()> {
-        self.change([Op::put(self.bookmark.key(slice), "")]).await
+        self.change([Op::put(self.bookmark.key(slice), "")]).await.map(drop)
     }
 
     /// Waits until no leader would propose a stray write any more.
@@ -162,11 +178,12 @@ impl<'a> Claim<'a> {
         }
     }
 
-    async fn change(&self, ops: impl IntoIterator<Item = Op>) -> Result<()> {
+    /// Returns the version that it made.
+    async fn change(&self, ops: impl IntoIterator<Item = Op>) -> Result<u64> {
         let ops: Vec<Op> = [self.guard()].into_iter().chain(ops).collect();
         match self.reader.execute(ACCOUNT.into(), &ops).await {
             Err(Error::Aborted { .. }) => bail!("another command has taken this restore over"),
-            changed => changed.map(drop).context("cannot record the restore's progress"),
+            changed => Ok(changed.context("cannot record the restore's progress")?.version),
         }
     }
 
@@ -184,7 +201,7 @@ async fn become_owner(reader: &Reader, backup: &str, owner: &Bytes) -> Result<Bo
             return Ok(found);
         }
         // In this order, so that a command that is paused anywhere here makes no bookmark long after.
-        let deadline = unix_micros() + LEASE_MICROS;
+        let lease = Lease { deadline: unix_micros() + LEASE_MICROS, epoch: 0 };
         if !found.is_resumed() && read_version(reader).await? != found.version {
             continue;
         }
@@ -195,7 +212,7 @@ async fn become_owner(reader: &Reader, backup: &str, owner: &Bytes) -> Result<Bo
         let mut ops = vec![unchanged(OWNER.into()), unchanged(found.name.clone())];
         ops.push(Op::put(OWNER, owner.clone()));
         ops.extend((!found.is_resumed()).then(|| Op::put(found.name.clone(), UNCHECKED)));
-        outcome = execute_by(reader, ACCOUNT.into(), ops, deadline).await;
+        outcome = execute_by(reader, ACCOUNT.into(), ops, lease).await;
         if let Err(Error::Invalid(_) | Error::Denied(_)) = outcome {
             break;
         }
@@ -208,9 +225,10 @@ async fn execute_by(
     reader: &Reader,
     account: Bytes,
     ops: Vec<Op>,
-    deadline_unix_micros: u64,
+    Lease { deadline: deadline_unix_micros, epoch: restore_epoch }: Lease,
 ) -> Result<(), Error> {
-    let request = Request { account, ops, deadline_unix_micros, ..Request::default() };
+    let request =
+        Request { account, ops, deadline_unix_micros, restore_epoch, ..Request::default() };
     Committed::try_from(reader.client.request(request).await).map(drop)
 }
 

@@ -100,3 +100,21 @@ fn an_election_does_not_make_a_group_forget_the_true_time() {
     }
     assert_eq!(last.unwrap().refusal(), None);
 }
+
+#[test]
+fn a_write_of_an_earlier_restore_epoch_is_refused_whatever_the_time() {
+    let mut group = Group::default();
+    let in_epoch = |restore_epoch, id| Request { restore_epoch, ..deposit(id, 100) };
+    let first = group.apply(1, vec![in_epoch(7, 1)]);
+    let aborts =
+        Request { ops: vec![Op::expect_missing("balance"), Op::delete("k")], ..in_epoch(8, 2) };
+    group.apply(1, vec![aborts]);
+    assert_eq!(group.apply(1, vec![in_epoch(7, 1)]), first, "one that ran keeps its outcome");
+
+    let bare = Request { request_id: Bytes::new(), ..in_epoch(7, 0) };
+    let replies = group.apply(1, vec![in_epoch(7, 3), bare, in_epoch(8, 4), in_epoch(0, 5)]);
+    let reasons: Vec<_> = replies.iter().map(|it| it.refusal().map(|it| it.reason())).collect();
+    let expired = Some(refusal::Reason::Expired);
+    assert_eq!(reasons, [expired, expired, None, None]);
+    assert_eq!(crate::revision(&group.summary).version, 3);
+}

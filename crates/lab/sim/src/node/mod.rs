@@ -135,7 +135,9 @@ impl Simulation {
     /// The node's monotonic clock, and its wall clock.
     fn clocks(&mut self, node: NodeId) -> (Moment, u64) {
         let now = self.event_queue.now();
-        let wall = (EPOCH + now).saturating_add_signed(self.machine(node).clock_error);
+        let error = self.machine(node).clock_error;
+        self.oracle.clocks.note(error);
+        let wall = (EPOCH + now).saturating_add_signed(error);
         (Moment(now - self.process(node).started_at), wall)
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     event_queue::MILLISECOND,
     oracle::AttemptId,
     simulation::Simulation,
-    world::{Seat, Step, Ticket, Waiter},
+    world::{EPOCH, Seat, Step, Ticket, Waiter},
 };
 use quillmark_model::{GroupId, NodeId, Position, Stored};
 use quillmark_proto::Request;
@@ -58,6 +58,7 @@ impl Simulation {
         let (now, own) = self.clocks(node);
         let view = self.process(node).view.as_ref();
         let unix_micros = view.map_or(own, |view| view.time_of_day().unix_micros(now, own));
+        self.oracle.clocks.check(node, unix_micros, own, EPOCH + self.event_queue.now());
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
         let mut effects = Box::<Effects<Waiter>>::default();
         let seat = self.seat(node, group);

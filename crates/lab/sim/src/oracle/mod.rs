@@ -1,6 +1,7 @@
 //! Sees everything, remembers everything, and panics at the first broken promise.
 
 mod account;
+mod clocks;
 mod consensus;
 mod expiry;
 mod history;
@@ -11,6 +12,7 @@ mod revivals;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
+use clocks::Clocks;
 use consensus::Group;
 use history::History;
 use maps::Maps;
@@ -25,6 +27,7 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    pub(crate) clocks: Clocks,
     pub(crate) history: History,
     pub(crate) maps: Maps,
     pub(crate) restarts: Restarts,
@@ -34,7 +37,7 @@ pub(crate) struct Oracle {
 }
 
 impl Oracle {
-    /// A replica ended a turn as leader, having started `writes` with its wall clock at `now`.
+    /// A replica ended a turn as leader, having started `writes` when it took the time to be `now`.
     pub(crate) fn leads(
         &mut self,
         group: GroupId,

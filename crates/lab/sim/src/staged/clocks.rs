@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::NodeId;
+use quillmark_model::{METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command, NodeState};
 use quillmark_replica::Role;
 
@@ -86,6 +86,49 @@ fn a_jump_of_all_clocks_does_not_let_a_repeated_command_run_again() {
     obey(&mut simulation, Change::Drain(4), 0);
     simulation.run_for(SECOND);
     assert_eq!(simulation.record(4).standing, NodeState::Active);
+}
+
+#[test]
+fn a_restart_of_the_node_that_edits_the_map_does_not_let_a_repeated_command_run_again() {
+    let mut simulation = Simulation::calm(0, 3, 1);
+    let obey = |simulation: &mut Simulation, change, number: u128| {
+        let command = Command::Change { change, id: Some(number.to_be_bytes()) };
+        let token = simulation.command_at(3, command);
+        assert!(simulation.run_until(10 * SECOND, |it| it.accepted.contains(&token)));
+    };
+    let edits = |it: &Simulation| {
+        it.replica(1, METADATA_GROUP).is_some_and(|it| it.status().role == Role::Leader)
+    };
+    obey(&mut simulation, Change::Resume(3), 2_000);
+    simulation.run_for(3_700 * SECOND);
+    // Node 1 does not count that hour, and the others do.
+    simulation.halt(1);
+    simulation.start(1);
+    simulation.run_for(15 * SECOND);
+    simulation.await_state("node 1 edits the map", edits);
+    obey(&mut simulation, Change::Drain(3), 0);
+    (1..1_100).for_each(|number| obey(&mut simulation, Change::Resume(3), number));
+    simulation.begin_absence(Absence::Down(1));
+    simulation.run_for(3 * SECOND);
+    obey(&mut simulation, Change::Resume(3), 1_100);
+    obey(&mut simulation, Change::Drain(3), 0);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.record(3).standing, NodeState::Active);
+}
+
+#[test]
+fn a_node_that_starts_with_a_wrong_clock_and_finds_no_majority_runs_nothing_late() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 12);
+        simulation.machine(2).clock_error = 30 * SECOND as i64;
+        simulation.run_for(3 * SECOND);
+        simulation.halt(1);
+        simulation.machine(1).clock_error = -30 * SECOND as i64;
+        simulation.start(1);
+        (0..30).for_each(|_| simulation.demand_no_late_writes());
+        simulation.demand_writes(0);
+        simulation.recover_unaided();
+    }
 }
 
 /// Bug 107.

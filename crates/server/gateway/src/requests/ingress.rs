@@ -50,7 +50,9 @@ pub(crate) fn check(
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
     // A key there stops backups, and can pass a live cluster off as one that is being restored.
-    if request.account == limits::RESTORE_ACCOUNT && request.writes() && !caller.is_admin() {
+    // A great epoch stops restores.
+    let restores = request.account == limits::RESTORE_ACCOUNT || request.restore_epoch != 0;
+    if restores && request.writes() && !caller.is_admin() {
         return Err(Refusal::new(
             Reason::Denied,
             "restoring, and its account, need the admin role",

@@ -1,0 +1,23 @@
+# 117. Entries of groups without a majority had no bound
+
+**Status:** fixed.
+
+## How it showed
+
+Only in a test of the budget. With [the fix of bug 105](105-stranded-entries.md), a node went on taking entries however many were stranded.
+
+## Cause
+
+The sound groups always had an eighth of the memory for entries. Each further loss of a majority could strand that eighth, and they then got another.
+
+## Fix
+
+Stranded entries beyond one and a half times that memory count in full again. So requests are refused at one and five eighths of it, at the latest.
+
+## Test
+
+`groups_that_lose_their_majorities_one_after_another_take_bounded_memory` fails without the fix.
+
+## Cost
+
+After about five such losses in a row, each under full load, bug 105 is back until a majority returns. That is better than to run out of memory.
