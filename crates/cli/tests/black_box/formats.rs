@@ -4,22 +4,32 @@ use crate::harness::{Cluster, run, scratch};
 use std::fs;
 use tokio::process::Command;
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/samples/disks-5");
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/samples");
 
-/// The sample is three nodes that were killed, with some writes in the state store and later ones
-/// only in the log. Its map has been edited, and one disk was filled by snapshots.
 #[tokio::test]
 async fn the_disks_of_version_0_2_can_still_be_read_and_written() {
+    read_and_write("disks-5").await;
+}
+
+#[tokio::test]
+async fn disks_of_format_6_can_still_be_read_and_written() {
+    read_and_write("disks-6").await;
+}
+
+/// A sample is three nodes that were killed, with some writes in the state store and later ones
+/// only in the log. Its map has been edited, and one disk was filled by snapshots.
+async fn read_and_write(name: &str) {
+    let sample = format!("{SAMPLES}/{name}");
     let (mut cluster, disks) = (Cluster::start(3).await, scratch());
     let mut unpack = Command::new("tar");
-    run(unpack.args(["-xf", &format!("{SAMPLE}.tar.gz"), "-C"]).arg(disks.path())).await.succeeds();
+    run(unpack.args(["-xf", &format!("{sample}.tar.gz"), "-C"]).arg(disks.path())).await.succeeds();
     cluster.nodes.kill_all().await.unwrap();
     for node in 1..=3 {
         cluster.nodes.restore_data(node, &disks.path().join(format!("node-{node}"))).await.unwrap();
     }
     cluster.restart_all().await;
     cluster.shell("cluster wait").await.succeeds();
-    let expected = fs::read_to_string(format!("{SAMPLE}.jsonl")).unwrap();
+    let expected = fs::read_to_string(format!("{sample}.jsonl")).unwrap();
     assert_eq!(cluster.shell("export").await.succeeds(), expected);
     assert_eq!(cluster.shell("add alice balance 1").await.succeeds().trim(), "41");
     // Version 0.2 could not read that write, and must know so.

@@ -94,3 +94,32 @@ async fn a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_roo
     assert!(timeout(crate::harness::TIMEOUT, moving.wait()).await.unwrap().unwrap().success());
     unmount(&cluster);
 }
+
+#[tokio::test]
+async fn snapshots_that_fill_a_disk_together_give_way_in_turn() {
+    let Some(cluster) = start_with(6, 320).await else { return };
+    let roles = join_all((0..GROUPS).map(|group| cluster.role(3, group))).await;
+    let absent = (0..GROUPS).filter(|&group| roles[group as usize] == Role::Absent);
+    let groups = Vec::from_iter(absent.take(3));
+    assert_eq!(groups.len(), 3);
+    let mut orders = Vec::new();
+    for &group in &groups {
+        write(&cluster, &account_in(group, "large"), 0..40 * KEYS_PER_MIB).await;
+        let roles = join_all((1..=6).map(|node| cluster.role(node, group))).await;
+        let from = 1 + roles.iter().position(|&role| role != Role::Absent).unwrap();
+        orders.push(format!("move {group} --from {from} --to 3"));
+    }
+    // It leaves room for one of the three, beyond the reserve.
+    let ballast = cluster.path("node-3/.other-program");
+    fs::write(&ballast, vec![1; (free_mib(&cluster) as usize - 145) << 20]).unwrap();
+
+    let mut moves = Vec::from_iter(orders.iter().map(|it| cluster.command(it).spawn().unwrap()));
+    let has_ended = |it: &mut tokio::process::Child| it.try_wait().unwrap().is_some();
+    until("one has moved", async || moves.iter_mut().any(has_ended)).await;
+    fs::remove_file(ballast).unwrap();
+    for mut moving in moves {
+        until("it has moved", async || has_ended(&mut moving)).await;
+        assert!(moving.wait().await.unwrap().success());
+    }
+    unmount(&cluster);
+}

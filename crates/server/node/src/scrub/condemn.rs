@@ -110,9 +110,10 @@ pub(crate) async fn surrender(node: &Node, group: GroupId, applied: &Applied) ->
     if !can_do_without(own.position.index, described.iter().flatten()) {
         return false;
     }
-    tracing::warn!(group, "this node's copy lags, and is deleted to make room for a snapshot");
     let (stored, is_stored) = oneshot::channel();
-    block_in_place(|| node.state.surrender(group, own.copy, || _ = stored.send(())));
+    if block_in_place(|| node.state.surrender(group, &own, || _ = stored.send(()))) {
+        tracing::warn!(group, "this node's copy lags, and is deleted to make room for a snapshot");
+    }
     quillmark_wiring::snapshots::condemn(node, group, own.replica);
     is_stored.await.is_ok()
 }

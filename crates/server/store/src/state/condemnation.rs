@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{OpenError, error::OrFatal};
 use parking_lot::Mutex;
-use quillmark_model::{Applied, CopyId, GroupId, LogRecord, Stored};
+use quillmark_model::{Applied, CopyId, Data, GroupId, LogRecord, Stored};
 use rustc_hash::FxHashMap;
 use std::{
     collections::BTreeSet,
@@ -71,10 +71,27 @@ impl State {
         self.after_vouching(then);
     }
 
-    /// Condemns a copy for good, and deletes its keys to make room for the one that will replace it.
-    /// Calls `then` once a restart would do the same.
-    pub fn surrender(&self, group: GroupId, copy: CopyId, then: impl FnOnce() + Send + 'static) {
+    /// Condemns the copy that `own` describes for good, and deletes its keys to make room for the one
+    /// that will replace it. Calls `then` once a restart would do the same.
+    ///
+    /// Returns false, and deletes nothing, if it has been replaced or has got further. In the second
+    /// case it is condemned for this boot.
+    pub fn surrender(
+        &self,
+        group: GroupId,
+        own: &Applied,
+        then: impl FnOnce() + Send + 'static,
+    ) -> bool {
+        let copy = own.copy;
+        // First, so that no write can follow the look at it.
         self.condemn(group, copy);
+        let Some(current) = self.applied(group).filter(|it| it.copy == copy) else {
+            self.forget_verdict(group, copy);
+            return false;
+        };
+        if current.position != own.position {
+            return false;
+        }
         let (state, garbage) = (self.clone(), Garbage { group, copy, reason: Reason::Unused });
         let verdict = setting(Key::Surrender(group, copy), &(group, copy));
         self.commit(group, [verdict, setting(Key::Garbage(group, copy), &garbage)]);
@@ -82,6 +99,7 @@ impl State {
             state.0.cleanup.push(garbage);
             then();
         });
+        true
     }
 
     /// Whether the copy has been [surrendered](State::surrender), and not yet replaced.
@@ -151,7 +169,7 @@ impl State {
 mod tests {
     use super::{super::decode, *};
     use crate::{Options, Store, checkpoint::Saved};
-    use quillmark_model::{Data, HardState, Membership, Position, ReplicaId, Tail};
+    use quillmark_model::{HardState, Membership, Position, ReplicaId, Tail};
     use std::{sync::mpsc, time::Duration};
 
     #[test]

@@ -62,13 +62,22 @@ impl Data for State {
         let (number, (current, record)) =
             (keys::number_of(group, applied.copy), self.current(group, applied));
         let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
+        let mut is_condemned = false;
         self.write_buffer(group, |stripe| {
+            // It may have been surrendered while this waited. The log must then keep these entries.
+            is_condemned = self.0.condemnations.contains(group, applied.copy);
+            if is_condemned {
+                return;
+            }
             for (key, value) in changes {
                 Table::of(key).write_key(number, key, &mut encoded);
                 self.change(stripe, &encoded, value.as_deref());
             }
             self.change(stripe, &current, record.as_deref());
         });
+        if is_condemned {
+            return;
+        }
         self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
         if self.awaited_index(group).is_some_and(|index| index <= applied.position.index) {
             self.keep_appointment(group, applied);

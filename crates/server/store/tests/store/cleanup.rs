@@ -62,7 +62,7 @@ fn a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced
     node.fill(1, 20_000);
     node.fill(2, 100);
     node.flush();
-    node.state.surrender(1, copy, || ());
+    node.state.surrender(1, &applied(2), || ());
     node.state.lift_verdict(1, copy, || ());
     eventually(|| size(directory.path().join("state"), ".sst") < 500_000);
     drop(node);
@@ -77,4 +77,63 @@ fn a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced
     let node = Node::open(&directory);
     assert!(!node.recovered.groups[&1].is_condemned && !node.state.holds_condemned(1));
     assert_eq!(node.contents(1, replacement.copy), node.contents(2, copy));
+}
+
+/// The log forgets what a copy has applied, and the other voters are known to hold only so much.
+#[test]
+fn a_surrendered_copy_gets_no_further_than_was_allowed() {
+    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
+    let node = Node::open(&directory);
+    node.fill(1, 100);
+    node.fill(2, 100);
+    // Of two writes that were under way, one lands just after the surrender, and one just before.
+    assert!(node.state.surrender(1, &applied(2), || ()));
+    node.state.write(1, &applied(3), &[]);
+    node.state.write(2, &applied(3), &[]);
+    assert!(!node.state.surrender(2, &applied(2), || ()));
+    node.flush();
+    eventually(|| node.contents(1, copy).is_empty());
+    drop(node);
+
+    let node = Node::open(&directory);
+    assert_eq!(node.state.applied(1), Some(applied(2)));
+    assert!(!node.recovered.groups[&2].is_condemned && node.contents(2, copy).len() == 100);
+}
+
+#[test]
+fn a_surrender_that_comes_after_the_replacement_condemns_nothing() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    node.fill(1, 100);
+    node.state.install(1, &node.stage(1, 1));
+    assert!(!node.state.surrender(1, &applied(2), || ()));
+    assert!(!node.state.holds_condemned(1));
+}
+
+/// Expected to fail: bug 120 is open. A condemned copy applies nothing, so checkpoints hold its entries.
+#[test]
+#[should_panic(expected = "the entries have kept their space")]
+fn a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced() {
+    let directory = tempdir().unwrap();
+    let options = Options { reserve_bytes: 1 << 60, ..small() };
+    let (node, state) =
+        (Node::open_with(&directory, options).unwrap(), directory.path().join("state"));
+    node.fill(1, 100);
+    for index in 3..11 {
+        let (mut record, mut data) = (tail(index, 0), vec![0; 1 << 20]);
+        rand::fill(&mut data[..]);
+        record.entries[0].data = data.into();
+        node.sync(Write::Record(1, LogRecord::Tail(record)));
+    }
+    eventually(|| size(&state, ".sst") > 8 << 20);
+    let snapshot = Applied { position: applied(20).position, ..node.stage(1, 1) };
+    let restore = Some(Box::new(snapshot.clone()));
+    node.sync(Write::Record(
+        1,
+        LogRecord::Tail(Tail { restore, entries: Vec::new(), ..tail(21, 0) }),
+    ));
+    node.state.install(1, &snapshot);
+    let began = Instant::now();
+    eventually(|| size(&state, ".sst") < 1 << 20 || began.elapsed().as_secs() > 12);
+    assert!(size(&state, ".sst") < 1 << 20, "the entries have kept their space");
 }

@@ -1,6 +1,7 @@
 //! The store as a node sees it, through crashes, power cuts and damage.
 
 mod bad_blocks;
+mod bad_blocks_at_random;
 mod cleanup;
 mod damage;
 mod directory;
