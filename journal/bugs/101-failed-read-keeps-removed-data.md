@@ -22,3 +22,7 @@ that double, up to an hour. So a file that was only briefly unreadable also stop
 ## Cost
 
 Beside a file that [can never be rewritten](44-bad-block-costs-too-much.md#what-is-left), `cleanups_pending` stays above 0, and each purge reads that file as far as its bad block.
+
+## Review
+
+The random trial under [bug 44](44-bad-block-costs-too-much.md#review) runs purges beside damaged files, with restarts, and found no wrong read. No other attack was staged.

@@ -24,3 +24,9 @@ RocksDB deletes the output of a failed step only if no earlier step is still run
 ## Cost
 
 The work of a step that is stopped is done again. Free space is looked at only every 20 ms, and less often while much is free, so a program that takes all of it at once can still end the node.
+
+## Review
+
+The floor does not keep a purge or a merge from ending. A step may always use half of what is free, a merge's inputs are at most a third of that, and a file of data is about a 256th of the reserve.
+That was settled by reading, and the reproduction of bug 47 emptied a full disk three times of three. One kind of file is far larger, and is never merged on a full disk, with or without the floor:
+see [bug 120](120-entries-of-a-surrendered-copy.md).

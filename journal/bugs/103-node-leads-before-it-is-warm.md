@@ -21,3 +21,7 @@ After a start, one thread looks for a missing key in each copy, which reads the 
 ## Cost
 
 A full node leads again later, by the time that it takes to read 2.8 GB in parts of 16 KiB. Of a group far larger than 2 MiB, only the first part of each filter is read ahead.
+
+## Review
+
+By reading only. The list of keys is fixed at the start, each is sought once, and errors are ignored. So only a read that hangs can keep a node settling, and such a node should not lead.

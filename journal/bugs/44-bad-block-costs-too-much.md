@@ -56,3 +56,10 @@ RocksDB's C interface lets no filter skip, so the store now has seventy lines of
 This was of the first part alone. The trial under [bug 43](43-bad-block-stops-flushes.md#review) found no wrong scan, and the reproduction held. Two tests, which pass now, showed what was left:
 `what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`.
 A copy whose keys begin just after a bad block, in the same file, was also seen to be condemned.
+
+The later parts had a review of their own. `no_key_returns_or_goes_missing_as_a_damaged_file_is_rewritten` flips a byte at random in one of several runs, destroys copies, writes on and restarts.
+It compares every other copy with a model, by lookups, by scans in both directions and through a snapshot, which is what digests and backups read. It passed 96 seeds, of which half
+had their first files written without the filters of copies, as earlier builds wrote them. Of 89 starts that found the damaged file, 79 were rid of it within seconds. The rest of this bug was not closed.
+
+A fresh clone that compiled RocksDB itself, unoptimised, linked the C++ and passed the test of bug 102. RocksDB is compiled with type information and `steering.cc` without, which a comment had wrong.
+That is harmless, since with `NDEBUG` RocksDB never asks for a type.

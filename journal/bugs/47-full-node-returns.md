@@ -1,6 +1,6 @@
 # 47. A full node that had been away could never be emptied
 
-**Status:** fixed.
+**Status:** fixed, but see [bug 120](120-entries-of-a-surrendered-copy.md).
 
 ## How it showed
 
@@ -32,7 +32,7 @@ Three more parts came later.
 
 For the later parts: `the_cluster_is_not_well_while_a_full_disk_stops_its_writes`, `a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group`,
 `a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_room`, `a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced`
-and `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far`. No test has several snapshots give way in turn.
+and `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far`.
 By hand, the node was killed just after its surrender, three times, and twice its leader was restarted too. Each time the cluster became healthy, with the disk emptied.
 
 ## Cost
@@ -48,3 +48,12 @@ This was of the first part alone. The reproduction held. The test had been narro
 That form also passes at 7c70588, so it is the narrow one that shows this bug.
 
 With all three disks full, 15 s of writes caused no handover. With no room even for deletes on any, two nodes handed their groups to the third, and 40 of 8,880 deletes had an unknown outcome. All went on once there was room.
+
+The later parts had a review of their own.
+
+- **A race could have lost writes.** A write that was under way could take a copy further after the others' positions had been checked. The log would then forget entries that only the leader was known to hold.
+  The store now drops a write to a condemned copy, and surrenders only a copy that is still where it was checked. It was found by reading, and `a_surrendered_copy_gets_no_further_than_was_allowed` shows it.
+- **Faults just after a surrender lost nothing.** The leader was killed for good (3 times) or wiped (6), another node came back on an old disk (1), and all were killed during the purge (1). Every key was then read back rightly.
+  With all killed and one wiped as well, the cluster waits for `cluster destroyed`, as it does without a surrender. That and `cluster recover` were not tried. The simulator has condemned copies, but no surrender.
+- **In 4 of those 9 losses of the leader, the disk did not get its room back.** That is [bug 120](120-entries-of-a-surrendered-copy.md).
+- `snapshots_that_fill_a_disk_together_give_way_in_turn` is new. The reproduction held three times of three. An earlier failure of it, one in four, is still unexplained.

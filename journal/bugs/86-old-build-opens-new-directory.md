@@ -24,3 +24,7 @@ By hand: 7c70588 made a cluster, and this build wrote to it. 7c70588 then refuse
 ## Cost
 
 There is no way back to the earlier build once this one has started on a directory, other than a restore. There was none before, either.
+
+## Review
+
+The order of the checks and the upgrade was read, and found sound. Format 6 now has its sample, which `disks_of_format_6_can_still_be_read_and_written` opens. No test runs the earlier build itself.

@@ -620,6 +620,16 @@ but now waits for `/readyz`. Leaderships return just then, and a leader that has
 | `what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file` are no longer expected to fail. The second also scans backwards, and through a snapshot. | [Bug 44](../bugs/44-bad-block-costs-too-much.md). Stricter. |
 | `cleanup_leaves_a_file_with_a_bad_block_alone` is now `cleanup_of_a_copy_with_a_bad_block_spares_its_neighbours`. | The file is no longer left alone. Only the name has changed. |
 
+A second reader checked both, and found them as strict or stricter. So is an assertion that bug 86 added to `the_disks_of_version_0_2_can_still_be_read_and_written`: that the identity then has format 6.
+
+That reader made these changes, which have had no second reading.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group` waits for a surrender or for the room, and no longer for a surrender alone. | Yes. In 1 run of 14 of its staging, the node was emptied without one. | The disk must be emptied as before, and the copies must be equal. |
+| `catch_up` in `recovery.rs` waits for each quarter of the comparison that precedes a snapshot, and then for node 1 to lead. | It asserted a speed. Since [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md), 200 MiB are first read on two nodes, past the page cache. A crowded machine did that at 17 MB/s or less, and three runs side by side all timed out. With their data in memory, three took 25 s in all. | It gives a snapshot more time, in at most five waits. Its load and its checks are the same. Without a snapshot, node 1 must lead within the first wait. |
+| The body of `the_disks_of_version_0_2_can_still_be_read_and_written` is shared with the test of format 6. | No. | The same. |
+
 ## Cuts between clients and nodes
 
 `partitions.rs` cuts client ports again, for [bug 88](../bugs/88-leader-out-of-reach.md). The older partition tests are unchanged, since they need a client that still reaches the deposed leader.

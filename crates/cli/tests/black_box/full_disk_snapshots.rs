@@ -55,8 +55,10 @@ async fn a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group() 
         let is_done = async || cluster.client.execute(account.clone(), deletes()).await.is_ok();
         until("deletes are taken", is_done).await;
     }
-    let has_surrendered = async || count_in_log(&cluster, "deleted to make room") > 0;
-    until("node 3 has surrendered its copy", has_surrendered).await;
+    // Now and then a merge gives it enough room to be emptied without a surrender.
+    let has_room =
+        async || count_in_log(&cluster, "deleted to make room") > 0 || free_mib(&cluster) > 128;
+    until("node 3 has made room", has_room).await;
     until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
     write(&cluster, &account, 0..1).await;
     let checksum = async |node| {

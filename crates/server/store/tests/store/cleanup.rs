@@ -125,7 +125,9 @@ fn a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced() {
         record.entries[0].data = data.into();
         node.sync(Write::Record(1, LogRecord::Tail(record)));
     }
-    eventually(|| size(&state, ".sst") > 8 << 20);
+    eventually(|| {
+        files(&state, ".sst").iter().flat_map(std::fs::metadata).any(|it| it.len() > 8 << 20)
+    });
     let snapshot = Applied { position: applied(20).position, ..node.stage(1, 1) };
     let restore = Some(Box::new(snapshot.clone()));
     node.sync(Write::Record(
