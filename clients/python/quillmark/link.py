@@ -77,6 +77,7 @@ class Link:
 
     def relay(self, attempt: Attempt) -> None:
         """Sends it by `Execute`, for the node to forward."""
+        self._used.set()
         task = asyncio.create_task(self._relay(attempt))
         self._relays[task] = attempt
         task.add_done_callback(self._relays.pop)
@@ -87,7 +88,10 @@ class Link:
         async with self._relay_room:
             if not attempt.reply.done():
                 attempt.was_sent = True
-                attempt.finish(await self.node.relay(attempt.request))
+                reply = await self.node.relay(attempt.request)
+                if reply.refusal.reason != wire.Refusal.OUTCOME_UNKNOWN:
+                    self._silent_ticks = 0
+                attempt.finish(reply)
 
     def send(self, attempt: Attempt) -> None:
         self._used.set()
@@ -155,14 +159,17 @@ class Link:
                 # The stream stays open meanwhile: if the node was only slow, its replies still count.
                 await self.node.probe(PROBE_SECONDS)
                 self._hear()
-            if not self._count:
+            if not self._is_awaited():
                 self._silent_ticks = 0
                 self._used.clear()
                 await self._used.wait()
             await asyncio.sleep(TICK_SECONDS)
             self._silent_ticks += 1
-            if self._count and self._silent_ticks >= SILENT_TICKS:
+            if self._is_awaited() and self._silent_ticks >= SILENT_TICKS:
                 self._doubt()
+
+    def _is_awaited(self) -> bool:
+        return bool(self._count or self._relays)
 
     def _doubt(self) -> None:
         self.is_trusted = False

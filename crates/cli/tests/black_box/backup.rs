@@ -1,5 +1,6 @@
 //! Backing up a running cluster, and restoring it into another.
 
+use crate::backup_faults::Running;
 use crate::harness::{
     Cluster, Filling, GROUPS, Load, Move, QUILLMARK, UNTHROTTLED, account_in, quillmark, request,
     run, scratch, until,
@@ -188,12 +189,11 @@ async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     cluster.shell(&format!("backup {path}")).await.succeeds();
     drop(cluster);
 
-    // The filling then takes seconds.
-    let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
+    let cluster = Cluster::start(3).await;
     let mut restore = cluster.command(&format!("restore --no-wait --id {id} {path}"));
-    let mut restore = restore.spawn().unwrap();
-    until("some of the filling is in", async || export(&cluster).await.contains("filling")).await;
-    restore.kill().await.unwrap();
+    // That key is in the middle of the filling.
+    Running::until_fault(&mut restore, "stop-at-send", "entry/00000096").await.kill().await;
+    assert!(export(&cluster).await.contains("filling"), "it had not begun");
     assert!(export(&cluster).await.len() < expected.len(), "it was over too soon");
     (cluster, id, expected)
 }

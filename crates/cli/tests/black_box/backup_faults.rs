@@ -55,6 +55,10 @@ impl Running {
         kill(Pid::from_raw(self.0.id().unwrap() as i32), signal).unwrap();
     }
 
+    pub(crate) async fn kill(mut self) {
+        self.0.kill().await.unwrap();
+    }
+
     /// Wakes it if it is paused.
     pub(crate) async fn finish(self) -> Output {
         self.signal(Signal::SIGCONT);

@@ -1,10 +1,12 @@
 //! Listing accounts, exporting them, and scanning in reverse.
 
-use crate::harness::{Cluster, account_in};
+use crate::harness::{Cluster, TIMEOUT, account_in};
 use bytes::Bytes;
 use futures::future::try_join_all;
+use quillmark_backup::{Reader, list_accounts_until};
 use quillmark_client::{Error, Op};
 use quillmark_proto::account_hash;
+use std::time::Instant;
 
 #[tokio::test]
 async fn a_listing_has_every_account_once_even_with_a_node_down() {
@@ -33,6 +35,26 @@ async fn a_listing_has_every_account_once_even_with_a_node_down() {
     assert_eq!(listed, names);
     assert_eq!(cluster.shell("accounts").await.succeeds(), names.join("\n") + "\n");
     assert!(matches!(client.list_accounts("token", 0).await, Err(Error::Invalid(_))));
+}
+
+#[tokio::test]
+async fn a_listing_whose_pages_are_all_late_still_has_every_account_once() {
+    let cluster = Cluster::launch(3, |options| options.groups = 1_200).await;
+    let mut names: Vec<String> = (0..100).map(|number| format!("account-{number}")).collect();
+    try_join_all(names.iter().map(|it| cluster.client.put(it.clone(), "a", "1"))).await.unwrap();
+    names.sort_by_key(|name| account_hash(name.as_bytes()));
+
+    let reader = Reader::new(cluster.client.clone(), TIMEOUT);
+    let (mut listed, mut next) = (Vec::new(), Some(0));
+    // Some pages end at their limit, within a group, and others for lack of time.
+    for limit in [10, 100].into_iter().cycle() {
+        let Some(start) = next else { break };
+        let page;
+        (page, next) = list_accounts_until(&reader, start, limit, Instant::now()).await.unwrap();
+        assert!(next.is_none_or(|next| next > start), "{next:?} follows {start}");
+        listed.extend(page);
+    }
+    assert_eq!(listed, names);
 }
 
 #[tokio::test]

@@ -187,6 +187,11 @@ async fn a_leader_that_has_no_room_for_its_pipeline_is_busy() {
     run(&mut python("clients/python/tests/busy.py")).await.succeeds();
 }
 
+#[tokio::test]
+async fn a_node_that_only_relays_is_given_up_on_when_it_falls_silent() {
+    run(&mut python("clients/python/tests/silent_relay.py")).await.succeeds();
+}
+
 /// The counts order a counter's history, so checking it takes no search.
 fn check_counter(calls: Vec<Call>) {
     assert_eq!(calls.last().unwrap().2, "done", "the last read");

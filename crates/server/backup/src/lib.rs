@@ -40,7 +40,7 @@ mod walk;
 pub use bookmark::Bookmark;
 pub use export::{export, export_copy};
 pub use freezer::Room;
-pub use listing::list_accounts;
+pub use listing::{list_accounts, list_accounts_until};
 pub use reader::Reader;
 pub use repository::Repository;
 pub use restore::{Restored, restore};

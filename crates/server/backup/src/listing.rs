@@ -23,9 +23,19 @@ pub async fn list_accounts(
     first_hash: u64,
     limit: usize,
 ) -> Result<(Vec<Bytes>, Option<u64>)> {
-    let (began, mut accounts) = (Instant::now(), Vec::<Bytes>::new());
+    list_accounts_until(reader, first_hash, limit, Instant::now() + PAGE_TIME).await
+}
+
+/// Like [`list_accounts`], for a page whose time is up at `end`.
+pub async fn list_accounts_until(
+    reader: &Reader,
+    first_hash: u64,
+    limit: usize,
+    end: Instant,
+) -> Result<(Vec<Bytes>, Option<u64>)> {
+    let mut accounts = Vec::<Bytes>::new();
     let mut next = reader.group_at(first_hash);
-    for batch in batches(next..reader.groups(), began) {
+    for batch in batches(next..reader.groups(), end) {
         next = batch.end;
         let groups = reader.barriers(batch).await?;
         let request = ReadGroupsRequest { groups, first_hash, names_only: true, destination: None };
@@ -52,10 +62,10 @@ pub async fn list_accounts(
 
 /// Until the page's time is up, but at least one. Without it the next page would start at the
 /// beginning of this one's first group, and repeat accounts.
-fn batches(groups: Range<u64>, began: Instant) -> impl Iterator<Item = Range<u64>> {
+fn batches(groups: Range<u64>, until: Instant) -> impl Iterator<Item = Range<u64>> {
     let Range { start: first, end } = groups;
     let starts = groups.step_by(GROUPS_AT_ONCE as usize);
-    let starts = starts.take_while(move |&start| start == first || began.elapsed() < PAGE_TIME);
+    let starts = starts.take_while(move |&start| start == first || Instant::now() < until);
     starts.map(move |start| start..(start + GROUPS_AT_ONCE).min(end))
 }
 
@@ -65,7 +75,7 @@ mod tests {
 
     #[test]
     fn a_page_whose_time_was_up_before_it_began_still_gets_somewhere() {
-        let mut batches = batches(7..2_000, Instant::now() - PAGE_TIME);
+        let mut batches = batches(7..2_000, Instant::now());
         assert_eq!((batches.next(), batches.next()), (Some(7..519), None));
     }
 }
