@@ -33,6 +33,10 @@ class Attempt:
         if not self.reply.done():
             self.reply.set_result(reply)
 
+    def refuse_as_busy(self) -> None:
+        busy = wire.Refusal(reason=wire.Refusal.BUSY, retry_after_micros=50_000)
+        self.finish(wire.Reply(refusal=busy))
+
     async def wait(self, seconds: float) -> wire.Reply | None:
         try:
             return await asyncio.wait_for(self.reply, seconds)
@@ -55,7 +59,6 @@ class Link:
         self._windows: dict[int, tuple[int, float]] = {}
         self._count = 0
         self._relays: dict[asyncio.Task[None], Attempt] = {}
-        self._relay_room = asyncio.Semaphore(MAX_RELAYS)
         self._wakeup = asyncio.Event()
         self._used = asyncio.Event()
         self._connected = asyncio.Event()
@@ -78,6 +81,8 @@ class Link:
     def relay(self, attempt: Attempt) -> None:
         """Sends it by `Execute`, for the node to forward."""
         self._used.set()
+        if len(self._relays) >= MAX_RELAYS:
+            return attempt.refuse_as_busy()
         task = asyncio.create_task(self._relay(attempt))
         self._relays[task] = attempt
         task.add_done_callback(self._relays.pop)
@@ -85,19 +90,17 @@ class Link:
 
     async def _relay(self, attempt: Attempt) -> None:
         await self._connected.wait()
-        async with self._relay_room:
-            if not attempt.reply.done():
-                attempt.was_sent = True
-                reply = await self.node.relay(attempt.request)
-                if reply.refusal.reason != wire.Refusal.OUTCOME_UNKNOWN:
-                    self._silent_ticks = 0
-                attempt.finish(reply)
+        if not attempt.reply.done():
+            attempt.was_sent = True
+            reply = await self.node.relay(attempt.request)
+            if reply.refusal.reason != wire.Refusal.OUTCOME_UNKNOWN:
+                self._silent_ticks = 0
+            attempt.finish(reply)
 
     def send(self, attempt: Attempt) -> None:
         self._used.set()
         if self._count >= MAX_REQUESTS:
-            busy = wire.Refusal(reason=wire.Refusal.BUSY, retry_after_micros=50_000)
-            return attempt.finish(wire.Reply(refusal=busy))
+            return attempt.refuse_as_busy()
         self._count += 1
         self._held.setdefault(attempt.group, deque()).append(attempt)
         self._release(attempt.group)

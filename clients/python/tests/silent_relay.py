@@ -1,11 +1,14 @@
-"""A node that falls silent is given up on, even if all that it was asked was to relay."""
+"""A node that falls silent is given up on, even if all that it was asked was to relay.
+
+Meanwhile a copy that it has no room for is busy.
+"""
 
 import asyncio
 
 import grpc
 
 from quillmark import quillmark_pb2 as wire
-from quillmark.link import Attempt, Link
+from quillmark.link import MAX_RELAYS, Attempt, Link
 from quillmark.node import Node
 
 
@@ -22,6 +25,10 @@ async def main() -> None:
     address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
     await server.start()
     link = Link(Node(address, None, ""), is_trusted=True)
+    attempts = [Attempt(0, wire.Request(account=b"alice")) for _ in range(MAX_RELAYS + 1)]
+    for attempt in attempts:
+        link.relay(attempt)
+    assert attempt.reply.result().refusal.reason == wire.Refusal.BUSY and not attempt.was_sent
     async with asyncio.timeout(40):
         while link.is_trusted:
             link.relay(attempt := Attempt(0, wire.Request(account=b"alice")))

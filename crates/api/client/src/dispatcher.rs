@@ -268,6 +268,14 @@ impl Dispatcher {
                 return;
             }
             call.rule_out_copy();
+            if is_relayed {
+                call.found_busy = true;
+                if !self.waits_out_busy(&call) {
+                    return call.refuse(Refusal::busy(0));
+                }
+                let pause = call.next_backoff(now);
+                return self.pause(id, call, route, pause, now);
+            }
         }
         self.map.suspect_stale();
         if self.map.is_supplanted(now) {

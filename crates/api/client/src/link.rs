@@ -70,7 +70,8 @@ impl Link {
         events: mpsc::Sender<(u32, Event)>,
     ) -> Link {
         let (requests, queued) = mpsc::channel(options.max_in_flight);
-        let (relays, to_relay) = mpsc::channel(options.max_in_flight);
+        // Short, since a copy that waits here is in doubt, and no node can tell it BUSY.
+        let (relays, to_relay) = mpsc::channel(relay::AT_ONCE);
         let (probes, wanted) = mpsc::channel(1);
         let link = Link { address: address.clone(), requests, relays, probes };
         tokio::spawn(async move {

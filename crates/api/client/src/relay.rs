@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tonic::{Response, metadata::MetadataValue};
 
 /// Well within the calls that a node allows a connection, so that probes get through.
-const AT_ONCE: usize = 128;
+pub(crate) const AT_ONCE: usize = 128;
 
 /// One reply for each copy, with that copy's tag.
 pub(crate) fn replies(

@@ -1,6 +1,6 @@
 //! A node that cannot start says why, and harms nothing.
 
-use crate::harness::{Cluster, Filling, Output, quillmark, run, scratch, until};
+use crate::harness::{Cluster, Filling, FsyncFault, Output, quillmark, run, scratch, until};
 use quillmark_config::ClusterFile;
 use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, path::Path};
 
@@ -140,4 +140,15 @@ async fn the_longest_durations_and_largest_sizes_crash_nothing() {
     }
     cluster.restart(3).await;
     shell("cluster wait").await.succeeds();
+}
+
+/// They come one after another, and on a crowded disk each can take a tenth of a second.
+#[tokio::test]
+async fn a_new_node_listens_after_few_syncs() {
+    let fault = FsyncFault::new("print-all", "/").await;
+    let cluster = Cluster::launch(3, |it| it.node_environment = fault.environment.clone()).await;
+    let log = || fs::read_to_string(cluster.nodes.log_path(1)).unwrap();
+    until("it has logged its start", async || log().contains(" starting")).await;
+    let syncs = log().split(" starting").next().unwrap().matches("synced ").count();
+    assert!((1..150).contains(&syncs), "{syncs} syncs");
 }

@@ -1,5 +1,6 @@
 // Preloaded into a process, this does $FSYNC_FAULT at each fsync of a path that has $FSYNC_PATH in it.
 // Only `stop-at-send` strikes elsewhere: just before the first bytes that have those words in them are sent.
+// And `print-all` is `print` for fdatasync too.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <signal.h>
@@ -15,13 +16,18 @@ int fsync(int fd) {
     const char *fault = getenv("FSYNC_FAULT");
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FSYNC_PATH"))) {
-        if (!strcmp(fault, "print")) dprintf(1, "synced %s\n", path);
+        if (!strcmp(fault, "print") || !strcmp(fault, "print-all")) dprintf(1, "synced %s\n", path);
         if (!strcmp(fault, "vanish")) unlink(path);
         if (!strcmp(fault, "stop-once") && !__sync_fetch_and_add(&calls, 1)) raise(SIGSTOP);
         if (!strcmp(fault, "stop-twice") && __sync_fetch_and_add(&calls, 1) < 2) raise(SIGSTOP);
         while (!strcmp(fault, "hang")) pause();
     }
     return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(fd);
+}
+
+int fdatasync(int fd) {
+    if (!strcmp(getenv("FSYNC_FAULT"), "print-all")) return fsync(fd);
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(fd);
 }
 
 ssize_t writev(int fd, const struct iovec *pieces, int count) {

@@ -9,7 +9,7 @@ use super::{
     disk::{Disk, Faults, UnreadEnd},
     inspection,
     receipt::Receipt,
-    spares::Spares,
+    spares::{FIRST_SYNC_BYTES, Spares},
 };
 use crate::{OpenError, error::OrFatal, files::sync_directory};
 use bytes::Bytes;
@@ -61,7 +61,7 @@ impl Lane {
         let spares = Arc::new(Spares::open(path, file_bytes)?);
         let newest = inspection::check_files(path, id)?;
         match &newest {
-            None if is_new => spares.make()?,
+            None if is_new => spares.make(FIRST_SYNC_BYTES)?,
             None => return Err(OpenError::damaged("the log's files are missing")),
             Some(_) => {}
         }

@@ -19,6 +19,9 @@ use std::{
 const EXTENSION: &str = "spare";
 /// Enough for all that one checkpoint frees in a lane.
 const MAX_SPARES: usize = 4;
+/// How much of a new store's first files is synced at once. The node waits for each of those syncs
+/// before it listens, and as yet has no log of its own to be gentle to.
+pub(super) const FIRST_SYNC_BYTES: usize = 16 * REQUEST_BYTES;
 const FILL_PAUSE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Spares {
@@ -88,20 +91,22 @@ impl Spares {
         match next {
             // The log reads its header. If it has taken the spare meanwhile, this is too late anyway.
             Some(spare) => _ = File::open(spare).and_then(|it| cache_gently(it, || false)),
-            None => self.make().or_fatal("prepare a log file"),
+            None => self.make(REQUEST_BYTES).or_fatal("prepare a log file"),
         }
         Some(())
     }
 
-    /// Makes a spare, gently, since a log may be syncing to the same disk.
-    pub(super) fn make(&self) -> io::Result<()> {
+    /// Makes a spare, `sync_bytes` at a time, since a log may be syncing to the same disk.
+    pub(super) fn make(&self, sync_bytes: usize) -> io::Result<()> {
         let path = self.new_path();
         let mut file = File::create(&path)?;
         let zeros = vec![0; REQUEST_BYTES];
         for start in (0..self.file_bytes as usize).step_by(REQUEST_BYTES) {
             file.write_all(&zeros[..REQUEST_BYTES.min(self.file_bytes as usize - start)])?;
-            file.sync_data()?;
-            self.pool.pause(FILL_PAUSE);
+            if (start + REQUEST_BYTES).is_multiple_of(sync_bytes) {
+                file.sync_data()?;
+                self.pool.pause(FILL_PAUSE);
+            }
         }
         file.sync_all()?;
         self.pool.lock().ready.push(path);
