@@ -22,3 +22,7 @@ The metadata group is still not founded anew from the nodes' map. That would be 
 ## Cost
 
 None.
+
+## Review
+
+Its test fails if the metadata group is counted again. Nothing else was found, by reading.

@@ -25,3 +25,18 @@ In `partitions.rs`, whose cuts hit client ports too, these fail without the fix:
 ## Cost
 
 One more header in the API. A relayed request takes a redirect and a call of its own, at most 128 at once on a connection, and is given no window. The simulator's nodes always guess alike, and its clients never relay.
+
+## Review
+
+**The fix had lost `BUSY`.** The Rust client queued up to 65,536 copies behind a connection's 128 relays, where no node could refuse them. They ended with unknown outcomes, though they had never left.
+The queue now holds 128, and a copy beyond it is `BUSY`. So is one beyond the Python client's 128. `writes_that_no_relay_has_room_for_are_busy_rather_than_in_doubt` failed first.
+Then 8,000 writes of 8 kB were relayed at once to a group held to 2 MB/s: 2,349 ran, 4,694 were `BUSY`, 957 were otherwise refused, none was in doubt, and each key agreed with its answer.
+
+**The Python client went on trusting a silent node** that it had only asked to relay. `a_node_that_only_relays_is_given_up_on_when_it_falls_silent` failed first.
+
+`relayed_writes_do_what_their_answers_say_while_links_come_and_go` holds up each leg of a relay in turn, with and without request ids. No write ran twice, after a refusal, or after a later write that followed its deadline.
+It fails if a relay reports a lost answer as a refusal. `a_relay_lends_its_caller_no_rights` covers the check that also stops a read-only certificate. The benchmark's `pause`, `cut-off` and `overload-2x`, at a hundredth
+of their size, gave no wrong or unknown answer. That was on a crowded machine, before these two changes, and says nothing of latency.
+Loops and other clusters were only read for: a relay forwards with the header that forbids forwarding, and every leg names the cluster.
+
+Quiet and busy groups share a connection's relays, so a quiet write that must be relayed may wait for a busy group, or get `BUSY`.

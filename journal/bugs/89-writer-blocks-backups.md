@@ -21,3 +21,7 @@ The node that a request first reaches refuses a write to that account as `DENIED
 ## Cost
 
 `restore` now needs the admin's certificate.
+
+## Review
+
+Its test fails without the check, and so does `a_relay_lends_its_caller_no_rights`, which asks for a relay. The tests of backups and restores pass. Nothing in `deploy/` or the documents restores with another certificate.

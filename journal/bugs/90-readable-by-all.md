@@ -22,3 +22,8 @@ The umask is not changed, since a backup's parts must be readable by whoever run
 ## Cost
 
 A program of another user that collects the audit log must be in the directory's group, and that group be let in.
+
+## Review
+
+The systemd unit already made its directory with mode 700, and the tests of `up` and of backups pass. Missing parents of the data directory are made with mode 700 too, so nodes of two users need their common parent made beforehand.
+The test was not run without the fix.

@@ -21,3 +21,7 @@ Every duration flag of `quillmark` goes through one parser, which takes anything
 ## Cost
 
 None.
+
+## Review
+
+Its test fails without the bound. `quillmark` has no duration flag that goes round it. Those of the verifier, which is a tool of the tests, are still unbounded.

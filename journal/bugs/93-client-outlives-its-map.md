@@ -21,3 +21,7 @@ Every 30 s each client also asks a node unprompted. The Rust client fetches the 
 ## Cost
 
 One connection and one small call for each client, every 30 s. A client still needs a seed that works if every address changes within that time.
+
+## Review
+
+It was only read, and its tests were run with the fix. The routine search names the cluster, as the others do, and ends with the client. Nothing was found.

@@ -21,3 +21,7 @@ A page always reads one batch.
 ## Cost
 
 None.
+
+## Review
+
+`a_listing_whose_pages_are_all_late_still_has_every_account_once` lists a real cluster, by pages whose time is up before they begin. Without the fix its first token does not advance.

@@ -639,6 +639,8 @@ So is the benchmark's `cut-off`. Its clients may take their map from the node th
 |---|---|---|
 | The Rust client's scripted nodes answer `Execute`, which they used to refuse. The script sees it as a request to another node. | No. The client did not use that call. | Yes. No earlier script or assertion changed. |
 | `obey.py` can be given other addresses for some nodes, and `s3_server.py` has a third access key, which meets faults. | No. | Yes. Only the new tests use them. |
+
+A second reader found both as strict: no earlier script is asked to relay unless its leader stays out of reach, and `obey.py` changes no address unless it is given one.
 ## Where the simulator had been narrowed
 
 These have yet to be read by someone who did not make them.
@@ -652,3 +654,14 @@ These have yet to be read by someone who did not make them.
 | Waits for a newcomer that only a deposed leader proposed, and of a learner that only its own log made a voter | **Left,** by reasoning alone. The restarted replica sees the same log as if that entry had been committed, and then the absent member may hold a write that it has forgotten. |
 | Service in seeds with two disks of a group at fault | **Left.** The guarantees promise none, and those seeds are still checked for safety. |
 | A new address while a node has yet to join | **Left.** If every address in that node's file has gone, it can reach nobody. The cases in which one is still right remain untried. |
+
+## Staging that failed on a crowded machine
+
+These await a second reading.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `interrupted_restore` stops the command just before it sends the middle key of the filling, and kills it there. It no longer slows the cluster to 1 MB/s. | Yes. It raced an `export` against the restore, which could end first. | It still demands that some of the filling is in, and not all. The kill now always falls between two of that group's writes. |
+| The three tests in which a move spreads a damaged copy share `Spread::stage`. It checks that the damage has spread, and otherwise starts again with a new cluster, three times at most. | Yes. In one run the damaged copy was outvoted and repaired, as it should be if the first move compares the copies. The test then waited in vain for the second move to be held up. | Nothing after the staging is repeated or changed. The scrubber's test now names its move's target, and pauses the rebalancer. |
+| Tests that compare a digest with an earlier one write their fillings without request ids. | Yes. A digest covers outcomes, which a group [forgets](../bugs/40-outcomes-stay.md) 56 s after those writes. A sound, idle group's digest had changed after 62 s, and without ids it had not. | The same comparisons. Outcomes are still in the digests of the scrubber's other tests. |
+| `fsync_fault.c` can print each `fdatasync` too. | No. | Yes. Only a new test asks for it. |

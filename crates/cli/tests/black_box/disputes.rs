@@ -2,32 +2,18 @@
 
 use crate::{
     harness::{Cluster, Filling, Move, account_in, until},
-    scrub::{alter, await_all_alike, cluster_with_flipped_bit, digests, holders, total},
+    scrub::{Spread, alter, await_all_alike, cluster_with_flipped_bit, digests, holders, total},
 };
 use quillmark_proto::{CondemnRequest, ExamineCopyRequest, condemn_request::Step};
 use std::{process::Command, time::Duration};
 
 const FLAGS: [&str; 2] = ["--scrub-every=0s", "--allow-fault-injection"];
 
-/// A group that node 1 leads with a copy that differs, its two other nodes, and the two that it is not on.
-async fn damaged_leader(cluster: &Cluster) -> (u64, Filling, [u32; 4]) {
-    cluster.shell("cluster pause-rebalancer").await.succeeds();
-    let group = cluster.group_led_by(1);
-    let filling = Filling::write(cluster, group, 1).await;
-    let mut nodes = cluster.client.map().nodes_of(group).to_vec();
-    await_all_alike(cluster, &nodes, group).await;
-    alter(cluster, 1, group).await;
-    nodes.extend(Vec::from_iter((1..=5).filter(|it| !nodes.contains(it))));
-    (group, filling, nodes[1..].try_into().unwrap())
-}
-
 #[tokio::test]
 async fn a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept() {
-    let cluster = Cluster::start_with(5, &FLAGS).await;
-    let (group, filling, [first, last, one, other]) = damaged_leader(&cluster).await;
-    Move::new(&[group], first, one).finish(&cluster).await;
+    let Spread { cluster, group, filling, sound: last, newcomer } = Spread::stage(5).await;
     let sound = digests(&cluster, &[last], group).await.remove(0);
-    let asking = tokio::spawn(Move::new(&[group], last, other).insist(cluster.connect(1).await));
+    let asking = tokio::spawn(Move::new(&[group], last, 5).insist(cluster.connect(1).await));
     until("the move ends or is disputed", async || {
         asking.is_finished() || total(&cluster, "scrub_disputed_total").await > 0
     })
@@ -39,7 +25,7 @@ async fn a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that
     cluster.shell(&format!("cluster keep-copy {group} --node {last} --yes")).await.succeeds();
     asking.await.unwrap();
     assert_eq!(
-        await_all_alike(&cluster, &[1, one, other], group).await[0].checksum,
+        await_all_alike(&cluster, &[1, newcomer, 5], group).await[0].checksum,
         sound.checksum
     );
     filling.verify(&cluster).await;
@@ -49,7 +35,7 @@ async fn a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that
 async fn keep_copy_returns_only_when_every_copy_equals_the_one_that_was_named() {
     let cluster = Cluster::start_with(3, &FLAGS).await;
     let group = cluster.group_led_by(1);
-    Filling::write(&cluster, group, 8).await;
+    Filling::write_without_ids(&cluster, group, 8).await;
     let sound = await_all_alike(&cluster, &[1, 2, 3], group).await.remove(0);
     alter(&cluster, 1, group).await;
     alter(&cluster, 2, group).await;
@@ -141,10 +127,8 @@ async fn a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinst
 
 #[tokio::test]
 async fn keep_copy_succeeds_though_the_move_that_it_releases_removes_the_kept_copy_first() {
-    let cluster = Cluster::start_with(5, &FLAGS).await;
-    let (group, filling, [first, last, one, other]) = damaged_leader(&cluster).await;
-    Move::new(&[group], first, one).finish(&cluster).await;
-    let asking = tokio::spawn(Move::new(&[group], last, other).insist(cluster.connect(1).await));
+    let Spread { cluster, group, filling, sound: last, .. } = Spread::stage(5).await;
+    let asking = tokio::spawn(Move::new(&[group], last, 5).insist(cluster.connect(1).await));
     until("it is disputed", async || total(&cluster, "scrub_disputed_total").await > 0).await;
 
     let line = format!("cluster keep-copy {group} --node {last} --yes");

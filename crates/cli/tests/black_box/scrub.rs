@@ -1,6 +1,6 @@
 //! Copies are damaged behind the nodes' backs, and the scrubber has them replaced.
 
-use crate::harness::{Cluster, Filling, GROUPS, Load, until};
+use crate::harness::{Cluster, Filling, GROUPS, Load, Move, until};
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Digest, GetDigestRequest, InjectFaultRequest, replica_status::Role};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
@@ -65,6 +65,42 @@ pub(crate) async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
     holders
 }
 
+/// A group whose copy on node 1 was damaged, and was then copied by a move.
+pub(crate) struct Spread {
+    pub(crate) cluster: Cluster,
+    pub(crate) group: u64,
+    pub(crate) filling: Filling,
+    /// The node of the one sound copy.
+    pub(crate) sound: u32,
+    pub(crate) newcomer: u32,
+}
+
+impl Spread {
+    /// Node 4 is the newcomer. On a crowded machine the damage may fail to spread, since another
+    /// node leads for a moment, or a voter is slow to answer and the copies are compared first.
+    pub(crate) async fn stage(nodes: u32) -> Spread {
+        for _ in 0..3 {
+            let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+            let cluster = Cluster::start_with(nodes, &flags).await;
+            cluster.shell("cluster pause-rebalancer").await.succeeds();
+            let (group, newcomer) = (cluster.group_led_by(1), 4);
+            let [1, leaving, sound] = *cluster.client.map().nodes_of(group) else { unreachable!() };
+            let filling = Filling::write_without_ids(&cluster, group, 1).await;
+            await_all_alike(&cluster, &[1, leaving, sound], group).await;
+            cluster.await_leader(1, group).await;
+            alter(&cluster, 1, group).await;
+            Move::new(&[group], leaving, newcomer).finish(&cluster).await;
+            if total(&cluster, "scrub_damaged_total").await == 0
+                && let [kept, made] = &digests(&cluster, &[sound, newcomer], group).await[..]
+                && kept.checksum != made.checksum
+            {
+                return Spread { cluster, group, filling, sound, newcomer };
+            }
+        }
+        panic!("the damage never spread");
+    }
+}
+
 #[tokio::test]
 async fn a_leader_whose_copy_differs_is_replaced_from_a_sound_copy_while_its_group_is_busy() {
     let cluster = Cluster::start_with(3, &FLAGS).await;
@@ -97,14 +133,8 @@ async fn a_leader_whose_copy_differs_is_replaced_from_a_sound_copy_while_its_gro
 
 #[tokio::test]
 async fn a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one() {
-    let mut cluster =
-        Cluster::start_with(4, &["--scrub-every=0s", "--allow-fault-injection"]).await;
-    let group = cluster.group_led_by(1);
-    let filling = Filling::write(&cluster, group, 1).await;
-    let [1, sound, leaving] = holders(&cluster, group).await[..] else { panic!("1 leads") };
-    alter(&cluster, 1, group).await;
-    cluster.shell(&format!("move {group} --from {leaving}")).await.succeeds();
-    let nodes = holders(&cluster, group).await;
+    let Spread { mut cluster, group, filling, sound, newcomer } = Spread::stage(4).await;
+    let nodes = [1, sound, newcomer];
     let before = digests(&cluster, &[sound], group).await.remove(0);
 
     cluster.nodes.set_node_arguments(FLAGS.map(Into::into).into());

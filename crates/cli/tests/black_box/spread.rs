@@ -16,11 +16,11 @@ async fn has_been_disputed(cluster: &Cluster) -> bool {
 async fn a_laggard_gets_no_copy_that_differs_from_the_third_members() {
     let mut cluster = Cluster::start_with(3, &FLAGS).await;
     let group = cluster.group_led_by(1);
-    Filling::write(&cluster, group, 1).await;
+    Filling::write_without_ids(&cluster, group, 1).await;
     await_all_alike(&cluster, &[1, 2, 3], group).await;
     alter(&cluster, 1, group).await;
     cluster.kill(2).await;
-    let filling = Filling::write(&cluster, group, 4).await;
+    let filling = Filling::write_without_ids(&cluster, group, 4).await;
     let sound = digests(&cluster, &[1, 3], group).await.remove(1);
     cluster.restart(2).await;
     let has_caught_up =
@@ -40,7 +40,7 @@ async fn a_laggard_gets_no_copy_that_differs_from_the_third_members() {
 async fn a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members() {
     let mut cluster = Cluster::start_with(4, &FLAGS).await;
     let group = cluster.group_led_by(1);
-    let filling = Filling::write(&cluster, group, 1).await;
+    let filling = Filling::write_without_ids(&cluster, group, 1).await;
     let [1, reference, lost] = cluster.client.map().nodes_of(group)[..] else { panic!("1 leads") };
     let sound = await_all_alike(&cluster, &[1, reference, lost], group).await.remove(0);
     alter(&cluster, 1, group).await;

@@ -1,6 +1,6 @@
 //! Writes whose every answer is checked, and data to be found again later.
 
-use super::{Cluster, GROUPS, account_in, until};
+use super::{Cluster, GROUPS, account_in, request, until};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use quillmark_client::{Client, Op};
@@ -127,14 +127,39 @@ impl Filling {
     const VALUE_BYTES: usize = 64 << 10;
     const VALUES_PER_MEBIBYTE: u64 = 16;
 
-    pub(crate) async fn write(cluster: &Cluster, group: u64, mebibytes: u64) -> Filling {
+    fn new(group: u64, mebibytes: u64) -> Filling {
         let account = account_in(group, &format!("filling{}", rand::random::<u32>()));
-        let filling = Filling { account, values: mebibytes * Self::VALUES_PER_MEBIBYTE };
+        Filling { account, values: mebibytes * Self::VALUES_PER_MEBIBYTE }
+    }
+
+    pub(crate) async fn write(cluster: &Cluster, group: u64, mebibytes: u64) -> Filling {
+        let filling = Filling::new(group, mebibytes);
         let put = |index| {
             cluster.client.put(filling.account.clone(), entry_key(index), Self::value(index))
         };
         for first in (0..filling.values).step_by(Self::VALUES_PER_MEBIBYTE as usize) {
             try_join_all((first..first + Self::VALUES_PER_MEBIBYTE).map(put)).await.unwrap();
+        }
+        filling
+    }
+
+    /// For a test that compares a digest with an earlier one. The outcomes of writes with ids are
+    /// part of it, and are forgotten after a minute.
+    pub(crate) async fn write_without_ids(
+        cluster: &Cluster,
+        group: u64,
+        mebibytes: u64,
+    ) -> Filling {
+        let filling = Filling::new(group, mebibytes);
+        let node = cluster.connect(cluster.nodes.running()[0]).await;
+        let put = async |index| {
+            let mut put =
+                request(&filling.account, [Op::put(entry_key(index), Self::value(index))]);
+            put.request_id.clear();
+            until("it is written", async || node.ledger().execute(put.clone()).await.is_ok()).await;
+        };
+        for first in (0..filling.values).step_by(Self::VALUES_PER_MEBIBYTE as usize) {
+            join_all((first..first + Self::VALUES_PER_MEBIBYTE).map(put)).await;
         }
         filling
     }
