@@ -29,7 +29,7 @@ One more header in the API. A relayed request takes a redirect and a call of its
 ## Review
 
 **The fix had lost `BUSY`.** The Rust client queued up to 65,536 copies behind a connection's 128 relays, where no node could refuse them. They ended with unknown outcomes, though they had never left.
-The queue now holds 128, and a copy beyond it is `BUSY`. So is one beyond the Python client's 128. `writes_that_no_relay_has_room_for_are_busy_rather_than_in_doubt` failed first.
+The queue now holds 128, and a call that finds no room there by its deadline is `BUSY`. So is one beyond the Python client's 128. `writes_that_no_relay_has_room_for_are_busy_rather_than_in_doubt` failed first.
 Then 8,000 writes of 8 kB were relayed at once to a group held to 2 MB/s: 2,349 ran, 4,694 were `BUSY`, 957 were otherwise refused, none was in doubt, and each key agreed with its answer.
 
 **The Python client went on trusting a silent node** that it had only asked to relay. `a_node_that_only_relays_is_given_up_on_when_it_falls_silent` failed first.

@@ -269,10 +269,8 @@ impl Dispatcher {
             }
             call.rule_out_copy();
             if is_relayed {
+                // Whatever the options say, it waits: this may be only a slow failover.
                 call.found_busy = true;
-                if !self.waits_out_busy(&call) {
-                    return call.refuse(Refusal::busy(0));
-                }
                 let pause = call.next_backoff(now);
                 return self.pause(id, call, route, pause, now);
             }

@@ -3,7 +3,7 @@
 mod fake;
 
 use fake::{Act, FakeCluster, RELAY};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use quillmark_client::proto::{
     GroupWindow, Refusal, Request, Span, group_of, refusal::Reason, unix_micros,
@@ -230,9 +230,11 @@ async fn a_slow_node_that_refuses_a_probe_as_busy_keeps_its_stream() {
 async fn writes_that_no_relay_has_room_for_are_busy_rather_than_in_doubt() {
     let (cluster, _) = cluster(|node, _| if node > RELAY { Act::Ignore } else { led_by(5, node) });
     cluster.place([5, 2, 3]);
-    let client = cluster.client(Options { retry_busy: false, ..patient() }).await;
-    let writes: FuturesUnordered<_> = (0..2_000).map(|_| write(&client)).collect();
-    assert_eq!(writes.take(500).collect::<Vec<_>>().await, vec![Err(Error::Busy); 500]);
+    let options = Options { timeout: Duration::from_secs(10), ..Options::default() };
+    let client = cluster.client(options).await;
+    let outcomes = join_all((0..2_000).map(|_| write(&client))).await;
+    let busy = outcomes.iter().filter(|&it| *it == Err(Error::Busy)).count();
+    assert!(busy >= 200, "{busy} were busy");
 }
 
 #[tokio::test]
