@@ -536,7 +536,8 @@ A second reader agrees with both.
 
 | Change | Why | As strict? |
 |---|---|---|
-| The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. |
+| The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. Second reader: stricter, since each demands service where the old one expected a failure. |
+
 ## Clocks
 
 | Change | Was it wrong? | As strict? |
@@ -581,6 +582,9 @@ So, of the tests of real processes that had been narrowed:
 
 A second reader agrees with both. The scripts still hold.
 
+One change was not recorded at the time (537476e). `unfinished_requests_on_many_connections_do_not_shut_out_another_caller` goes on once the greedy caller holds an eighth of the share, where it waited for a quarter.
+Its second reader found the same frames sent and the same assertions. The staging is **a little weaker,** since the other caller may now be served before the share is under pressure.
+
 ## Two tests that assumed a prompt machine
 
 | Change | Was it wrong? | As strict? |
@@ -605,14 +609,21 @@ It now looks a second time, but only for disks that no node's map knew at the fi
 
 **Second reading: less strict, and undone.** A second word would also excuse a cluster that awaited a disk for no good reason. The test is again as it was, with one word and the old times.
 What was wrong is the stand-in for replicas. It completed a move to a disk that had never run on a map that knew it, and so made that disk a settled voter. A real leader promotes no absent replica (`next_step`).
-The old test failed for 4 seeds of 1,000 before that fix too. The stand-in now neither completes such a move nor calls such a replica a voter, and all 1,000 pass. That change has yet to be read by someone else.
+The old test failed for 4 seeds of 1,000 before that fix too. The stand-in now neither completes such a move nor calls such a replica a voter, and all 1,000 pass.
+
+A third reader found it as strict, from the code. The test's file is byte for byte that of 7c70588. A real leader promotes only a replica that is present, which a disk is not before it has run on a map that knows it.
+Every move must still end, and one now takes more to complete. The stand-in still lists such a replica as wanted: only its `newest_voter` leaves it out.
 
 `a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever` is no longer expected to fail, and also demands a full recovery. Second reading: it is stricter.
 
 ## Readiness just after `cluster wait`
 
 `a_restarted_node_that_waits_for_an_absent_one_is_no_help` demanded all three probes at once, and failed once for [bug 113](../bugs/113-moves-pass-for-an-outage.md). It still demands `/livez` and `/healthz` at once,
-but now waits for `/readyz`. Leaderships return just then, and a leader that has just been elected does not yet know its followers to have caught up. This has yet to be read by someone else.
+but now waits for `/readyz`. Leaderships return just then, and a leader that has just been elected does not yet know its followers to have caught up.
+
+**Second reading: looser by itself, but no promise goes untested.** The old line was wrong: `/readyz` takes one look, and promises only not to succeed too soon. That line also caught a `cluster wait` that returned too soon, and the new one does not.
+`a_partial_outage_is_counted_exactly` still demands that no group is short of a copy at once after that command, and after the same kind of wait. On real nodes `/readyz` succeeded at once in 14 rounds of 14, so the handover is a likely cause, and not a proved one.
+
 ## Bad blocks, once a damaged file could be rewritten
 
 | Change | Why |
@@ -622,13 +633,18 @@ but now waits for `/readyz`. Leaderships return just then, and a leader that has
 
 A second reader checked both, and found them as strict or stricter. So is an assertion that bug 86 added to `the_disks_of_version_0_2_can_still_be_read_and_written`: that the identity then has format 6.
 
-That reader made these changes, which have had no second reading.
+That reader made these changes.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group` waits for a surrender or for the room, and no longer for a surrender alone. | Yes. In 1 run of 14 of its staging, the node was emptied without one. | The disk must be emptied as before, and the copies must be equal. |
 | `catch_up` in `recovery.rs` waits for each quarter of the comparison that precedes a snapshot, and then for node 1 to lead. | It asserted a speed. Since [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md), 200 MiB are first read on two nodes, past the page cache. A crowded machine did that at 17 MB/s or less, and three runs side by side all timed out. With their data in memory, three took 25 s in all. | It gives a snapshot more time, in at most five waits. Its load and its checks are the same. Without a snapshot, node 1 must lead within the first wait. |
 | The body of `the_disks_of_version_0_2_can_still_be_read_and_written` is shared with the test of format 6. | No. | The same. |
+
+Another reader judged them from their diffs. The third is the same, and the other two are **a little looser:**
+
+- The first demands the same outcome, but in about one run of 14 it now passes without a surrender. A broken surrender still fails the other runs, and the store's own tests.
+- The second allows a snapshot up to five times as long, and only while the comparison is seen to advance. It would no longer notice a catch-up that had become slow. Its checks of the data are unchanged.
 
 ## Cuts between clients and nodes
 
@@ -643,7 +659,8 @@ So is the benchmark's `cut-off`. Its clients may take their map from the node th
 A second reader found both as strict: no earlier script is asked to relay unless its leader stays out of reach, and `obey.py` changes no address unless it is given one.
 ## Where the simulator had been narrowed
 
-These have yet to be read by someone who did not make them.
+A second reader read the first two rows against their diff, and found them stricter on the whole. Seeds with disasters do draw the same faults, and the new excuse concerns only service.
+It is wider than it need be: it ends the whole seed, whichever group missed the goal, and does not ask whether a disk was really lost. The bound of 15 seeds limits that. The other rows change no test.
 
 | What it no longer covered | What became of that |
 |---|---|
@@ -657,7 +674,8 @@ These have yet to be read by someone who did not make them.
 
 ## Staging that failed on a crowded machine
 
-These await a second reading.
+A second reader found all four as strict, from their diffs. `Spread::stage` repeats only a staging in which the damage did not spread, and fails if it never does.
+Without request ids those digests no longer cover outcomes, as the third row says.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
