@@ -8,8 +8,8 @@ use crate::{
     writes::Writes,
 };
 use quillmark_model::{
-    Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary, Moment,
-    Position, ReplicaId, Stored, Urgency, World,
+    Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary,
+    METADATA_GROUP, Moment, Position, ReplicaId, Stored, Urgency, World,
 };
 use quillmark_proto::Refusal;
 use std::mem;
@@ -247,6 +247,12 @@ impl<T> Replica<T> {
             Body::Notice { held, .. } if held.index > 0 && self.awaits(envelope.to, turn) => {
                 Body::Behind { last: 0 }
             }
+            // Only this group promotes a learner without a copy, and its leader may then be lost.
+            Body::RequestVote { .. }
+                if turn.group == METADATA_GROUP && self.awaits(envelope.to, turn) =>
+            {
+                Body::Behind { last: 0 }
+            }
             _ => return,
         };
         turn.send(envelope.to, envelope.from, envelope.term, answer, Urgency::Hot);
@@ -273,7 +279,7 @@ impl<T> Replica<T> {
         {
             return turn.discard(&snapshot);
         }
-        let hard_state = HardState { term: snapshot.term, ..HardState::default() };
+        let hard_state = HardState { term: snapshot.least_term(), ..HardState::default() };
         let consensus = Dormant::new(snapshot.applied.clone(), hard_state, Vec::new());
         let mut parked = Parked::new(consensus, None);
         // The disk may have forgotten that it had this replica before.

@@ -8,28 +8,44 @@ use quillmark_model::{Applied, Position, ReplicaId};
 pub struct SnapshotOrder {
     pub from: ReplicaId,
     pub to: ReplicaId,
+    /// The term that the sender leads, or [`Self::NO_TERM`].
     pub term: u64,
     /// Whether the group can commit nothing until it arrives. An order that becomes so is repeated.
     pub is_urgent: bool,
 }
 
+impl SnapshotOrder {
+    /// Marks a copy from a candidate, for a voter that has none and so cannot vote. It holds only what
+    /// is committed, so any member can give it. It names no leader, and replaces no other copy.
+    pub const NO_TERM: u64 = 0;
+}
+
 /// A received snapshot.
 #[derive(Debug, Clone)]
 pub struct Snapshot {
-    /// The leader that sent it.
+    /// The member that sent it.
     pub from: ReplicaId,
-    /// That leader's term.
+    /// As in its order.
     pub term: u64,
     /// The sender's record, renamed to the receiving replica and its new copy.
     pub applied: Applied,
 }
 
 impl Snapshot {
+    pub(crate) fn is_from_leader(&self) -> bool {
+        self.term != SnapshotOrder::NO_TERM
+    }
+
+    /// A term that its sender had reached.
+    pub(crate) fn least_term(&self) -> u64 {
+        if self.is_from_leader() { self.term } else { self.applied.position.term }
+    }
+
     /// Whether it can be the state of a group that its receiver belongs to.
     pub(crate) fn is_sound(&self) -> bool {
         let applied = &self.applied;
         applied.membership.members().any(|member| member == applied.replica)
             && applied.position.index >= Position::BOOTSTRAP.index
-            && (Position::BOOTSTRAP.term..=self.term).contains(&applied.position.term)
+            && (Position::BOOTSTRAP.term..=self.least_term()).contains(&applied.position.term)
     }
 }

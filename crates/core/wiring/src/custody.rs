@@ -11,7 +11,7 @@ use quillmark_model::{Applied, Data, GroupId, World};
 /// Who is to get the copy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Recipient {
-    /// Another replica, by its leader's order. It refuses a sender that the group has left behind.
+    /// Another replica, by a leader's or a candidate's order. It refuses a sender that the group has left behind.
     Member,
     /// Anyone else, who has only this node's word.
     Caller {

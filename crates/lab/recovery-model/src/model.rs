@@ -127,6 +127,8 @@ pub(crate) enum Variant {
     JointSendsEarly,
     /// The map drops the old replica once joint consensus has been left, without a seal.
     NoSeal,
+    /// A voter without a copy can get one only from a leader.
+    OnlyLeadersCopy,
     /// Two disks may be at fault together.
     TwoFaults,
     /// A fault counts as over once that member has recovered or been dropped, though another lags.

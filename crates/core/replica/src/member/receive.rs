@@ -1,8 +1,10 @@
 //! What a member does with messages and snapshots from the others.
 
 use super::{Member, intake};
-use crate::{Snapshot, Turn, consensus::Dormant, writes::Writes};
-use quillmark_model::{Body, Envelope, LogRecord, Position, ReplicaId, Tail, Urgency};
+use crate::{Snapshot, SnapshotOrder, Task, Turn, consensus::Dormant, writes::Writes};
+use quillmark_model::{
+    Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
+};
 
 impl<T> Member<T> {
     pub(crate) fn receive(&mut self, mut envelope: Envelope, turn: &mut Turn<'_, T>) {
@@ -47,6 +49,11 @@ impl<T> Member<T> {
                 self.lasting.leader_transfer.call_off(from);
                 return self.consensus.rewind(from, *last);
             }
+            Body::Behind { last: 0 } if self.seeks_vote_of(from, turn) => {
+                let (to, term) = (from, SnapshotOrder::NO_TERM);
+                let order = SnapshotOrder { from: self.id(), to, term, is_urgent: true };
+                return turn.hand_to_applier(Task::SendSnapshot(order));
+            }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.
             Body::AppendRejected { index, hint }
                 if (hint.index + 1).min(*index).max(1) <= self.matched(from) =>
@@ -90,6 +97,13 @@ impl<T> Member<T> {
     /// How far `replica` has acknowledged, if it is a follower of this one.
     fn matched(&self, replica: ReplicaId) -> u64 {
         if self.leads(replica) { self.consensus.matched(replica) } else { 0 }
+    }
+
+    /// Whether this is a candidate in the metadata group, where a voter may have yet to get its copy.
+    fn seeks_vote_of(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
+        turn.group == METADATA_GROUP
+            && self.consensus.is_campaigning()
+            && self.consensus.membership().votes(replica)
     }
 
     pub(super) fn leads(&self, replica: ReplicaId) -> bool {
@@ -154,6 +168,7 @@ impl<T> Member<T> {
         let current =
             snapshot.term >= self.consensus.term() + u64::from(self.consensus.is_leader());
         if !(current
+            && snapshot.is_from_leader()
             && snapshot.applied.replica == self.id()
             && snapshot.is_sound()
             && !turn.world.shuts_out(turn.group, snapshot.from)
@@ -173,19 +188,23 @@ impl<T> Member<T> {
         self.adopt(snapshot, writes, turn);
     }
 
-    /// Records that this member's log now starts at `snapshot`, and then tells the leader so.
+    /// Records that this member's log now starts at `snapshot`, and then tells a leader that sent it.
     pub(crate) fn adopt(
         &mut self,
         snapshot: Snapshot,
         writes: &mut Writes,
         turn: &mut Turn<'_, T>,
     ) {
+        let is_from_leader = snapshot.is_from_leader();
         let Snapshot { from, term, applied } = snapshot;
-        self.lasting.election.follow(from, turn.world);
-        let body = Body::AppendAccepted { index: applied.position.index };
-        let acknowledgement = Envelope { group: turn.group, from: self.id(), to: from, term, body };
+        let mut held = Vec::new();
+        if is_from_leader {
+            self.lasting.election.follow(from, turn.world);
+            let body = Body::AppendAccepted { index: applied.position.index };
+            held.push(Envelope { group: turn.group, from: self.id(), to: from, term, body });
+        }
         let tail = Tail { restore: Some(Box::new(applied)), ..self.consensus.take_unwritten() };
-        writes.start(LogRecord::Tail(tail), vec![acknowledgement], Urgency::Hot, turn);
+        writes.start(LogRecord::Tail(tail), held, Urgency::Hot, turn);
     }
 }
 

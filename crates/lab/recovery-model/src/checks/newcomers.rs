@@ -11,6 +11,11 @@ pub(super) fn small() -> Vec<Vec<Check>> {
     vec![
         check("newcomer beside a fence", FENCE, &[(NewcomerSkipsAnyFence, Lost)]),
         check("newcomer promoted empty", EMPTY, &[(NoNewestVoter, Lost)]),
+        check(
+            "newcomer promoted empty, progress",
+            Model { rollbacks: &[], checks_progress: true, ..EMPTY },
+            &[(OnlyLeadersCopy, Stranded)],
+        ),
     ]
 }
 
@@ -27,5 +32,6 @@ pub(super) fn large() -> Vec<Vec<Check>> {
             &[],
         ),
         check("newcomer promoted empty, a write", Model { writes: 1, ..EMPTY }, &[]),
+        check("newcomer promoted empty, two terms", Model { terms: 2, ..EMPTY }, &[]),
     ]
 }

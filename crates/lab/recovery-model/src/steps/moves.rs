@@ -27,6 +27,8 @@ pub(crate) enum Move {
     Apply(usize),
     /// A disk without a replica gets one, from the leader's applied entries up to `len`.
     Snapshot { leader: usize, newcomer: usize, len: u8 },
+    /// A voter without a replica gets one in the same way from another voter, which need not lead.
+    Copy { voter: usize, newcomer: usize, len: u8 },
 }
 
 impl Move {
@@ -38,7 +40,10 @@ impl Move {
         let is_new = |&(_, disk): &(usize, usize)| !has(INITIAL, disk);
         for (leader, newcomer) in pairs(model.disks()).filter(is_new) {
             let lens = 1..=model.writes + 4 * model.moves.len() as u8 + 1;
-            all.extend(lens.map(|len| Move::Snapshot { leader, newcomer, len }));
+            all.extend(lens.clone().map(|len| Move::Snapshot { leader, newcomer, len }));
+            if model.promotes_empty && !model.is(OnlyLeadersCopy) {
+                all.extend(lens.map(|len| Move::Copy { voter: leader, newcomer, len }));
+            }
         }
         all
     }
@@ -78,9 +83,16 @@ impl Move {
                     && (me.applied + 1..=me.synced()).contains(&index)
                     && s.committed.starts_with(&me.disk.log.prefix(index))
             }
-            Move::Snapshot { leader, newcomer, len } => {
+            Move::Snapshot { leader, newcomer, len }
+            | Move::Copy { voter: leader, newcomer, len } => {
                 let (from, to) = (&m[leader], &m[newcomer]);
-                from.leads
+                let may_send = match self {
+                    Move::Copy { .. } => {
+                        s.speaks(leader, up) && model.membership(from).votes(newcomer)
+                    }
+                    _ => from.leads,
+                };
+                may_send
                     && !to.disk.has_replica
                     && !to.silent
                     && (from.applied..=from.disk.log.len()).contains(&len)
@@ -122,6 +134,15 @@ impl Move {
                 (me.disk.has_replica, me.applied) = (true, applied);
                 s.members[leader].matched[newcomer] = len;
             }
+            Move::Copy { voter, newcomer, len } => {
+                let (log, applied) =
+                    (s.members[voter].disk.log.prefix(len), s.members[voter].applied);
+                adopt_map(model, s, newcomer, s.metadata.arrival(newcomer));
+                let own_term = s.members[newcomer].term.max(log.last_term());
+                raft::accept(model, s, newcomer, own_term, &log);
+                let me = &mut s.members[newcomer];
+                (me.disk.has_replica, me.applied) = (true, applied);
+            }
         }
     }
 
@@ -145,6 +166,9 @@ impl Move {
             }
             Move::Snapshot { leader, newcomer, len } => {
                 format!("{} takes a snapshot at entry {len} from {}", name(newcomer), name(leader))
+            }
+            Move::Copy { voter, newcomer, len } => {
+                format!("{} takes a copy at entry {len} from {}", name(newcomer), name(voter))
             }
         }
     }

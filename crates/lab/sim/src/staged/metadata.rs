@@ -4,6 +4,7 @@ use super::SEEDS;
 use crate::{event_queue::SECOND, lulls::MARK_TIMEOUT, simulation::Simulation, world::Absence};
 use quillmark_model::{METADATA_GROUP, Membership};
 use quillmark_placement::Change;
+use quillmark_revival::Recovery;
 
 #[test]
 fn a_restarted_newcomer_votes_in_a_metadata_group_that_has_a_majority() {
@@ -63,9 +64,7 @@ fn an_old_copy_of_a_revived_metadata_replica_elects_nobody_with_a_member_that_la
     }
 }
 
-/// Bug 114, which is open.
 #[test]
-#[should_panic(expected = "the map cannot be edited")]
 fn the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newcomer() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 5, 10);
@@ -88,5 +87,42 @@ fn the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newc
         let token = simulation.command_at(2, Change::PauseRebalancer(true).into());
         let is_edited = simulation.run_until(30 * SECOND, |it| it.accepted.contains(&token));
         assert!(is_edited, "the map cannot be edited");
+    }
+}
+
+/// Its log names a living majority, and the map lists only one destroyed disk.
+#[test]
+fn recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 1);
+        assert_eq!(simulation.nodes_of(METADATA_GROUP), [1, 2, 3]);
+        let copy = simulation.copy_of(1);
+        simulation.add_machine();
+        let has_five = |it: &Simulation| {
+            let metadata = it.latest_map().metadata();
+            metadata.wanted.len() == 5 && metadata.moving.is_none()
+        };
+        simulation.await_state("the group has grown", has_five);
+        simulation.lose(&[2, 4, 5]);
+        assert!(simulation.run_recover().is_ok());
+        simulation.replace_victims(100);
+        simulation.recover_unaided();
+        simulation.await_state("it has grown again", has_five);
+
+        simulation.withhold(METADATA_GROUP, |_| true);
+        simulation.accidents.clear();
+        assert!(simulation.roll_back(1, copy));
+        simulation.start(1);
+        simulation.lose(&[2]);
+        simulation.run_for(SECOND);
+        simulation.declare_graves();
+        simulation.run_for(5 * SECOND);
+        assert!(!simulation.speaks(1, METADATA_GROUP), "the copy speaks");
+        let mut recovery = Recovery::default();
+        for _ in 0..20 {
+            simulation.take_step(&mut recovery);
+            simulation.run_for(SECOND);
+        }
+        assert!(simulation.speaks(1, METADATA_GROUP), "nobody calls its map current");
     }
 }

@@ -179,7 +179,8 @@ fn check_still_wanted(
     order: SnapshotOrder,
 ) -> Result<(), &'static str> {
     let status = block_in_place(|| node.replicas.inspect(group, |replica| replica.status()));
-    if status.is_some_and(|it| (it.role, it.term) != (Role::Leader, order.term)) {
+    let is_deposed = status.is_some_and(|it| (it.role, it.term) != (Role::Leader, order.term));
+    if is_deposed && order.term != SnapshotOrder::NO_TERM {
         return Err("the sender no longer leads");
     }
     let outboxes = node.snapshots.outboxes.lock();

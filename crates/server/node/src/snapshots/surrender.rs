@@ -5,6 +5,7 @@
 
 use super::{cost_of, frame};
 use crate::{Node, scrub};
+use quillmark_replica::SnapshotOrder;
 use quillmark_store::SnapshotReader;
 use quillmark_transport::Bulk;
 use quillmark_wiring::snapshots::Header;
@@ -27,7 +28,8 @@ pub(super) async fn make_room(
 ) -> io::Result<bool> {
     let (group, began) = (header.group, Instant::now());
     let Ok(mut next) = node.snapshots.measuring.0.try_lock() else { return Ok(false) };
-    if next.is_some_and(|next| began < next) {
+    // Only a leader's snapshot replaces a copy.
+    if next.is_some_and(|next| began < next) || header.term == SnapshotOrder::NO_TERM {
         return Ok(false);
     }
     let is_older = |own: &SnapshotReader| {
