@@ -64,22 +64,30 @@ fn an_old_copy_of_a_revived_metadata_replica_elects_nobody_with_a_member_that_la
     }
 }
 
+/// Node 4 has the vote of node 3 but is still starved of its copy, and the leader is lost.
+fn with_an_empty_voter(seed: u64) -> Simulation {
+    let mut simulation = Simulation::calm(seed, 5, 10);
+    simulation.begin_absence(Absence::Down(5));
+    simulation.run_for(MARK_TIMEOUT);
+    simulation.starve(METADATA_GROUP, 4);
+    simulation.end_absence(&Absence::Down(5));
+    simulation.await_state("node 4 has heard that the group grows", |it| {
+        let view = it.running(4).and_then(|process| process.view.as_ref());
+        view.is_some_and(|view| view.map().metadata().wanted.len() == 5)
+    });
+    simulation.begin_absence(Absence::Down(3));
+    simulation.crash(4);
+    simulation.run_for(MARK_TIMEOUT);
+    simulation.lose(&[1]);
+    assert!(simulation.latest_map().replica_on(METADATA_GROUP, 3).is_none());
+    assert!(simulation.log_of(4, METADATA_GROUP).is_none(), "it has its copy");
+    simulation
+}
+
 #[test]
 fn the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newcomer() {
     for seed in 0..SEEDS {
-        let mut simulation = Simulation::calm(seed, 5, 10);
-        simulation.begin_absence(Absence::Down(5));
-        simulation.run_for(MARK_TIMEOUT);
-        simulation.starve(METADATA_GROUP, 4);
-        simulation.end_absence(&Absence::Down(5));
-        simulation.await_state("node 4 has heard that the group grows", |it| {
-            let view = it.running(4).and_then(|process| process.view.as_ref());
-            view.is_some_and(|view| view.map().metadata().wanted.len() == 5)
-        });
-        simulation.begin_absence(Absence::Down(3));
-        simulation.crash(4);
-        simulation.run_for(MARK_TIMEOUT);
-        simulation.lose(&[1]);
+        let mut simulation = with_an_empty_voter(seed);
         simulation.network.filters.clear();
         simulation.end_absence(&Absence::Down(3));
         simulation.run_for(SECOND);
@@ -87,6 +95,23 @@ fn the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newc
         let token = simulation.command_at(2, Change::PauseRebalancer(true).into());
         let is_edited = simulation.run_until(30 * SECOND, |it| it.accepted.contains(&token));
         assert!(is_edited, "the map cannot be edited");
+    }
+}
+
+/// Nothing changes once the copy can pass, so only the candidate's own attempts can bring it.
+#[test]
+fn recover_ends_though_the_first_copies_for_an_empty_voter_are_lost() {
+    for seed in 0..SEEDS {
+        let mut simulation = with_an_empty_voter(seed);
+        simulation.end_absence(&Absence::Down(3));
+        simulation.run_for(SECOND);
+        simulation.declare_graves();
+        simulation.run_for(60 * SECOND);
+        simulation.network.filters.clear();
+        simulation.await_state("it has a copy", |it| it.log_of(4, METADATA_GROUP).is_some());
+        assert!(simulation.run_recover().is_ok());
+        simulation.replace_victims(100);
+        simulation.recover_unaided();
     }
 }
 
