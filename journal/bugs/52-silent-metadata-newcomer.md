@@ -22,7 +22,7 @@ Both stagings with real processes held in three runs of three.
 
 ## Cost
 
-Such a newcomer is a voter before it has its copy. If another member fails before that arrives, the absent voter's return does not help the metadata group. That is [bug 114](114-empty-voter.md).
+Such a newcomer is a voter before it has its copy. If another member fails before that arrives, the absent voter's return does not help the metadata group. That was [bug 114](114-empty-voter.md), and a candidate now gives it a copy.
 
 ## Review
 

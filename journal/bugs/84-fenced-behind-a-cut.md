@@ -26,3 +26,8 @@ Each cuts the fenced node off from the leader alone, from all but the group, or 
 ## Cost
 
 Need errs further towards needing. While a node is being rebuilt, or for 15 s after a floor has held up one of its elections, a neighbour that few can reach is neither fenced nor repaired. A dead one is, as before.
+
+## Review
+
+A second reader saw each test fail without its own clause. In 150 variations of the first, the fenced node, the restarted member, the third or the metadata group's leader restarted as the fence was to be lifted.
+In 142 the group served, went on serving for 20 s, and the node was fenced again once it had died. In the other eight the fenced node itself restarted while it could reach only one member, and so rightly waited for the other's answer until the cut healed.

@@ -23,3 +23,8 @@ A restarted metadata replica is silent until its map is current, if that map has
 ## Cost
 
 [The fifth wait](../../docs/guarantees.md#the-waits) now meets every metadata replica that restarts after `recover` and before it has caught up.
+
+## Review
+
+A second reader saw the test fail without the fix. [The stagings for bug 85](85-newcomer-awaits-a-revival.md#review) found nothing.
+That `recover` lists such a replica had no test. It now has `recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap`, which fails without that clause.

@@ -537,6 +537,15 @@ A second reader agrees with both.
 | Change | Why | As strict? |
 |---|---|---|
 | The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. Second reader: stricter, since each demands service where the old one expected a failure. |
+| The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. |
+
+A second reader agrees. The old tests demanded only that a bug showed, and the new ones that it does not, in 8 or 16 seeds each. Each of the three fails when its own clause is taken out.
+
+## Bug 114
+
+| Change | Why | As strict? |
+|---|---|---|
+| Its staged test is no longer expected to fail, and shares its first steps with another. | The bug is fixed. | The steps and limits are the same. It now also demands that the newcomer has taken the absent voter's place, and has no copy. |
 
 ## Clocks
 

@@ -127,6 +127,8 @@ It has one move, three voters and no terms, so logs never diverge.
 
 `checks/newcomers.rs` has two later clauses. A replica that is newer than a standing fence does without that disk's answer, and its controls skip any fence (`NewcomerSkipsAnyFence`) or do not confirm it.
 And a learner may be made a voter before it has its snapshot, as the metadata group's leader does with one that is stuck.
+Any member that knows it for a voter may then give it a copy of what is committed. Without that step the group is stranded once its leader is away (`OnlyLeadersCopy`), which is [bug 114](../bugs/114-empty-voter.md).
+With it the searches hold, the largest with two terms and a rollback, in 101 million states.
 
 ## Options
 

@@ -110,3 +110,35 @@ async fn a_revival_in_the_last_term_is_refused() {
     cluster.shell("cluster recover --yes").await.succeeds();
     assert_eq!(cluster.client.get(account_in(0, "a"), "count").await.unwrap(), None);
 }
+
+/// An old disk stands in for a newcomer that was promoted before its snapshot came.
+#[tokio::test]
+async fn a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_none() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let copy = cluster.path("copy");
+    cluster.kill(4).await;
+    cluster.nodes.copy_data(4, &copy).await.unwrap();
+    cluster.restart(4).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let declare = async |cluster: &Cluster, node: u32| {
+        let command = format!("cluster destroyed {node} --yes");
+        until("its disk is missed", async || cluster.shell(&command).await.is_success()).await;
+    };
+    cluster.kill(3).await;
+    declare(&cluster, 3).await;
+    until("node 4 has its place", async || {
+        let members = cluster.inspect(2).await.metadata;
+        members.contains(&4) && !members.contains(&3)
+    })
+    .await;
+    cluster.shell("cluster wait").await.succeeds();
+
+    cluster.kill(1).await;
+    cluster.kill(4).await;
+    cluster.nodes.restore_data(4, &copy).await.unwrap();
+    cluster.restart(4).await;
+    declare(&cluster, 1).await;
+    let edit = "cluster pause-rebalancer";
+    until("the map is edited", async || cluster.shell(edit).await.is_success()).await;
+}
