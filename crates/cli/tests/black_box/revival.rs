@@ -134,10 +134,12 @@ async fn a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_no
     .await;
     cluster.shell("cluster wait").await.succeeds();
 
-    cluster.kill(1).await;
-    cluster.kill(4).await;
+    // Node 2 stops too, or it might lead, and refill node 4 as any leader does.
+    cluster.nodes.kill_all().await.unwrap();
     cluster.nodes.restore_data(4, &copy).await.unwrap();
-    cluster.restart(4).await;
+    for node in [2, 4] {
+        cluster.restart(node).await;
+    }
     declare(&cluster, 1).await;
     let edit = "cluster pause-rebalancer";
     until("the map is edited", async || cluster.shell(edit).await.is_success()).await;
