@@ -22,7 +22,7 @@ A vote without a copy was not tried, since there is nowhere to store it. Nor was
 ## Test
 
 `the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newcomer` and `recover_ends_though_the_first_copies_for_an_empty_voter_are_lost` are staged, and fail without the fix.
-`a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_none` sends such a copy between real processes. [The model](../checks/recovery-model.md#newcomers) strands the group without the new step, and holds with it.
+`a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_none` sends such a copy between real processes, and fails without it too. [The model](../checks/recovery-model.md#newcomers) strands the group without the new step, and holds with it.
 
 ## Cost
 

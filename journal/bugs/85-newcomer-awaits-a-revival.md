@@ -27,6 +27,6 @@ None.
 
 ## Review
 
-A second reader saw the test fail without the fix, and reran the nine reproductions of bugs 4 to 10 once each, which held. So did the model's searches of revivals.
+A second reader saw the test fail without the fix, and reran the nine reproductions of bugs 4 to 10 once each, which held. So did every search of the model, and each control failed.
 In 400 stagings on three to five nodes, the metadata group lost most of its members once or twice, often with a survivor that lagged. A survivor's copy from before, during or after either revival was then put back, with a random part of the cluster in reach.
 None spoke on a map from before the last leap, and every cluster recovered. Two old copies at once were not staged: like a destroyed disk beside an old copy, they cannot know of a revival while they reach only each other.

@@ -1,10 +1,10 @@
 # An exhaustive model of recovery
 
-**Status:** in use. `crates/lab/recovery-model` checks the rule by which a restarted replica rejoins its group. The rule holds in all 56
-searches, which cover 470 million states. Each of their 69 *controls*, which leave out one clause or one assumption, fails as it should. On the
+**Status:** in use. `crates/lab/recovery-model` checks the rule by which a restarted replica rejoins its group. The rule holds in all 58
+searches, which cover 576 million states. Each of their 70 *controls*, which leave out one clause or one assumption, fails as it should. On the
 way the model found five ways to lose an acknowledged write in drafts of the rule, and one way to stop the metadata group for good.
 
-    scripts/check-model            everything: about 15 minutes on 8 threads, and several GB
+    scripts/check-model            everything: about 25 minutes on 8 threads, and several GB
     scripts/check-model Mark       those whose names contain the word, with their counterexamples
 
 `scripts/test` runs the small searches and their controls. Every result is in
