@@ -71,9 +71,10 @@ async fn a_condemned_copy_is_replaced_though_its_node_is_killed_at_once() {
     let mut cluster = Cluster::start_with(3, &FLAGS).await;
     let group = cluster.group_led_by(1);
     Filling::write(&cluster, group, 8).await;
-    let sound = await_all_alike(&cluster, &[1, 2, 3], group).await.remove(0);
+    await_all_alike(&cluster, &[1, 2, 3], group).await;
     alter(&cluster, 2, group).await;
-    assert_ne!(digests(&cluster, &[2], group).await[0].checksum, sound.checksum);
+    let copies = digests(&cluster, &[1, 2], group).await;
+    assert_ne!(copies[0].checksum, copies[1].checksum);
     condemn(&cluster, 2, group).await;
     cluster.kill(2).await;
     cluster.restart(2).await;
@@ -101,7 +102,6 @@ async fn a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_repl
     let mut cluster = Cluster::start_with(4, &FLAGS).await;
     let group = cluster.group_led_by(1);
     Filling::write(&cluster, group, 96).await;
-    alter(&cluster, 1, group).await;
     let moving = Move::new(&[group], 3, 4);
     let asking = tokio::spawn(moving.insist(cluster.connect(2).await));
     let received = async || cluster.inspect(4).await.counters["peer_bytes_received_total"];
@@ -109,6 +109,10 @@ async fn a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_repl
     cluster.kill(4).await;
     if total(&cluster, "snapshots_sent_total").await > 0 {
         return eprintln!("the transfer ended before it could be broken off");
+    }
+    // Only now, or it would not have been sent. The copy that was on its way is then the odd one.
+    for node in 2..=3 {
+        alter(&cluster, node, group).await;
     }
     condemn(&cluster, 1, group).await;
     await_new_copy(&cluster, 1, group).await;

@@ -1,6 +1,10 @@
 //! The data directories of earlier versions. Never make a sample anew: a new format gets its own.
 
-use crate::harness::{Cluster, run, scratch};
+use crate::{
+    harness::{Cluster, run, scratch, until},
+    scrub::{await_all_alike, total},
+};
+use quillmark_model::METADATA_GROUP;
 use std::fs;
 use tokio::process::Command;
 
@@ -20,7 +24,7 @@ async fn disks_of_format_6_can_still_be_read_and_written() {
 /// only in the log. Its map has been edited, and one disk was filled by snapshots.
 async fn read_and_write(name: &str) {
     let sample = format!("{SAMPLES}/{name}");
-    let (mut cluster, disks) = (Cluster::start(3).await, scratch());
+    let (mut cluster, disks) = (Cluster::start_with(3, &["--scrub-every=1s"]).await, scratch());
     let mut unpack = Command::new("tar");
     run(unpack.args(["-xf", &format!("{sample}.tar.gz"), "-C"]).arg(disks.path())).await.succeeds();
     cluster.nodes.kill_all().await.unwrap();
@@ -35,4 +39,15 @@ async fn read_and_write(name: &str) {
     // Version 0.2 could not read that write, and must know so.
     let identity = fs::read_to_string(cluster.nodes.data_directory(1).join("identity")).unwrap();
     assert!(identity.starts_with("quillmark 6\n"), "{identity}");
+
+    // The oldest map has no checksums, which is no damage.
+    for line in ["cluster pause-rebalancer", "cluster resume-rebalancer"] {
+        until(line, async || cluster.shell(line).await.is_success()).await;
+    }
+    await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    let goal = total(&cluster, "scrub_compared_total").await + 10;
+    until("it is scrubbed", async || total(&cluster, "scrub_compared_total").await >= goal).await;
+    for counter in ["scrub_damaged_total", "scrub_disputed_total"] {
+        assert_eq!(total(&cluster, counter).await, 0, "{counter}");
+    }
 }

@@ -56,6 +56,14 @@ pub(crate) async fn await_all_alike(cluster: &Cluster, nodes: &[u32], group: u64
     last
 }
 
+/// Waits until the copies are alike, and demands that `kept` is still among them. Its earlier checksum
+/// says nothing: that changes when an idle group forgets its outcomes.
+pub(crate) async fn await_all_like(cluster: &Cluster, nodes: &[u32], group: u64, kept: &Digest) {
+    let all = await_all_alike(cluster, nodes, group).await;
+    let is_kept = |it: &Digest| (it.replica, it.copy) == (kept.replica, kept.copy);
+    assert!(all.iter().any(is_kept), "the sound copy was replaced");
+}
+
 pub(crate) async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
     let mut holders = Vec::new();
     for node in cluster.nodes.running() {
@@ -65,7 +73,7 @@ pub(crate) async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
     holders
 }
 
-/// A group whose copy on node 1 was damaged, and was then copied by a move.
+/// A group whose copy on node 1 has the same damage as the one that a move has made from it.
 pub(crate) struct Spread {
     pub(crate) cluster: Cluster,
     pub(crate) group: u64,
@@ -76,28 +84,22 @@ pub(crate) struct Spread {
 }
 
 impl Spread {
-    /// Node 4 is the newcomer. On a crowded machine the damage may fail to spread, since another
-    /// node leads for a moment, or a voter is slow to answer and the copies are compared first.
+    /// Node 4 is the newcomer.
     pub(crate) async fn stage(nodes: u32) -> Spread {
-        for _ in 0..3 {
-            let flags = ["--scrub-every=0s", "--allow-fault-injection"];
-            let cluster = Cluster::start_with(nodes, &flags).await;
-            cluster.shell("cluster pause-rebalancer").await.succeeds();
-            let (group, newcomer) = (cluster.group_led_by(1), 4);
-            let [1, leaving, sound] = *cluster.client.map().nodes_of(group) else { unreachable!() };
-            let filling = Filling::write_without_ids(&cluster, group, 1).await;
-            await_all_alike(&cluster, &[1, leaving, sound], group).await;
-            cluster.await_leader(1, group).await;
-            alter(&cluster, 1, group).await;
-            Move::new(&[group], leaving, newcomer).finish(&cluster).await;
-            if total(&cluster, "scrub_damaged_total").await == 0
-                && let [kept, made] = &digests(&cluster, &[sound, newcomer], group).await[..]
-                && kept.checksum != made.checksum
-            {
-                return Spread { cluster, group, filling, sound, newcomer };
-            }
+        let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+        let cluster = Cluster::start_with(nodes, &flags).await;
+        cluster.shell("cluster pause-rebalancer").await.succeeds();
+        let (group, newcomer) = (cluster.group_led_by(1), 4);
+        let [1, leaving, sound] = *cluster.client.map().nodes_of(group) else { unreachable!() };
+        let filling = Filling::write_without_ids(&cluster, group, 1).await;
+        Move::new(&[group], leaving, newcomer).finish(&cluster).await;
+        await_all_alike(&cluster, &[1, newcomer, sound], group).await;
+        cluster.await_leader(1, group).await;
+        // Only now, since a move passes on no damage that it can find.
+        for node in [1, newcomer] {
+            alter(&cluster, node, group).await;
         }
-        panic!("the damage never spread");
+        Spread { cluster, group, filling, sound, newcomer }
     }
 }
 
@@ -148,13 +150,14 @@ async fn a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one() {
     assert!(total(&cluster, "scrub_disputed_total").await > 0);
 
     cluster.shell(&format!("cluster keep-copy {group} --node {sound} --yes")).await.succeeds();
-    assert_eq!(await_all_alike(&cluster, &nodes, group).await[0].checksum, before.checksum);
+    await_all_like(&cluster, &nodes, group, &before).await;
     filling.verify(&cluster).await;
 
     // Once they have been found alike, the new copies can outvote the old one.
     two_passes(&cluster).await;
+    let repaired = digests(&cluster, &[1], group).await.remove(0);
     alter(&cluster, sound, group).await;
-    assert_eq!(await_all_alike(&cluster, &nodes, group).await[0].checksum, before.checksum);
+    await_all_like(&cluster, &nodes, group, &repaired).await;
 }
 
 /// Flips a bit in the middle of a group's data on node 1, which is to lead it.
@@ -216,10 +219,27 @@ async fn a_copy_of_the_metadata_group_that_differs_is_replaced() {
     let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
     alter(&cluster, 1, METADATA_GROUP).await;
     until("it is found", async || total(&cluster, "scrub_damaged_total").await > 0).await;
-    let repaired = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
-    assert_ne!(repaired[0].copy, sound[0].copy);
-    assert_eq!(repaired[0].checksum, sound[0].checksum);
+    await_all_like(&cluster, &[1, 2, 3], METADATA_GROUP, &sound[1]).await;
+    assert_ne!(digests(&cluster, &[1], METADATA_GROUP).await[0].copy, sound[0].copy);
     cluster.shell("cluster resume-rebalancer").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_record_of_the_map_that_fails_its_checksum_is_replaced_without_the_scrubber() {
+    let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
+    cluster.connect(1).await.admin().inject_fault(fault).await.unwrap();
+    let mut lines = ["cluster resume-rebalancer", "cluster pause-rebalancer"].iter().cycle();
+    until("node 1 leads, and meets it", async || {
+        cluster.shell(lines.next().unwrap()).await;
+        total(&cluster, "scrub_damaged_total").await > 0
+    })
+    .await;
+    await_all_like(&cluster, &[1, 2, 3], METADATA_GROUP, &sound[1]).await;
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    assert_eq!(total(&cluster, "scrub_damaged_total").await, 1);
 }
 
 #[tokio::test]
@@ -231,8 +251,7 @@ async fn a_dispute_in_the_metadata_group_is_settled_like_any_other() {
         alter(&cluster, node, METADATA_GROUP).await;
     }
     cluster.shell(&format!("cluster keep-copy {METADATA_GROUP} --node 3 --yes")).await.succeeds();
-    let repaired = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
-    assert_eq!(repaired[0].checksum, sound.checksum);
+    await_all_like(&cluster, &[1, 2, 3], METADATA_GROUP, &sound).await;
     cluster.shell("cluster resume-rebalancer").await.succeeds();
 }
 

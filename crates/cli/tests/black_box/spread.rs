@@ -1,8 +1,8 @@
-//! A copy that cannot be compared is not replaced by a leader's that differs from the third.
+//! No copy is replaced by a leader's that differs from the third.
 
 use crate::{
-    harness::{Cluster, Filling, until},
-    scrub::{alter, await_all_alike, digests, holders, total},
+    harness::{Cluster, Filling, Move, until},
+    scrub::{alter, await_all_alike, await_all_like, digests, holders, total},
 };
 
 /// With no spool, a member that has been away needs a snapshot.
@@ -10,6 +10,23 @@ const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spoo
 
 async fn has_been_disputed(cluster: &Cluster) -> bool {
     total(cluster, "scrub_disputed_total").await > 0
+}
+
+#[tokio::test]
+async fn a_first_move_passes_on_no_copy_that_differs() {
+    let cluster = Cluster::start_with(4, &FLAGS).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(&cluster, group, 1).await;
+    let [1, staying, leaving] = cluster.client.map().nodes_of(group)[..] else { panic!("1 leads") };
+    let sound = await_all_alike(&cluster, &[1, staying, leaving], group).await.remove(1);
+    let new = (2..=4).find(|it| ![staying, leaving].contains(it)).unwrap();
+    alter(&cluster, 1, group).await;
+    Move::new(&[group], leaving, new).finish(&cluster).await;
+    let copies = digests(&cluster, &[staying, new], group).await;
+    assert_eq!(copies[0].checksum, copies[1].checksum, "it spread");
+    await_all_like(&cluster, &[staying, new], group, &sound).await;
+    filling.verify(&cluster).await;
 }
 
 #[tokio::test]
@@ -32,7 +49,7 @@ async fn a_laggard_gets_no_copy_that_differs_from_the_third_members() {
     assert!(!has_caught_up().await, "it spread");
 
     cluster.shell(&format!("cluster keep-copy {group} --node 3 --yes")).await.succeeds();
-    assert_eq!(await_all_alike(&cluster, &[1, 2, 3], group).await[0].checksum, sound.checksum);
+    await_all_like(&cluster, &[1, 2, 3], group, &sound).await;
     filling.verify(&cluster).await;
 }
 
@@ -42,7 +59,7 @@ async fn a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members(
     let group = cluster.group_led_by(1);
     let filling = Filling::write_without_ids(&cluster, group, 1).await;
     let [1, reference, lost] = cluster.client.map().nodes_of(group)[..] else { panic!("1 leads") };
-    let sound = await_all_alike(&cluster, &[1, reference, lost], group).await.remove(0);
+    let sound = await_all_alike(&cluster, &[1, reference, lost], group).await.remove(1);
     alter(&cluster, 1, group).await;
     cluster.kill(lost).await;
     let line = format!("cluster destroyed {lost} --yes");
@@ -57,6 +74,6 @@ async fn a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members(
     cluster.shell(&format!("cluster keep-copy {group} --node {reference} --yes")).await.succeeds();
     until("it is repaired", is_repaired).await;
     let nodes = holders(&cluster, group).await;
-    assert_eq!(await_all_alike(&cluster, &nodes, group).await[0].checksum, sound.checksum);
+    await_all_like(&cluster, &nodes, group, &sound).await;
     filling.verify(&cluster).await;
 }

@@ -145,7 +145,7 @@ impl Nemesis {
     pub(super) async fn set_disk(&self, node: u32, sync_delay_micros: u64, fail: bool) -> bool {
         let Some(node) = self.run.nodes.get(node) else { return false };
         let request =
-            InjectFaultRequest { sync_delay_micros, fail_next_sync: fail, alter_group: None };
+            InjectFaultRequest { sync_delay_micros, fail_next_sync: fail, ..<_>::default() };
         briefly(node.admin().inject_fault(request)).await.is_ok()
     }
 

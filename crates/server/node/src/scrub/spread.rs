@@ -1,10 +1,11 @@
 //! Whether this node's copy may be sent in place of another's.
 //!
-//! The new copy inherits any damage, and takes the place of one that may be the last without it. So
-//! either two independent copies must outlive a move, in themselves or as the source of the new one,
-//! or else the copies that leave must equal this one. A group's first move therefore reads nothing.
+//! The new copy inherits any damage, and takes the place of one that may be the last without it. One
+//! sound copy is not enough, since nothing can be compared with it once it lags or is lost. So this
+//! copy must first equal the one that leaves, or that of a voter that stays: the *reference*.
 //!
-//! A copy that lags, is lost or is condemned cannot be compared. A voter that stays is then the *reference*.
+//! The reference is read if the other lags, is lost or is condemned. It is also preferred if it and this
+//! copy are independent, which spares a node that is being drained.
 
 use super::{
     compare::{compare, conclude, report_dispute},
@@ -75,9 +76,8 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
             && condemned.iter().all(|it| it.replica != id.0)
     };
     let awaited: Vec<_> = lost.iter().copied().filter(is_awaited).collect();
-    if awaited == lost && lasting().filter(|it| is_independent(it, &agreed)).count() >= 2 {
-        return Ok(());
-    }
+    let has_independent_reference =
+        awaited == lost && lasting().filter(|it| is_independent(it, &agreed)).count() >= 2;
 
     let names: Vec<_> = sound.iter().copied().map(name_of).collect();
     if let Some(outcome) = node.scrubber.findings.recent(group, &names) {
@@ -88,14 +88,15 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
         .max_by_key(|it| (it.index, is_independent(it, &agreed)))
         .map(|it| ReplicaId(it.replica));
     let is_full = |id: ReplicaId| view.presence(id).is_some_and(|it| it.is_disk_full);
-    let likeness = match liken(node, group, order.from, &awaited).await {
-        // A node with a full disk may never catch up, and moves are what make room on it.
-        Likeness::Unknown if !awaited.iter().all(|&id| is_full(id)) => {
-            return Err("the copy that leaves cannot be compared");
-        }
-        Likeness::Unknown | Likeness::Unreadable => {
-            liken(node, group, order.from, reference.as_slice()).await
-        }
+    let (first, second) = match has_independent_reference {
+        true => (reference.as_slice(), &awaited[..]),
+        false => (&awaited[..], reference.as_slice()),
+    };
+    // A node with a full disk may never catch up, and moves are what make room on it.
+    let must_wait = !has_independent_reference && !awaited.iter().all(|&id| is_full(id));
+    let likeness = match liken(node, group, order.from, first).await {
+        Likeness::Unknown if must_wait => return Err("the copy that leaves cannot be compared"),
+        Likeness::Unknown | Likeness::Unreadable => liken(node, group, order.from, second).await,
         known => known,
     };
     let Likeness::Different(digests) = likeness else {

@@ -221,6 +221,25 @@ impl State {
         }
     }
 
+    /// For testing: flips a bit in the last entry of the group's copy, as bad memory would.
+    pub fn garble(&self, group: GroupId) {
+        let Some(mut reader) = self.snapshot(group) else { return };
+        let mut last = None;
+        let mut visit = |key: &[u8], value: &[u8]| {
+            if key.first() == Some(&section::ENTRIES) && !value.is_empty() {
+                last = Some((key.to_vec(), value.to_vec()));
+            }
+            true
+        };
+        while reader.read_on(&mut visit).is_ok_and(|is_done| !is_done) {}
+        if let Some((key, mut value)) = last {
+            *value.last_mut().expect("it is not empty") ^= 1;
+            let key = Key::Data(group, reader.applied().copy, &key);
+            self.commit(group, [(key.encode(), Some(value))]);
+            self.after_flush(Duration::ZERO, || ());
+        }
+    }
+
     /// The index of the log's last synced commit.
     pub(crate) fn synced(&self) -> u64 {
         self.0.synced.load(Ordering::Acquire)
