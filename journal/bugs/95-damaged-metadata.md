@@ -23,10 +23,14 @@ Records of an earlier release are still read. They get their checksums as edits 
 
 `a_damaged_record_is_not_adopted_and_its_copy_is_replaced`, `a_copy_that_has_lost_its_version_is_not_taken_for_one_that_lags`, `records_without_checksums_are_still_read_and_followed`,
 `a_copy_of_the_metadata_group_that_differs_is_replaced`, `a_dispute_in_the_metadata_group_is_settled_like_any_other`. In the simulator, any such alarm fails the seed.
-No test has a real process meet a record that fails its checksum.
 
 ## Cost
 
 Eight bytes for each record, in a new format with a sample. An earlier release cannot read them.
 An edit that is damaged in every copy, and that no node's map has, stops all further edits. That takes bad memory before the entry is sent, and a crash before the edit is stored.
 The map that a node holds in memory is still unchecked.
+
+## Review
+
+No fault was found. `a_record_of_the_map_that_fails_its_checksum_is_replaced_without_the_scrubber` now flips a bit in a real leader's `version`, through the new `garble_group` of `InjectFault`. That copy alone is replaced, and edits go on.
+A damaged edit or page is still met only in the coordinator's own tests. The sample of an earlier release is now opened with the scrubber running, and its map is edited: nothing is condemned or disputed.

@@ -24,3 +24,7 @@ Once one copy has failed or missed the index, the others are called off within a
 
 A group of 200 GB takes three and a half hours or more. Its node compares no other group meanwhile, and the three stores keep the files that the readings pin.
 A second move of it first reads for 20 minutes or more. A restart of any of its nodes begins the reading again, in the next pass.
+
+## Review
+
+**Without its limit, a comparison could wait for ever:** that is [bug 121](121-comparison-waits-for-ever.md), now fixed. The lifted limit itself still has no test, since that would have to read for an hour.

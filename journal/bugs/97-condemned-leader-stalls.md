@@ -29,3 +29,8 @@ Of 20,000 seeds, two stalled before the third fault was mended, and both pass no
 ## Cost
 
 Until it is repaired, a condemned replica holds its entries in memory beyond its group's share. It takes no new ones.
+
+## Review
+
+It was read, and not attacked with new cases. No fault was found. The probe is an ordinary append that carries no commit index, and `hold` drops only what every member has, so neither bears on safety.
+The simulator's new excuse is judged in [the changed tests](../checks/changed-tests.md#where-the-simulator-had-been-narrowed).

@@ -15,18 +15,29 @@ The leader's copy differed. A follower that came back beyond the spool got that 
 The leader then compares its copy with that of a voter that stays, the *reference* (`scrub/spread.rs`). If they differ, the snapshot waits and a dispute is raised. The metadata group does the same at each of its moves.
 `keep-copy` no longer needs an answer from a voter that the cluster has written off, or that dispute could never be settled.
 
+A group's first move is checked in the same way. Remembering that the new copy is unchecked would not do: once the last independent copy lags, it is too late to compare.
+That move prefers the reference, which spares a node that is being drained, and falls back on the copy that leaves. All three copies are still independent, so a leader that differs is outvoted and repaired, and the move goes on.
+
 ## What is left
 
-Two snapshots still go unchecked. If the other follower's copy is lost or replaced before the next pass, its only reference has inherited the damage.
+A snapshot goes unchecked if no other copy can be read, as when it is urgent. The third member is away, so there is nothing to compare with, and waiting would stop a group that has a majority.
+If that member's copy is lost or replaced before the next pass, its only reference has inherited the damage. When it returns beyond the spool, no state of its copy shares an index with the leader's.
 
-- **One for which no reference can be read,** as when it is urgent. The third member is away, so there is nothing to compare with, and waiting would stop a group that has a majority. When that member returns beyond the spool, no two of its and the leader's states share an index.
-- **A group's first move in a pass.** To close this, drop the early return in `spread::check`. Every move of a follower would then read three copies where it reads one, in the very wave that the fourth promise is about. That has not been measured, and so has not been done.
+Two ways out were considered, and neither was built:
+
+- **Hold back the second snapshot.** Nothing could then release it but an operator, who has nothing to compare either. Two ordinary absences in a day would leave a sound group a copy short.
+- **Keep the checksum of the urgent snapshot.** The absent member helped to commit what that holds, so its own log should reach the same index. It would have to be told to apply exactly so far, and the checksum
+  would have to outlive restarts and changes of leader. That changes the protocol, and its stale copy could only raise an alarm, since it lacks the later writes.
 
 ## Test
 
-`a_laggard_gets_no_copy_that_differs_from_the_third_members`, `a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members`. `known-issues/plain/laggard_after_a_move.py` shows what is left.
+`a_laggard_gets_no_copy_that_differs_from_the_third_members`, `a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members`, `a_first_move_passes_on_no_copy_that_differs`.
+`known-issues/plain/laggard_after_an_urgent_snapshot.py` shows what is left.
 
 ## Cost
 
 Before a snapshot for a laggard, a repair or a lost disk, two copies are read in full, at the pace of a backup. So rebuilding a node reads three times as much, and a large group waits about twice as long for its third copy.
 A reference whose store stands still delays the snapshot by five seconds. During a dispute the group has only two current copies, until an operator acts. `Digest` has a new field.
+
+Every move of a follower now reads three copies where it read one, and waits for a reference that lags. Three pairs of `quillmark bench storm --scale 0.1 --short` ran side by side, under a load of about 200 on 32 cores.
+Their 200 removals took 4.1, 6.1 and 8.6 s before, and 7.4, 9.3 and 12.0 s after. The same ratios would take the full storm's 5.3 s to between 7.4 and 9.6, for an aim of 10. That has not been measured, nor has the effect on quiet writes.

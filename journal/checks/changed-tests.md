@@ -667,9 +667,24 @@ So is the benchmark's `cut-off`. Its clients may take their map from the node th
 
 A second reader found both as strict: no earlier script is asked to relay unless its leader stays out of reach, and `obey.py` changes no address unless it is given one.
 ## Where the simulator had been narrowed
+## Checksums that change, and first moves that are compared
 
 A second reader read the first two rows against their diff, and found them stricter on the whole. Seeds with disasters do draw the same faults, and the new excuse concerns only service.
 It is wider than it need be: it ends the whole seed, whichever group missed the goal, and does not ask whether a disk was really lost. The bound of 15 seeds limits that. The other rows change no test.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| Tests in `scrub`, `spread`, `disputes` and `custody` no longer compare a checksum with an earlier one. They demand that all copies are alike at one index, and that the sound copy, by its id, is among them. | Yes. An idle group forgets its outcomes after their deadline, by an entry that changes every copy's checksum. That was seen on real nodes. The scrubber compares at one index, and 1,700 comparisons across sweeps and restarts raised no alarm. | Yes. Nothing alters the kept copy. Where a move removes it, the test repeats the damage, which must change the copy. |
+| `a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one` and the two tests of a second move damage the leader and the new copy after the first move. | A first move [no longer spreads damage](../bugs/98-laggard-gets-a-damaged-copy.md). | Yes. They reach the same state. |
+| `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` alters the two followers after the break, and not the leader before it. | For the same reason. | Yes. The copy that was on its way still differs from the one that replaces it. |
+
+## Where the simulator had been narrowed
+
+A second reader agrees with the first two, from the code alone. The others have yet to be read by someone who did not make them.
+
+- The excuse for a bad copy relaxes only service, and comes from the simulator's own record of what that copy was given. It has one weakness: once one group qualifies, the seed's remaining goals are skipped for all.
+  The bound of 15 limits that, and cannot fail by chance while the seeds are fixed. If a change redraws them, a mean of 5 exceeds it less than once in 10,000 times.
+- The demand for an acknowledgement is stricter, here and in `chaos`. It comes after the demand on disks that are there, so it cannot hide a removal that those owe.
 
 | What it no longer covered | What became of that |
 |---|---|

@@ -21,6 +21,9 @@ const WINDOW_BYTES: u32 = 16 << 20;
 /// A map of a million spans fits.
 const MAP_BYTES: usize = 64 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call may wait for hours, and sends nothing meanwhile. Without probes it would never learn that
+/// the node gave its connection up during a cut. A node that is only paused still answers them.
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A node could not be reached, or gave no usable map.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -118,6 +121,34 @@ impl NodeConnection {
 fn endpoint(address: &str, tls: Option<&Credentials>) -> Result<Endpoint, tonic::transport::Error> {
     Ok(quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?
         .tcp_nodelay(true)
+        .tcp_keepalive(Some(PROBE_INTERVAL))
+        .tcp_keepalive_interval(Some(PROBE_INTERVAL))
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use std::{fs, net::TcpListener};
+
+    #[tokio::test]
+    async fn a_silent_connection_is_probed() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let _channel = endpoint(&address.to_string(), None).unwrap().connect().await.unwrap();
+        let port = format!(":{:04X}", address.port());
+        // The columns are the remote address and the kernel's timer, where 2 stands for keepalive.
+        let is_probed = |line: &str| {
+            let columns: Vec<_> = line.split_whitespace().collect();
+            columns[2].ends_with(&port) && columns[5].starts_with("02:")
+        };
+        for _ in 0..100 {
+            if fs::read_to_string("/proc/net/tcp").unwrap().lines().any(is_probed) {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("nothing would tell it that the other end has gone");
+    }
 }
