@@ -182,20 +182,31 @@ async fn take(
 }
 
 async fn freeze_at(node: &Node, group: GroupId, index: u64, pace: Pace) -> Option<SnapshotReader> {
-    let (deliver, mut delivered) = oneshot::channel();
+    let (deliver, delivered) = oneshot::channel();
     block_in_place(|| node.state.snapshot_at(group, index, |copy| drop(deliver.send(copy))));
     let (mut reached, mut advanced_at) = (0, Instant::now());
-    loop {
-        if let Ok(copy) = timeout(TIMEOUT, &mut delivered).await {
-            return copy.ok()?;
-        }
+    let remind = || {
         let now = block_in_place(|| node.state.applied(group)).map_or(0, |it| it.position.index);
         if now > reached {
             (reached, advanced_at) = (now, Instant::now());
         }
         if pace == Pace::Scrubbing || reached >= index || advanced_at.elapsed() >= STANDSTILL {
             block_in_place(|| node.state.snapshot_now(group));
-            return delivered.await.ok()?;
+        }
+    };
+    await_delivery(delivered, remind).await?
+}
+
+/// One reminder may not do. It finds no appointment while the group's writer is trying to keep that, and
+/// the writer may then fail and put it back.
+async fn await_delivery<T>(
+    mut delivered: oneshot::Receiver<T>,
+    mut remind: impl FnMut(),
+) -> Option<T> {
+    loop {
+        match timeout(TIMEOUT, &mut delivered).await {
+            Ok(copy) => return copy.ok(),
+            Err(_) => remind(),
         }
     }
 }
@@ -230,5 +241,19 @@ async fn checksum(
         if is_done {
             return Ok(hasher.digest128());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reminder_that_finds_no_appointment_is_repeated() {
+        let (deliver, delivered) = oneshot::channel();
+        let mut found = [None, Some(deliver)].into_iter();
+        let remind = || found.next().flatten().into_iter().for_each(|it| _ = it.send(7));
+        let copy = timeout(Duration::from_secs(60), await_delivery(delivered, remind)).await;
+        assert_eq!(copy, Ok(Some(7)));
     }
 }
