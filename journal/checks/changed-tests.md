@@ -674,8 +674,8 @@ It is wider than it need be: it ends the whole seed, whichever group missed the 
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
-| Tests in `scrub`, `spread`, `disputes` and `custody` no longer compare a checksum with an earlier one. They demand that all copies are alike at one index, and that the sound copy, by its id, is among them. | Yes. An idle group forgets its outcomes after their deadline, by an entry that changes every copy's checksum. That was seen on real nodes. The scrubber compares at one index, and 1,700 comparisons across sweeps and restarts raised no alarm. | Yes. Nothing alters the kept copy. Where a move removes it, the test repeats the damage, which must change the copy. |
-| `a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one` and the two tests of a second move damage the leader and the new copy after the first move. | A first move [no longer spreads damage](../bugs/98-laggard-gets-a-damaged-copy.md). | Yes. They reach the same state. |
+| Tests in `scrub`, `spread` and `custody` no longer compare a checksum with an earlier one. They demand that all copies are alike at one index, and that the sound copy, by its id, is among them. | Yes. An idle group forgets its outcomes after their deadline, by an entry that changes every copy's checksum. That was seen on real nodes. The scrubber compares at one index, and over 1,100 comparisons across sweeps and restarts raised no alarm. | Yes. Nothing alters the kept copy. Those in `disputes` still compare, and write without ids, so nothing is forgotten. |
+| `Spread::stage` damages the leader and the new copy after the first move, and so needs no second try. | A first move [no longer spreads damage](../bugs/98-laggard-gets-a-damaged-copy.md). | Yes. They reach the same state. |
 | `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` alters the two followers after the break, and not the leader before it. | For the same reason. | Yes. The copy that was on its way still differs from the one that replaces it. |
 
 ## Where the simulator had been narrowed
