@@ -129,3 +129,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 113 | [`status` and `/healthz` took moving groups for an outage](113-moves-pass-for-an-outage.md) | fixed |
 | 118 | [Writers and readers together take a small node past `--memory`](118-every-share-at-once.md) | open |
 | 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | open |
+| 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
+| 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed |

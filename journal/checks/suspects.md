@@ -38,12 +38,12 @@ This is what became of each.
 | An interrupted snapshot is resumed from a copy that has since been replaced. | It was real, and was mended with [bug 15](../bugs/15-condemned-copy-is-sent.md). The sender asks whether that very copy is still current before it resumes, as it goes and at the end, and the receiver joins only parts of one copy. `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` covers it. |
 | Copies that cannot be compared are replaced unchecked. | That could still spread damage over both sound copies: [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md). |
 | 47 of 3,000 seeds stalled when bad copies met lost disks or long absences. | Most had entries in the bad copy alone. The others were [bug 97](../bugs/97-condemned-leader-stalls.md). |
-| A group can need two disks of one node, and then no operator can help. | **The wait is real, and not mended.** It failed `the_promises_hold_when_disks_go_away_and_return` once in 20 runs. A group was being moved while two of its nodes ran on empty directories, and one of those was given a replica. Back on their old disks, both awaited that interim disk, and the group served nothing for over a minute, until the run ended. Started again on the same directories, `status` named the disk, and `cluster destroyed` ended the wait in 4 s. That is [the documented wait](../../docs/guarantees.md#the-waits), but `chaos` does not give that command there. In the simulator no operator can help only if another disk of the group is at fault too (`sim/rescue.rs`), and nothing is lost. |
+| A group can need two disks of one node, and then no operator can help. | A move could bring a group there needlessly, which failed `chaos` once in 21 runs: [bug 122](../bugs/122-move-to-an-interim-disk.md). Otherwise it is [the documented wait](../../docs/guarantees.md#the-waits), which `cluster destroyed` ends. In the simulator no operator can help only if another disk of the group is at fault too (`sim/rescue.rs`), and nothing is lost. |
 | Catching up does not survive a restart. | True of a sender, and it costs only time. The spool is a cache of committed entries, and a copy that begins again replaces nothing until it is whole. It is an outage only if the third member is away too. A receiver's restart is survived: `a_copy_goes_on_after_its_receiver_was_cut_off_and_restarted`. Judged by reading, and not measured on a large node. |
 | In version 0.1, sixteen balances failed an audit. | It cannot be proved now, since that record is gone. The audit read a balance and its doubtful entries in two steps, and a write in doubt may rightly run between them (e01cc3a). No bug that has been found since is known to explain it, and no balance was wrong in [the later checks](promises/second-fixes.md). |
 | In version 0.1, `chaos` saw 90 answers from removed replicas. | It cannot be proved either, since that record had no ids. Neither [bug 94](../bugs/94-removed-replica-shows-a-role.md) nor [bug 18](../bugs/18-removed-replica-is-read.md) explains it: neither answers a request. Those replicas led with their peers' consent, as only new ones can, and [the same seed later showed such returns](changed-tests.md#two-long-runs-of-chaos) under new ids. |
 | After a plain restart, a node served its copy of a removed group while it showed no role. | Bug 18 explains it, by reading. At 7c70588 a copy was served if the node's own map listed that very replica. A removal is acknowledged only once its map is stored, so after a plain restart it was a new replica, which showed no role because it awaited its floors. Such a replica now serves nothing. The same seed raised no such alarm in 4,376 reads of copies, after 690 removals. |
 | On 20 nodes, seven answers came from a node after its removal, with no later replica in the record. | Not proved, since that record is gone. Bugs 94 and 18 answer no request. All seven fell where that checker did not look at roles, so a new replica could come and go unseen, as 41 like them were shown to. With continuous looks the same seed raised no such alarm in two runs, with 1,010 removals and 4,261 requests. Both ended early, at a `cluster wait` that took over 40 s on a crowded machine, and the first then failed to read one group back in time, which is not explained. |
-| On a crowded machine, the short tests of `chaos` fail with moves left stuck. | **Not mended.** With a load of 150 to 470 on 32 cores, 6 of 10 rounds of those tests had such a failure, and none had a wrong answer or a removed replica's role. One was the wait for two disks of one node, above. In one round the shared disk stalled, and five clusters with it. For the other four, the logs of like runs show `the copy that leaves cannot be compared`, again and again, even for first moves: a starved node describes no copy while it is out of touch, so its leader falls back on a comparison, which fails too. Single moves then took 15 to 60 s and more. At `nice -10`, beside the same load, the three longest tests passed ten times each. It is not shown that each of those moves would have ended. |
+| On a crowded machine, the short tests of `chaos` fail with moves left stuck. | Real. With a load of 150 to 470 on 32 cores, 6 of 10 rounds of those tests had such a failure. One was [bug 122](../bugs/122-move-to-an-interim-disk.md), and in one the shared disk stalled. Runs like the other four showed [bug 123](../bugs/123-late-mail-displaces-ticks.md). |
 | On a crowded machine, the nodes of several tests never began to listen. | Most likely slow syncs. A new node made 807 in a row before it listened or logged, nearly all for its first log files. With 80 ms added to each, a test failed in just that way. Those files are now synced 2 MiB at a time, and that test passed in 10 s: `a_new_node_listens_after_few_syncs`. A full disk, a port in use or a refused `--memory` would have ended the node, which the tests report as such. |
 | A data group with a voter that has no copy stays stopped after it loses another disk. | **Not settled.** By reading, it takes two faults: a disk that goes back to before it had the replica, and the loss of a second before the leader has refilled it. `recover` would then count the empty voter towards a majority. Only in the metadata group does [a candidate give it a copy](../bugs/114-empty-voter.md). |

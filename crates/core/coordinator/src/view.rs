@@ -183,6 +183,10 @@ impl World for View {
         self.facts.liveness_snapshot.get(node).is_some_and(|it| it.is_waiting)
     }
 
+    fn is_provisional(&self, replica: ReplicaId) -> bool {
+        self.map().is_provisional(replica)
+    }
+
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool {
         let is_listed = |it: &Assignment| it.replicas().any(|listed| listed == replica);
         self.is_out_of_bounds(replica)

@@ -35,6 +35,11 @@ pub trait World {
     /// brings no review.
     fn is_waiting(&self, node: NodeId) -> bool;
 
+    /// Whether the disk of `replica` may only be standing in for one that failed to mount.
+    fn is_provisional(&self, _replica: ReplicaId) -> bool {
+        false
+    }
+
     /// Whether `replica` must be ignored, as the map has dropped it from `group` or shut its disk out.
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool;
 

@@ -23,6 +23,12 @@ impl NodeRecord {
 }
 
 impl Map {
+    /// Whether the disk that `replica` was made on is provisional.
+    pub fn is_provisional(&self, replica: ReplicaId) -> bool {
+        let disk = self.disk_of(replica);
+        disk.is_some_and(|it| self.nodes[&it.node].predecessors(it.id).next().is_some())
+    }
+
     /// The nodes whose current disks are provisional.
     pub(crate) fn provisional_nodes(&self) -> BTreeSet<NodeId> {
         self.nodes.iter().filter(|(_, it)| it.is_provisional()).map(|(&node, _)| node).collect()
@@ -65,10 +71,7 @@ impl Map {
         let most = |replicas: &[ReplicaId], are: &dyn Fn(ReplicaId) -> bool| {
             replicas.iter().filter(|&&id| are(id)).count() * 2 > replicas.len()
         };
-        let provisional = |id| {
-            let disk = self.disk_of(id);
-            disk.is_some_and(|it| self.nodes[&it.node].predecessors(it.id).next().is_some())
-        };
+        let provisional = |id| self.is_provisional(id);
         // A move that has begun can end only if most of the voters from before it are running.
         let mut voters: Vec<_> = assignment.replicas().collect();
         voters.sort_unstable_by_key(|id| id.version());

@@ -75,6 +75,8 @@ fn members_differ(old: &View, new: &View, assignment: &Assignment) -> bool {
     old.verdict().vouches_for_span(assignment) != new.verdict().vouches_for_span(assignment)
         || members().filter(known).any(|member| {
             old.presence(member) != new.presence(member)
+                || assignment.moving.is_some()
+                    && old.is_provisional(member) != new.is_provisional(member)
                 || members().filter(known).any(|other| sight_differs(member.node(), other.node()))
         })
 }

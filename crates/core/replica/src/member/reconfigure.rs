@@ -63,6 +63,21 @@ pub(super) fn next_step(
     (missing.iter().all(may_vote) && has_quorum).then_some(joint)
 }
 
+/// Whether `next` gives a vote to a provisional disk while a voter that stays is absent.
+///
+/// It then takes the place of a voter that runs. If it were thrown away, the group would have lost
+/// its majority, and the absent voter's return would not help: that must first hear from this very disk.
+pub(super) fn stakes_majority(
+    current: &Membership,
+    next: &Membership,
+    is_provisional: impl Fn(ReplicaId) -> bool,
+    is_present: impl Fn(ReplicaId) -> bool,
+) -> bool {
+    let voters = || next.voters.iter().map(|&id| (id, current.voters.contains(&id)));
+    voters().any(|(id, stays)| !stays && is_provisional(id))
+        && voters().any(|(id, stays)| stays && !is_present(id))
+}
+
 fn same_members(left: &Replicas, right: &Replicas) -> bool {
     left.len() == right.len() && left.iter().all(|id| right.contains(id))
 }

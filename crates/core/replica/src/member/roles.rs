@@ -153,7 +153,13 @@ impl<T> Member<T> {
                 };
                 reconfigure::next_step(current, &assignment.wanted, epoch, self.id(), progress)
             };
-            if let Some(next) = step(&|_| false) {
+            // The metadata group is kept from provisional disks by its placement alone.
+            let is_provisional = |id| turn.group != METADATA_GROUP && turn.world.is_provisional(id);
+            let is_prudent = |next: &_| {
+                let is_present = |id| id == self.id() || turn.is_present(id);
+                !reconfigure::stakes_majority(current, next, is_provisional, is_present)
+            };
+            if let Some(next) = step(&|_| false).filter(is_prudent) {
                 self.consensus.propose_membership(&next);
             } else if turn.group == METADATA_GROUP && step(&|_| true).is_some() {
                 // One that is merely slow will catch up, and until then the absent voter counts for more.

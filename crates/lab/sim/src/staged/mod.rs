@@ -7,6 +7,7 @@ mod entries;
 mod fences;
 mod forgetting;
 mod metadata;
+mod mounts;
 mod moves;
 mod needs;
 mod revivals;

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{Node, governor::Governor, loading, scrub};
 use bytes::Bytes;
+use crossbeam_channel::Receiver;
 use quillmark_coordinator::{
     CommandError, Committed, Coordinator, DiskReport, Event, StopReason, StoreReport, StrainGauge,
     View, Word,
@@ -17,7 +18,7 @@ use quillmark_proto::unix_micros;
 use quillmark_store::Store;
 use quillmark_wiring::control::{ControlIo, carry_out};
 use rustc_hash::FxHashMap;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 /// With less, a leader could not even propose the deletes that would empty its disk.
 const MIN_LEADING_HEADROOM_BYTES: u64 = 1 << 20;
@@ -58,13 +59,9 @@ impl Driver {
                     return reason;
                 }
             }
-            let wake = self.coordinator.next_wake();
-            let has_time = self.node.clock.now() < wake;
-            let mail =
-                has_time.then(|| mailbox.0.recv_deadline(self.node.clock.instant(wake)).ok());
-            match mail.flatten() {
-                Some(mail) => self.open(mail),
-                None => self.tick(mailbox),
+            let wake = node.clock.instant(self.coordinator.next_wake());
+            if await_mail(&mailbox.0, wake, |mail| self.open(mail)) {
+                self.tick(mailbox);
             }
         }
     }
@@ -128,6 +125,15 @@ impl Driver {
     }
 }
 
+/// Opens one mail, unless `wake` comes first. Returns whether a tick is due.
+///
+/// It is due after mail too, if that was opened late. The coordinator has then done what was due and
+/// put its next wake off, so a thread that always wakes late would otherwise never tick.
+fn await_mail<T>(mailbox: &Receiver<T>, wake: Instant, open: impl FnOnce(T)) -> bool {
+    let mail = (Instant::now() < wake).then(|| mailbox.recv_deadline(wake).ok()).flatten();
+    mail.map(open).is_none() || Instant::now() >= wake
+}
+
 impl ControlIo for Driver {
     fn send_note(&mut self, to: NodeId, bytes: Bytes) {
         self.node.transport.note(to, bytes);
@@ -174,5 +180,23 @@ impl ControlIo for Driver {
 
     fn condemn_metadata(&mut self) {
         scrub::condemn::condemn_metadata(&self.node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{thread::sleep, time::Duration};
+
+    #[test]
+    fn mail_that_is_opened_late_does_not_take_the_place_of_a_tick() {
+        let (post, mailbox) = crossbeam_channel::unbounded();
+        let is_tick_due = |time_left, delay| {
+            post.send(()).unwrap();
+            await_mail(&mailbox, Instant::now() + time_left, |()| sleep(delay))
+        };
+        let moment = Duration::from_millis(100);
+        assert!(!is_tick_due(Duration::from_secs(3600), Duration::ZERO));
+        assert!(is_tick_due(moment, moment));
     }
 }
