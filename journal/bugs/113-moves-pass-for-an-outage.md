@@ -25,3 +25,10 @@ Beside those 95 calls, on the same cluster, none of 79 failed with the fix. `/he
 ## Cost
 
 In a real outage, `status` takes a second and two looks longer, and a probe up to 2 s and one look.
+
+## Review
+
+No outage was hidden. Two of five nodes were killed, paused, or killed and one of them restarted. All nine calls of `status` that followed, five of them at once, counted the same 599 groups of 2,000,
+and `/healthz` failed each time. `status` took under 2 s, or 7 s beside paused nodes. `a_handover_that_spoils_two_looks_is_no_outage` fails without the further looks.
+
+By reading, a group that serves during any one of the four looks counts as serving, so an outage that begins during a call may show only in the next.

@@ -33,3 +33,8 @@ The reproduction held in three runs of three. Just before the fix, it showed a r
 ## Cost
 
 None.
+
+## Review
+
+Nothing was found. The test fails without the comparison of ids, and the reproduction held three times of three.
+The rule only turns a role into `absent`, so it cannot make a group look better than it is, and `status` takes its verdict from the census, which does not use it.
