@@ -40,4 +40,6 @@ Before a snapshot for a laggard, a repair or a lost disk, two copies are read in
 A reference whose store stands still delays the snapshot by five seconds. During a dispute the group has only two current copies, until an operator acts. `Digest` has a new field.
 
 Every move of a follower now reads three copies where it read one, and waits for a reference that lags. Three pairs of `quillmark bench storm --scale 0.1 --short` ran side by side, under a load of about 200 on 32 cores.
-Their 200 removals took 4.1, 6.1 and 8.6 s before, and 7.4, 9.3 and 12.0 s after. The same ratios would take the full storm's 5.3 s to between 7.4 and 9.6, for an aim of 10. That has not been measured, nor has the effect on quiet writes.
+Their 200 removals took 4.1, 6.1 and 8.6 s before, and 7.4, 9.3 and 12.0 s after. Two pairs at `--scale 0.3` ran in turn, under a load of about 30. Their 600 removals took 2.0 s both times before, and **6.5 and 5.3 s** after.
+The stressed node's quiet p99 in the wave was 7.5 and 9.5 ms before, and 9.7 and 18.9 after. The builds also differed by other fixes, and the machine was shared.
+The full storm has not been run since, but its 5.3 s would become about 15, for an aim of 10. Where the time goes is not known. A comparison holds one of the three streams to its target while it waits, which is the first place to look.
