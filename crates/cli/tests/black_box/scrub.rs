@@ -1,6 +1,7 @@
 //! Copies are damaged behind the nodes' backs, and the scrubber has them replaced.
 
 use crate::harness::{Cluster, Filling, GROUPS, Load, Move, until};
+use bytes::Bytes;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Digest, GetDigestRequest, InjectFaultRequest, replica_status::Role};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
@@ -56,12 +57,18 @@ pub(crate) async fn await_all_alike(cluster: &Cluster, nodes: &[u32], group: u64
     last
 }
 
-/// Waits until the copies are alike, and demands that `kept` is still among them. Its earlier checksum
-/// says nothing: that changes when an idle group forgets its outcomes.
-pub(crate) async fn await_all_like(cluster: &Cluster, nodes: &[u32], group: u64, kept: &Digest) {
+/// Waits until the copies are alike, and demands that `kept` is still among them. Returns their
+/// checksum, which is as before only in a group that has had no outcomes to forget.
+pub(crate) async fn await_all_like(
+    cluster: &Cluster,
+    nodes: &[u32],
+    group: u64,
+    kept: &Digest,
+) -> Bytes {
     let all = await_all_alike(cluster, nodes, group).await;
     let is_kept = |it: &Digest| (it.replica, it.copy) == (kept.replica, kept.copy);
     assert!(all.iter().any(is_kept), "the sound copy was replaced");
+    all[0].checksum.clone()
 }
 
 pub(crate) async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
@@ -150,14 +157,14 @@ async fn a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one() {
     assert!(total(&cluster, "scrub_disputed_total").await > 0);
 
     cluster.shell(&format!("cluster keep-copy {group} --node {sound} --yes")).await.succeeds();
-    await_all_like(&cluster, &nodes, group, &before).await;
+    assert_eq!(await_all_like(&cluster, &nodes, group, &before).await, before.checksum);
     filling.verify(&cluster).await;
 
     // Once they have been found alike, the new copies can outvote the old one.
     two_passes(&cluster).await;
     let repaired = digests(&cluster, &[1], group).await.remove(0);
     alter(&cluster, sound, group).await;
-    await_all_like(&cluster, &nodes, group, &repaired).await;
+    assert_eq!(await_all_like(&cluster, &nodes, group, &repaired).await, before.checksum);
 }
 
 /// Flips a bit in the middle of a group's data on node 1, which is to lead it.

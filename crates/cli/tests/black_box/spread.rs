@@ -49,7 +49,7 @@ async fn a_laggard_gets_no_copy_that_differs_from_the_third_members() {
     assert!(!has_caught_up().await, "it spread");
 
     cluster.shell(&format!("cluster keep-copy {group} --node 3 --yes")).await.succeeds();
-    await_all_like(&cluster, &[1, 2, 3], group, &sound).await;
+    assert_eq!(await_all_like(&cluster, &[1, 2, 3], group, &sound).await, sound.checksum);
     filling.verify(&cluster).await;
 }
 
@@ -74,6 +74,6 @@ async fn a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members(
     cluster.shell(&format!("cluster keep-copy {group} --node {reference} --yes")).await.succeeds();
     until("it is repaired", is_repaired).await;
     let nodes = holders(&cluster, group).await;
-    await_all_like(&cluster, &nodes, group, &sound).await;
+    assert_eq!(await_all_like(&cluster, &nodes, group, &sound).await, sound.checksum);
     filling.verify(&cluster).await;
 }

@@ -171,10 +171,11 @@ impl Clocks {
         let own = origin(self.unix_micros, self.now);
         let mut all: Vec<_> = peers.clone().filter_map(|it| it.origin(own)).chain([own]).collect();
         all.sort_unstable();
+        let measured = 1 + peers.clone().filter(|it| it.bounds.is_some()).count();
         let agreed = match all.len() {
             1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
             // A node that has just started has no time to keep to, so it takes that of one which has.
-            _ => self.agreement(own, &all).or_else(|| {
+            _ => self.agreement(own, &all, measured).or_else(|| {
                 let mut kept = peers.filter(|it| it.is_borne_out && self.last_agreed.is_none());
                 kept.find_map(|it| it.origin(own))
             }),
@@ -194,9 +195,14 @@ impl Clocks {
 
     /// The origin that most of `all` agree with. Failing that, a clock that has kept to the last such
     /// is believed over those that have left it.
-    fn agreement(&self, own: i64, all: &[i64]) -> Option<i64> {
-        let has_majority =
-            |&one: &i64| 2 * all.iter().filter(|&&other| agree(one, other)).count() > all.len();
+    ///
+    /// To overrule `own` takes most of all that were `measured`. Those that may agree with it are not
+    /// in `all` if they are known only roughly, so a few wrong ones could be most of the rest.
+    fn agreement(&self, own: i64, all: &[i64], measured: usize) -> Option<i64> {
+        let has_majority = |&one: &i64| {
+            let voters = if agree(one, own) { all.len() } else { measured };
+            2 * all.iter().filter(|&&other| agree(one, other)).count() > voters
+        };
         let has_kept = |&one: &i64| self.last_agreed.is_some_and(|last| agree(one, last));
         let of_majority = [own, all[all.len() / 2]].into_iter().find(has_majority);
         of_majority.or_else(|| [own].iter().chain(all).copied().find(has_kept))

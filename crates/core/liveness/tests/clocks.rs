@@ -204,6 +204,17 @@ fn a_clock_that_is_far_off_is_overruled_over_slow_links_too() {
 }
 
 #[test]
+fn two_clocks_that_are_wrong_alike_do_not_outvote_three_over_slow_links() {
+    for error in [-30, 30] {
+        let mut nodes = Nodes::new(&[0; 5]);
+        nodes.nodes.iter_mut().for_each(|it| it.delay = 300 * MILLISECOND);
+        (0..5).for_each(|node| nodes.restart(node, if node < 2 { error } else { 0 }));
+        nodes.run(6 * SECOND);
+        assert_eq!([0, 1, 2, 3, 4].map(|node| nodes.error_of(node)), [0; 5]);
+    }
+}
+
+#[test]
 fn right_clocks_stay_right_through_any_mix_of_delays_pauses_sleep_and_restarts() {
     for seed in 1..=60_u64 {
         let mut state = seed;

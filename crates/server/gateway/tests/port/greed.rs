@@ -85,7 +85,7 @@ async fn unfinished_requests_on_many_connections_do_not_shut_out_another_caller(
             }
             wires.push(wire);
         }
-        until(|| port.counter("open_call_bytes") > CALL_BYTES / 8).await;
+        until(|| port.counter("open_call_bytes") > CALL_BYTES / 4).await;
         assert_serves(&mut port).await;
         assert!(port.counter("open_call_bytes") <= CALL_BYTES);
     }
