@@ -25,3 +25,7 @@ These fail without the fix: `a_node_that_starts_with_a_wrong_clock_and_finds_no_
 ## Cost
 
 One byte in each heartbeat, as part of protocol 5. Over slow links the corrected time may be off by a round trip. Two clocks that are wrong alike can still outvote as many right ones, if they hear each other first.
+
+## Review
+
+The second half of the fix counted a roughly known clock only when it disagreed. So over slow links two wrong clocks outvoted any number of right ones, which is [bug 124](124-few-wrong-clocks-outvote.md).

@@ -22,3 +22,7 @@ On seeing a new command, a node sets its reckoning back to at most a second afte
 ## Cost
 
 A change of the editing node can still shorten an id's hour by a second. Where an edit takes over a second to commit, ids are kept for longer.
+
+## Review
+
+By reading alone, no fault was found. A node that sees a command late, or an older map, only sets its reckoning further back, which keeps ids for longer.

@@ -21,3 +21,7 @@ Stranded entries beyond one and a half times that memory count in full again. So
 ## Cost
 
 After about five such losses in a row, each under full load, bug 105 is back until a majority returns. That is better than to run out of memory.
+
+## Review
+
+By reading alone, no fault was found. The fix changes only when new requests are refused. No real node was driven to the bound.

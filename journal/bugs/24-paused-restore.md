@@ -49,4 +49,10 @@ A clock that goes back, or is far behind on a node that cannot be asked, was not
 
 Four tests had to pause the command within about 3 s. It now stops itself just before it sends the write, which is also the worst moment.
 
-A later review set all clocks back, which brought the keys back, and added the epochs. Those have had no second reader.
+A later review set all clocks back, which brought the keys back, and added the epochs.
+
+Their second reader found no fault. On four real nodes a smaller epoch was refused through every node, forwarded or relayed. It still was after all were killed, and after three moves had replaced
+every copy by a snapshot, and the digests were equal. A read raises no epoch, so only an admin's write can. A backup of a group with an epoch of 2^40 carried none: it was restored three times into one new cluster, which was emptied in between.
+The summaries of 7c70588 have another version, and are never taken to hold an epoch. That, and that every replica takes the epoch from the entry alone, was checked by reading.
+
+One limit remains. An admin, or anyone on a plain port, who writes with a huge epoch by hand keeps restores out of that group for good. The command then goes on retrying, and does not say why. A new cluster is the way out.

@@ -125,9 +125,9 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 98 | [Copies that cannot be compared are replaced by a damaged one](98-laggard-gets-a-damaged-copy.md) | open |
 | 114 | [One lost disk stops the metadata group, just after it has promoted a newcomer without a copy](114-empty-voter.md) | fixed |
 | 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
-| 114 | [One lost disk stops the metadata group, just after it has promoted a newcomer without a copy](114-empty-voter.md) | open |
 | 113 | [`status` and `/healthz` took moving groups for an outage](113-moves-pass-for-an-outage.md) | fixed |
 | 118 | [Writers and readers together take a small node past `--memory`](118-every-share-at-once.md) | open |
 | 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | open |
 | 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
 | 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed |
+| 124 | [Over slow links, two wrong clocks outvoted three right ones](124-few-wrong-clocks-outvote.md) | fixed |

@@ -537,7 +537,6 @@ A second reader agrees with both.
 | Change | Why | As strict? |
 |---|---|---|
 | The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. Second reader: stricter, since each demands service where the old one expected a failure. |
-| The two expected failures in `sim/tests/open_bugs.rs`, which ran seeds 23296 and 90668, are staged tests of the same names that must pass. | Both bugs are fixed, and any change to what nodes send shifts a seed. | Each fails without its fix. No oracle was changed. |
 
 A second reader agrees. The old tests demanded only that a bug showed, and the new ones that it does not, in 8 or 16 seeds each. Each of the three fails when its own clause is taken out.
 
@@ -553,6 +552,10 @@ A second reader agrees. The old tests demanded only that a bug showed, and the n
 |---|---|---|
 | The oracle holds a proposal's deadline against the time that its leader goes by, where it took that machine's wall clock. | No, but since [bug 54](../bugs/54-wrong-clock.md) a leader whose clock is ahead rightly proposes what that clock calls late. | The same for a right clock, and stricter for one that is behind. It trusts the node's reckoning, which the tests in `staged/clocks.rs` hold against the true time. Second reader: **not as strict.** In a random seed, a node that had wrongly set itself back would have passed. **Tightened:** `oracle/clocks.rs` demands that a node goes by its own clock until clocks have differed, and then by a time within what they have shown. |
 | The six heartbeats in `notes-5.hex` end with a reading of the clocks. | No. Protocol 5 had not been released. | Yes. Second reader: agreed. Each has since gained a byte for [bug 115](../bugs/115-wrong-clock-is-believed-at-a-start.md). |
+
+A third reader found the tightened oracle **still looser than the first, and left it so.** Until clocks differ it is as strict. From then on, to the seed's end, any time between the
+extremes passes, even once the clocks are right again. So it would not notice a node that follows the wrong clock, as in [bug 124](../bugs/124-few-wrong-clocks-outvote.md). Only the staged tests and those of
+`liveness` hold a node to the true time. The first form cannot come back, since it demands bug 54.
 
 ## Copies, clones, clocks and timeouts
 
@@ -593,6 +596,7 @@ A second reader agrees with both. The scripts still hold.
 
 One change was not recorded at the time (537476e). `unfinished_requests_on_many_connections_do_not_shut_out_another_caller` goes on once the greedy caller holds an eighth of the share, where it waited for a quarter.
 Its second reader found the same frames sent and the same assertions. The staging is **a little weaker,** since the other caller may now be served before the share is under pressure.
+A third reader **restored** the quarter. In 21 runs, most of them pinned to one or two cores, the greedy caller always came to hold over half.
 
 ## Two tests that assumed a prompt machine
 
@@ -600,6 +604,9 @@ Its second reader found the same frames sent and the same assertions. The stagin
 |---|---|---|
 | `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` reads its two copies side by side by `ExamineCopy`, where it read one after the other by `GetDigest`. | Yes. `GetDigest` goes at the scrubber's pace, which is 16 MB/s or less by design, on threads of low priority. Two copies of 96 MiB took 13 s at best, and on a crowded machine over the 55 s that are meant to catch a hang. They now take about 2 s. | Yes. It is the same checksum at one index, and may no longer be empty. The data, the faults and the limit are unchanged. |
 | `nodes_back_up_straight_to_s3_and_log_no_secret` accepts a backup's announcement in any node's audit log. | Yes. The command goes on to the next node after 2 s, so node 1 need not have it. | Yes. Each backup must add an announcement, at most one to a node, and node 1 must still record each order exactly once. The secret is now looked for on all three nodes. |
+
+A second reader found the first as strict in what it compares. The faster reading does leave more of the limit, but that limit was never about the reading.
+The second is stricter about secrets, and **a little looser** about announcements: one backup may now be announced on several nodes, or not on node 1. The command may rightly do both, so that was left.
 
 ## Destroyed disks with nobody left to tell them
 
@@ -609,6 +616,7 @@ Its second reader found the same frames sent and the same assertions. The stagin
 
 A second reader agrees, from the code alone. The wait is as long as before, the excuse is judged only at its end, and one node that is neither retired nor running on a destroyed disk voids it.
 The oracles still watch those disks while they run, and the seed goes on once they are stopped. It only takes a failure away, so it cannot fail falsely.
+
 ## A second word from the operator
 
 The coordinator's `the_cluster_recovers_and_no_node_is_stopped` failed at seed 31 once [bug 80](../bugs/80-clean-stop-as-a-zone-fails.md)'s notes had shifted its random draws.
@@ -655,6 +663,12 @@ Another reader judged them from their diffs. The third is the same, and the othe
 - The first demands the same outcome, but in about one run of 14 it now passes without a surrender. A broken surrender still fails the other runs, and the store's own tests.
 - The second allows a snapshot up to five times as long, and only while the comparison is seen to advance. It would no longer notice a catch-up that had become slow. Its checks of the data are unchanged.
 
+A third reader agrees, and **left both looser than they were.**
+
+- The first is the only test of real nodes that looked for a surrender, and now none demands one. The old demand was for more than is promised. A staging that always forces one is still lacking.
+- The second is a longer limit, given to a fault test after it had failed. The test was not wrong: the fix of bug 98 made a snapshot slower, and the test noticed. The single wait was not put back,
+  since it fails on a crowded machine for as long as that comparison is made. So nothing now holds the whole of such a catch-up to 55 s.
+
 ## Cuts between clients and nodes
 
 `partitions.rs` cuts client ports again, for [bug 88](../bugs/88-leader-out-of-reach.md). The older partition tests are unchanged, since they need a client that still reaches the deposed leader.
@@ -666,11 +680,9 @@ So is the benchmark's `cut-off`. Its clients may take their map from the node th
 | `obey.py` can be given other addresses for some nodes, and `s3_server.py` has a third access key, which meets faults. | No. | Yes. Only the new tests use them. |
 
 A second reader found both as strict: no earlier script is asked to relay unless its leader stays out of reach, and `obey.py` changes no address unless it is given one.
-## Where the simulator had been narrowed
-## Checksums that change, and first moves that are compared
+A third agrees about the scripted nodes. A relayed request reaches the script under another id, so it cannot pass for a direct one.
 
-A second reader read the first two rows against their diff, and found them stricter on the whole. Seeds with disasters do draw the same faults, and the new excuse concerns only service.
-It is wider than it need be: it ends the whole seed, whichever group missed the goal, and does not ask whether a disk was really lost. The bound of 15 seeds limits that. The other rows change no test.
+## Checksums that change, and first moves that are compared
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
@@ -678,9 +690,19 @@ It is wider than it need be: it ends the whole seed, whichever group missed the 
 | `Spread::stage` damages the leader and the new copy after the first move, and so needs no second try. | A first move [no longer spreads damage](../bugs/98-laggard-gets-a-damaged-copy.md). | Yes. They reach the same state. |
 | `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` alters the two followers after the break, and not the leader before it. | For the same reason. | Yes. The copy that was on its way still differs from the one that replaces it. |
 
+A second reader's verdicts:
+
+- The first was **not as strict.** A copy keeps its id if it is changed in place, which only the earlier checksum would show. **Restored,** beside the check of the id, in the three tests that write without ids, and so have nothing to forget.
+  The two older tests of the metadata group **stay looser** in that way, since the cluster may edit its map at any time. The one in `custody` compares two copies at one index, which is stricter.
+- The second is as strict: two copies have the same damage, and one of them came from the other by a move. That a move passes no damage on has its own test.
+- The third is as strict. A transfer goes on from the reader that it began with, so a wrong resumption would still leave node 4 unlike node 2. As before, the test passes with a remark if the transfer ends before it is broken off.
+
 ## Where the simulator had been narrowed
 
-A second reader agrees with the first two, from the code alone. The others have yet to be read by someone who did not make them.
+A second reader read the first two rows against their diff, and found them stricter on the whole. Seeds with disasters do draw the same faults, and the new excuse concerns only service.
+It is wider than it need be: it ends the whole seed, whichever group missed the goal, and does not ask whether a disk was really lost. The bound of 15 seeds limits that. The other rows change no test.
+
+Another agrees with those two, from the code alone.
 
 - The excuse for a bad copy relaxes only service, and comes from the simulator's own record of what that copy was given. It has one weakness: once one group qualifies, the seed's remaining goals are skipped for all.
   The bound of 15 limits that, and cannot fail by chance while the seeds are fixed. If a change redraws them, a mean of 5 exceeds it less than once in 10,000 times.
@@ -707,3 +729,7 @@ Without request ids those digests no longer cover outcomes, as the third row say
 | The three tests in which a move spreads a damaged copy share `Spread::stage`. It checks that the damage has spread, and otherwise starts again with a new cluster, three times at most. | Yes. In one run the damaged copy was outvoted and repaired, as it should be if the first move compares the copies. The test then waited in vain for the second move to be held up. | Nothing after the staging is repeated or changed. The scrubber's test now names its move's target, and pauses the rebalancer. |
 | Tests that compare a digest with an earlier one write their fillings without request ids. | Yes. A digest covers outcomes, which a group [forgets](../bugs/40-outcomes-stay.md) 56 s after those writes. A sound, idle group's digest had changed after 62 s, and without ids it had not. | The same comparisons. Outcomes are still in the digests of the scrubber's other tests. |
 | `fsync_fault.c` can print each `fdatasync` too. | No. | Yes. Only a new test asks for it. |
+
+A third reader agrees about `fsync_fault.c` and the fillings. `interrupted_restore` demands the same, but kills at one fixed point, where it used to kill at any.
+The retry in `Spread::stage` **was a rerun until it passed,** of the staging though not of the checks. It is gone, since
+[every first move now compares the copies](#checksums-that-change-and-first-moves-that-are-compared), and the staging runs once.
