@@ -111,10 +111,8 @@ async fn a_revival_in_the_last_term_is_refused() {
     assert_eq!(cluster.client.get(account_in(0, "a"), "count").await.unwrap(), None);
 }
 
-/// An old disk stands in for a newcomer that was promoted before its snapshot came.
-#[tokio::test]
-async fn a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_none() {
-    let mut cluster = Cluster::start(4).await;
+/// Only nodes 2 and 4 are left, and 4 has gone back to before it took over the replicas of node 3.
+async fn leave_empty_voters(cluster: &mut Cluster) {
     cluster.shell("cluster wait").await.succeeds();
     let copy = cluster.path("copy");
     cluster.kill(4).await;
@@ -126,7 +124,7 @@ async fn a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_no
         until("its disk is missed", async || cluster.shell(&command).await.is_success()).await;
     };
     cluster.kill(3).await;
-    declare(&cluster, 3).await;
+    declare(cluster, 3).await;
     until("node 4 has its place", async || {
         let members = cluster.inspect(2).await.metadata;
         members.contains(&4) && !members.contains(&3)
@@ -140,7 +138,25 @@ async fn a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_no
     for node in [2, 4] {
         cluster.restart(node).await;
     }
-    declare(&cluster, 1).await;
+    declare(cluster, 1).await;
+}
+
+/// An old disk stands in for a newcomer that was promoted before its snapshot came.
+#[tokio::test]
+async fn a_candidate_in_the_metadata_group_gives_its_copy_to_a_voter_that_has_none() {
+    let mut cluster = Cluster::start(4).await;
+    leave_empty_voters(&mut cluster).await;
     let edit = "cluster pause-rebalancer";
     until("the map is edited", async || cluster.shell(edit).await.is_success()).await;
+}
+
+#[tokio::test]
+async fn a_candidate_in_a_data_group_does_so_too() {
+    let mut cluster = Cluster::start(4).await;
+    count_everywhere(&cluster, 1).await;
+    leave_empty_voters(&mut cluster).await;
+    for group in 0..GROUPS {
+        let read = async || cluster.client.get(account_in(group, "a"), "count").await;
+        until("the group serves", async || read().await.is_ok_and(|it| it.unwrap() == "1")).await;
+    }
 }

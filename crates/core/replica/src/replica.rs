@@ -8,8 +8,8 @@ use crate::{
     writes::Writes,
 };
 use quillmark_model::{
-    Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary,
-    METADATA_GROUP, Moment, Position, ReplicaId, Stored, Urgency, World,
+    Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary, Moment,
+    Position, ReplicaId, Stored, Urgency, World,
 };
 use quillmark_proto::Refusal;
 use std::mem;
@@ -247,12 +247,8 @@ impl<T> Replica<T> {
             Body::Notice { held, .. } if held.index > 0 && self.awaits(envelope.to, turn) => {
                 Body::Behind { last: 0 }
             }
-            // Only this group promotes a learner without a copy, and its leader may then be lost.
-            Body::RequestVote { .. }
-                if turn.group == METADATA_GROUP && self.awaits(envelope.to, turn) =>
-            {
-                Body::Behind { last: 0 }
-            }
+            // There may be no leader left to give this voter a copy.
+            Body::RequestVote { .. } if self.awaits(envelope.to, turn) => Body::Behind { last: 0 },
             _ => return,
         };
         turn.send(envelope.to, envelope.from, envelope.term, answer, Urgency::Hot);

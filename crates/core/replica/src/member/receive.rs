@@ -99,11 +99,12 @@ impl<T> Member<T> {
         if self.leads(replica) { self.consensus.matched(replica) } else { 0 }
     }
 
-    /// Whether this is a candidate in the metadata group, where a voter may have yet to get its copy.
+    /// Whether this is a candidate that should give a copy to `replica`, which has none. A data
+    /// group's copy may be large, and goes uncompared, so it is sent only once elections keep failing.
     fn seeks_vote_of(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
-        turn.group == METADATA_GROUP
-            && self.consensus.is_campaigning()
+        self.consensus.is_campaigning()
             && self.consensus.membership().votes(replica)
+            && (turn.group == METADATA_GROUP || self.lasting.election.keeps_failing())
     }
 
     pub(super) fn leads(&self, replica: ReplicaId) -> bool {

@@ -80,3 +80,17 @@ fn that_move_ends_once_the_voter_is_back_or_the_old_disk_is_declared_destroyed()
         simulation.await_state("the move ends", has_left);
     }
 }
+
+#[test]
+fn that_move_ends_once_the_absent_voter_is_given_up_on() {
+    for seed in 0..SEEDS {
+        let (mut simulation, Cast { group, .. }) = move_to_an_interim_disk(seed);
+        let has_ended = |it: &Simulation| {
+            let assignment = it.latest_map().assignment(group).expect("the map has every group");
+            assignment.moving.is_none()
+        };
+        simulation.command_at(1, Change::PauseRebalancer(false).into());
+        assert!(simulation.run_until(500 * SECOND, has_ended), "seed {seed}");
+        assert!(simulation.takes_write(group, 0, 5 * SECOND));
+    }
+}
