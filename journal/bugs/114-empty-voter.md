@@ -27,3 +27,13 @@ A vote without a copy was not tried, since there is nowhere to store it. Nor was
 ## Cost
 
 A snapshot's term may now be 0, in protocol 5. Like any urgent snapshot, this one is not first compared with another copy. A candidate whose copy is condemned sends none.
+
+## Review
+
+The fix held. Three attacks are staged in `sim/staged/empty_voters.rs`, with the oracle watching.
+
+- A disk acknowledges an edit, or a write, goes back to before it had its replica, and gets a copy from a candidate that lacks it. Nobody is elected until the holder is back. With the floors ignored, both tests lose the entry.
+- A data group's replica is removed, and its disk goes back to a map that lists it, beside a member that knows no better. It gets no copy. If it need not have its answers first, it speaks, and the test fails.
+
+By reading: a wiped disk is another disk, so no replica of the old one awaits a copy there. The copy ends no later than its sender's log, so its receiver can lead only where `recover` already counts on the sender.
+The stream of a lost leader holds up a candidate's only until it times out. The twin in data groups was real, and is [bug 125](125-empty-voter-in-a-data-group.md).

@@ -33,3 +33,8 @@ The wait remains if the voter fails after the swap, or so soon before it that th
 ## Cost
 
 Such a move can wait until the absent node is given up on, and for longer if no node can take its place. The group serves meanwhile.
+
+## Review
+
+The fix held. Both tests fail without it. It only withholds a step, and never the one that leaves joint consensus, so it can cost only time.
+That the wait ends when the absent voter is given up on had no test, and now has `that_move_ends_once_the_absent_voter_is_given_up_on`. `chaos` was not run again.

@@ -25,3 +25,7 @@ Mail that is opened after the wake is followed by a tick (`await_mail`, in `node
 ## Cost
 
 None.
+
+## Review
+
+By reading only, and nothing was found. The added tick first opens the mail that is waiting, as any other does, so nobody is judged silent sooner. The test cannot fail on a slow machine, but covers only `await_mail`, and no whole node.

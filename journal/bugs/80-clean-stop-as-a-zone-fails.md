@@ -48,3 +48,5 @@ By reading: a stale or repeated report can at worst raise a fence, which is safe
 The first test fails without the fix. On 24 real nodes with syncs of 200 ms and 150 to 350 runnable threads, every group served again in nine rounds of nine, 1.5 to 11.4 s after the restart.
 Eight stops took 5.4 to 7.8 s. One took 12.7 s, and outlived even SIGKILL by 2 s, which points to the crowded kernel and not to the watchdog.
 No safe way was found to close what is left.
+
+A further reader saw the test of the early names fail without that clause. The clause only adds to the neighbours of which most must agree, so it finds no node down that was not found so before.

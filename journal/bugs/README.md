@@ -131,3 +131,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
 | 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed |
 | 124 | [Over slow links, two wrong clocks outvoted three right ones](124-few-wrong-clocks-outvote.md) | fixed |
+| 125 | [A data group with an empty voter stayed stopped after another loss](125-empty-voter-in-a-data-group.md) | fixed |

@@ -544,7 +544,8 @@ A second reader agrees. The old tests demanded only that a bug showed, and the n
 
 | Change | Why | As strict? |
 |---|---|---|
-| Its staged test is no longer expected to fail, and shares its first steps with another. | The bug is fixed. | The steps and limits are the same. It now also demands that the newcomer has taken the absent voter's place, and has no copy. |
+| Its staged test is no longer expected to fail, and shares its first steps with another. | The bug is fixed. | The steps and limits are the same. It now also demands that the newcomer has taken the absent voter's place, and has no copy. Second reader: agreed, line by line. |
+| Its test with real processes shares its steps with that of [bug 125](../bugs/125-empty-voter-in-a-data-group.md). | They stage the same faults. | The steps were moved to a function, unchanged. |
 
 ## Clocks
 

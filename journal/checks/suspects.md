@@ -46,4 +46,4 @@ This is what became of each.
 | On 20 nodes, seven answers came from a node after its removal, with no later replica in the record. | Not proved, since that record is gone. Bugs 94 and 18 answer no request. All seven fell where that checker did not look at roles, so a new replica could come and go unseen, as 41 like them were shown to. With continuous looks the same seed raised no such alarm in two runs, with 1,010 removals and 4,261 requests. Both ended early, at a `cluster wait` that took over 40 s on a crowded machine, and the first then failed to read one group back in time, which is not explained. |
 | On a crowded machine, the short tests of `chaos` fail with moves left stuck. | Real. With a load of 150 to 470 on 32 cores, 6 of 10 rounds of those tests had such a failure. One was [bug 122](../bugs/122-move-to-an-interim-disk.md), and in one the shared disk stalled. Runs like the other four showed [bug 123](../bugs/123-late-mail-displaces-ticks.md). |
 | On a crowded machine, the nodes of several tests never began to listen. | Most likely slow syncs. A new node made 807 in a row before it listened or logged, nearly all for its first log files. With 80 ms added to each, a test failed in just that way. Those files are now synced 2 MiB at a time, and that test passed in 10 s: `a_new_node_listens_after_few_syncs`. A full disk, a port in use or a refused `--memory` would have ended the node, which the tests report as such. |
-| A data group with a voter that has no copy stays stopped after it loses another disk. | **Not settled.** By reading, it takes two faults: a disk that goes back to before it had the replica, and the loss of a second before the leader has refilled it. `recover` would then count the empty voter towards a majority. Only in the metadata group does [a candidate give it a copy](../bugs/114-empty-voter.md). |
+| A data group with a voter that has no copy stays stopped after it loses another disk. | It was real, and is [bug 125](../bugs/125-empty-voter-in-a-data-group.md). |
