@@ -1,6 +1,6 @@
 # Bugs
 
-A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Each file says how the bug showed, what caused it,
+A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Number 119 is unused. Each file says how the bug showed, what caused it,
 how it was fixed, which tests show that, and what the fix cost. Those that are still open have [an expected failure](../../known-issues/README.md).
 
 | Bug | What happened | Status |
@@ -88,47 +88,48 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed |
 | 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | fixed |
 | 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed |
-| 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | open |
-| 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | open |
-| 86 | [An earlier build did not refuse a directory that this one had written](86-old-build-opens-new-directory.md) | fixed |
 | 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | fixed |
 | 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed |
+| 86 | [An earlier build did not refuse a directory that this one had written](86-old-build-opens-new-directory.md) | fixed |
 | 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed |
-| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | fixed |
-| 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
-| 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
-| 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | fixed |
-| 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
-| 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
-| 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
-| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open; no complete fix is possible |
-| 115 | [A node that started with a wrong clock kept it, if it found no majority or its links were slow](115-wrong-clock-is-believed-at-a-start.md) | fixed |
-| 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed |
-| 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
-| 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
-| 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed |
-| 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |
-| 102 | [A compaction could take the last of the disk, and end the process](102-compaction-has-no-floor.md) | fixed |
-| 103 | [A restarted node took its groups back before its store could serve them](103-node-leads-before-it-is-warm.md) | fixed, not measured at full size |
 | 88 | [A group was down for a client that could not reach its leader](88-leader-out-of-reach.md) | fixed |
 | 89 | [Any writer could stop all backups](89-writer-blocks-backups.md) | fixed |
 | 90 | [The data directory and the audit log were readable by all](90-readable-by-all.md) | fixed |
 | 91 | [A very long duration crashed the command](91-endless-durations.md) | fixed |
 | 92 | [`move` asked again for a move that had been called off](92-move-hides-its-reason.md) | fixed |
 | 93 | [A client that met no setback never learnt of new nodes](93-client-outlives-its-map.md) | fixed |
-| 99 | [A listing's token could go backwards](99-listing-goes-back.md) | fixed |
-| 100 | [`recover` asked for a backup when only the metadata group was lost](100-recover-asks-for-a-backup.md) | fixed |
-| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | open |
+| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | fixed |
 | 95 | [A damaged record of the metadata group was adopted, or stopped its reader](95-damaged-metadata.md) | fixed |
 | 96 | [A group over 57 GB was never scrubbed](96-large-group-is-never-scrubbed.md) | fixed |
 | 97 | [A condemned leader stalled a group whose entries it could have passed on](97-condemned-leader-stalls.md) | fixed |
 | 98 | [Copies that cannot be compared are replaced by a damaged one](98-laggard-gets-a-damaged-copy.md) | open |
-| 114 | [One lost disk stops the metadata group, just after it has promoted a newcomer without a copy](114-empty-voter.md) | fixed |
-| 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
+| 99 | [A listing's token could go backwards](99-listing-goes-back.md) | fixed |
+| 100 | [`recover` asked for a backup when only the metadata group was lost](100-recover-asks-for-a-backup.md) | fixed |
+| 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |
+| 102 | [A compaction could take the last of the disk, and end the process](102-compaction-has-no-floor.md) | fixed |
+| 103 | [A restarted node took its groups back before its store could serve them](103-node-leads-before-it-is-warm.md) | fixed, not measured at full size |
+| 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
+| 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
+| 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
+| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open; no complete fix is possible |
+| 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
+| 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
+| 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
+| 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed |
+| 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | fixed |
 | 113 | [`status` and `/healthz` took moving groups for an outage](113-moves-pass-for-an-outage.md) | fixed |
+| 114 | [One lost disk stops the metadata group, just after it has promoted a newcomer without a copy](114-empty-voter.md) | fixed |
+| 115 | [A node that started with a wrong clock kept it, if it found no majority or its links were slow](115-wrong-clock-is-believed-at-a-start.md) | fixed |
+| 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed |
+| 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
 | 118 | [Writers and readers together take a small node past `--memory`](118-every-share-at-once.md) | open |
 | 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | open |
+| 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
 | 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
 | 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed |
 | 124 | [Over slow links, two wrong clocks outvoted three right ones](124-few-wrong-clocks-outvote.md) | fixed |
-| 125 | [A data group with an empty voter stayed stopped after another loss](125-empty-voter-in-a-data-group.md) | fixed |
+| 125 | [A data group with an empty voter stayed stopped after another loss, and `recover` called it sound](125-empty-voter-in-a-data-group.md) | fixed |
+| 126 | [The metadata group took in a node that had been given up on, and dropped it, for ever](126-seat-for-a-node-given-up-on.md) | fixed |
+| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | open |
+| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | open |
+| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | open |

@@ -664,6 +664,8 @@ Another reader judged them from their diffs. The third is the same, and the othe
 - The first demands the same outcome, but in about one run of 14 it now passes without a surrender. A broken surrender still fails the other runs, and the store's own tests.
 - The second allows a snapshot up to five times as long, and only while the comparison is seen to advance. It would no longer notice a catch-up that had become slow. Its checks of the data are unchanged.
 
+That change to `catch_up` has been **undone,** and the test is as it was at 7c70588. Beside the rest of its suite on 32 cores, its waits took 11 s at most, of the 55 that are allowed.
+
 A third reader agrees, and **left both looser than they were.**
 
 - The first is the only test of real nodes that looked for a surrender, and now none demands one. The old demand was for more than is promised. A staging that always forces one is still lacking.

@@ -15,3 +15,20 @@
 | Wrong answers, of over 3 million in each run | 0 | 0 |
 
 The difference is within the spread of the runs. The storm does not use plain `Execute`, backups, second moves or TLS, where the fixes added most work, and those were not timed.
+
+## Later fixes
+
+The same comparison, twice more. 8c9927f adds the fixes of bugs 54, 68 and 75, among others. 227251b also [compares two copies before every move](../bugs/98-laggard-gets-a-damaged-copy.md).
+A star marks a run in which the machine's cores waited 130 s or more for their host. In the others that was under 20 s.
+
+| | 7c70588 | 8c9927f | 7c70588 again | 227251b |
+|---|---|---|---|---|
+| Quiet p99 on the stressed node, calm, ms | 8.06\*, 4.42, 4.29 | 11.9\*, 4.93, 4.99 | 15.2\*, 20.7\*, 9.09 | 16.6\*, 4.54\*, 4.99 |
+| The same beside the hot groups | 10.9\*, 5.50, 5.18 | 8.83\*, 7.04, 6.21 | 20.2\*, 22.3\*, 4.86 | 21.8\*, 7.30\*, 6.40 |
+| The same in the wave | 21.8\*, 9.34, 5.76 | 15.6\*, 8.45, 7.94 | 31.2\*, 48.1\*, 5.76 | 46.6\*, 27.1\*, **10.6** |
+| The wave's length, s | 5.9\*, 5.1, 4.6 | 6.3\*, 4.9, 4.9 | 5.6\*, 6.6\*, 4.6 | 6.7\*, 6.4\*, 6.2 |
+| The hot groups' writes a second in the wave, thousands | 16\*, 59, 62 | 26\*, 53, 46 | 17\*, 7\*, 62 | 7\*, 20\*, 32 |
+| CPU for a calm write, µs | 274\*, 269, 249 | 279\*, 280, 284 | 255\*, 257\*, 262 | 262\*, 255\*, 272 |
+
+No answer was wrong. The whole run takes about 4% more CPU. **227251b missed the fourth promise in all three runs,** of which only one was undisturbed, and in that one the hot groups got half as much during the wave.
+The comparison of copies is the likely cause. It stays, because without it a move can spread damage over the last sound copies.

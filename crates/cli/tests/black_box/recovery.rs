@@ -4,7 +4,7 @@ use crate::harness::{
     Cluster, Filling, GROUPS, Load, UNTHROTTLED, account_in, pipeline, request, until,
 };
 use quillmark_client::Op;
-use quillmark_proto::{Request, replica_status::Role, unix_micros};
+use quillmark_proto::{Request, unix_micros};
 
 #[tokio::test]
 async fn writes_go_on_while_each_node_in_turn_is_killed() {
@@ -74,15 +74,6 @@ async fn catch_up(mebibytes: u64, spool_size: &str) -> u64 {
     cluster.kill(1).await;
     let missed = Filling::write(&cluster, group, mebibytes).await;
     cluster.restart(1).await;
-    // Two copies are compared before a snapshot, which takes long on a crowded machine.
-    for quarters in 1..=4 {
-        let has_advanced = async || {
-            cluster.role(1, group).await == Role::Leader
-                || cluster.inspect(2).await.counters["scrub_read_bytes_total"]
-                    >= (mebibytes << 18) * quarters
-        };
-        until("the copies are compared, or node 1 leads", has_advanced).await;
-    }
     cluster.await_leader(1, group).await;
     for node in [2, 3] {
         let is_empty = async || cluster.status(node, &[]).await.spool_bytes == 0;

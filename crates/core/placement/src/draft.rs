@@ -80,7 +80,11 @@ impl<'a> Draft<'a> {
 
     /// Whether `node` can be given replicas or leaderships now.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
-        self.standing(node) == Ok(NodeState::Active) && !self.is_down(node) && !self.is_full(node)
+        // A node that was given up on may be unfenced, so that it votes in the groups that it has left.
+        self.standing(node) == Ok(NodeState::Active)
+            && self.map.nodes[&node].stays()
+            && !self.is_down(node)
+            && !self.is_full(node)
     }
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {

@@ -85,6 +85,17 @@ fn a_node_that_was_given_up_on_returns_as_itself_and_a_retired_one_never() {
 }
 
 #[test]
+fn a_node_that_was_given_up_on_and_only_unfenced_gets_no_seat_in_the_metadata_group() {
+    let mut cluster = five_nodes();
+    cluster.run(Command::GiveUp(5)).unwrap();
+    cluster.settle();
+    let id = cluster.map.node(5).unwrap().disk();
+    cluster.run(Command::Unfence(Disk { node: 5, id })).unwrap();
+    assert_eq!(cluster.map.replica_on(METADATA_GROUP, 5), None);
+    assert_eq!(cluster.map.metadata().moving, None);
+}
+
+#[test]
 fn a_moving_metadata_group_keeps_a_majority_of_its_old_voters() {
     let mut cluster = Cluster::new(9, 1, 0);
     cluster.run(Command::GiveUp(4)).unwrap();

@@ -1,0 +1,23 @@
+# 126. The metadata group took in a node that had been given up on, and dropped it, for ever
+
+**Status:** fixed.
+
+## How it showed
+
+Seeds 100037, 156387, 229165 and 294003 of the simulator never settled. In the one that was traced, the map went through 600 versions, in which the metadata group grew to five members and shrank to three by turns.
+
+## Cause
+
+Since [the fix of bug 82](82-given-up-on-again-and-again.md), a node that was given up on can be unfenced while its repair goes on. Placement took any active node without a fence as open to new replicas, though such a node may not keep one.
+
+## Fix
+
+A node is open only if it is meant to stay (`Draft::is_open`). The rebalancer and the moves off full disks ask the same question.
+
+## Test
+
+`a_node_that_was_given_up_on_and_only_unfenced_gets_no_seat_in_the_metadata_group` fails without the fix. The four seeds pass.
+
+## Cost
+
+None.
