@@ -22,3 +22,7 @@ To overrule a node's own clock takes most of all the clocks that it has measured
 ## Cost
 
 None on fast links. A right node that has only ever had slow ones reports a dispute for as long as any clock is wrong, and goes by its own.
+
+## Review
+
+A second reader read the change and ran the tests of the monitors, which pass. It only raises the number of clocks that it takes to overrule a node's own. No attack was staged, and the test was not run without the fix.

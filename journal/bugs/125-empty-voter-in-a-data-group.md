@@ -25,3 +25,7 @@ The attacks in the review of bug 114 were made on data groups too.
 
 Like any urgent snapshot, this one is not first [compared with another copy](98-laggard-gets-a-damaged-copy.md). In a group that no client calls on, it may begin only after two minutes or so.
 By reading, the large copies of two candidates that cannot reach each other can displace each other at the receiver, for as long as that lasts.
+
+## Review
+
+A second reader only read the change and its tests, and found no fault. It widens who may send a copy and who may ask for one, and touches no rule for votes or floors. Nothing was run or staged.

@@ -21,3 +21,8 @@ A node is open only if it is meant to stay (`Draft::is_open`). The rebalancer an
 ## Cost
 
 None.
+
+## Review
+
+A second reader saw the test fail without the fix, and the tests of placement pass with it. The callers were only read, and no fault was found. The metadata group already dropped such a node, the survey tallied only nodes that stay,
+and the rebalancer already counted it as gone. Where it would be the third node, the metadata group keeps the members that it has until [the node is taken back](82-given-up-on-again-and-again.md). That case was not staged.
