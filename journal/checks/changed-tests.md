@@ -736,3 +736,12 @@ Without request ids those digests no longer cover outcomes, as the third row say
 A third reader agrees about `fsync_fault.c` and the fillings. `interrupted_restore` demands the same, but kills at one fixed point, where it used to kill at any.
 The retry in `Spread::stage` **was a rerun until it passed,** of the staging though not of the checks. It is gone, since
 [every first move now compares the copies](#checksums-that-change-and-first-moves-that-are-compared), and the staging runs once.
+
+## Two unit tests
+
+Neither change has had a second reader.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The reader in `a_connection_moves_with_its_socket_and_loses_nothing` yields after each byte. | Yes. A task moves between polls, and one poll could read all three bytes. Pinned to one core it failed 6 of 1,200 runs, and now none of 1,200. | Stricter. The second byte must be read on the new thread too. |
+| `a_value_that_cannot_be_decoded_is_fatal` gave way to `a_damaged_record_is_not_adopted_and_its_copy_is_replaced`. | It demanded the panic that is [bug 95](../bugs/95-damaged-metadata.md). | The record must still not be adopted. |

@@ -163,6 +163,8 @@ mod tests {
         let _reading = seat.spawn(async move {
             while let Ok(byte) = socket.read_u8().await {
                 _ = tell.send((byte, thread::current().name().unwrap().to_owned()));
+                // A task moves between polls, and one poll would read on for as long as bytes are there.
+                tokio::task::yield_now().await;
             }
         });
         // The first byte may be read by a poll that began before the move.
@@ -173,7 +175,7 @@ mod tests {
                 assert_eq!(heard, byte);
                 thread
             });
-            assert_eq!(served[2], thread);
+            assert_eq!(served[1..], [thread; 2]);
         };
         let much_later = Instant::now() + Duration::from_secs(3600);
 
