@@ -2,7 +2,10 @@
 
 import os
 
-# gRPC's handlers for a fork do not work with asyncio: they crash the child. It reads this as it loads.
+# gRPC's handlers for a fork would gain the use of gRPC in a forked child. They are off because they
+# do not work with asyncio: 174 of 480 children crashed with them, and none without. Turn them on,
+# by setting this variable, only for other gRPC code in a process that never forks with a client
+# open: journal/bugs/56-python-hangs.md. gRPC reads this as it loads.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 
 from . import ops

@@ -25,6 +25,9 @@ class Client:
     def __init__(
         self,
         addresses: Sequence[str],
+        # Gains the way into a cluster that uses TLS. Off because it needs a certificate. Pass it
+        # when the nodes have `--tls`. Its cost in a client was not measured;
+        # journal/27-peer-links.md has it between nodes.
         credentials: grpc.ChannelCredentials | None = None,
         timeout: float = 5.0,
     ):

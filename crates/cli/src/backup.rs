@@ -18,6 +18,9 @@ pub(crate) struct Arguments {
     /// A directory, or s3://BUCKET/PREFIX. It holds a series of backups
     #[arg(value_name = "DIR_OR_URL")]
     location: String,
+    // Gains a backup that needs no earlier one, so that those can be deleted. Off because it copies
+    // unchanged groups again, at 40 to 80 MB/s a node. The space that it frees was not measured.
+    // Turn it on to free space, or after verifying has found damage: journal/31-backup.md.
     /// Copy every group, even those that an earlier backup holds unchanged
     #[arg(long, group = "mode")]
     full: bool,

@@ -47,6 +47,8 @@ struct Output {
     /// Write the full report, with a plot, here [default: a new file in the temporary directory]
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    // Gains the tables that explain a miss; there is nothing to measure. Off to keep the verdict in
+    // sight. Turn it on to find where the time went. No journal entry covers it.
     /// Print every table, and keep every line of progress
     #[arg(long, short)]
     verbose: bool,
@@ -70,6 +72,9 @@ struct Size {
     /// Measure for this long in all, by stretching or cutting the last window
     #[arg(long, value_parser = crate::duration::parse)]
     duration: Option<Duration>,
+    // Gains the wait for cleanup, which was not measured by itself. Off because the fourth promise
+    // holds during all of cleanup too. Turn it on to compare builds, as in
+    // journal/checks/cost-of-the-fixes.md.
     /// Do not wait for the end of cleanup
     #[arg(long)]
     short: bool,
@@ -84,6 +89,8 @@ struct System {
     /// Keep the cluster's data in a new directory under this one [default: the temporary one]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    // Gains the nodes' logs and data after a run; there is nothing to measure. Off because they
+    // would fill the disk. Turn it on to look into a failed run. No journal entry covers it.
     /// Leave that directory, with the nodes' logs, in place afterwards
     #[arg(long)]
     keep_data: bool,
@@ -102,6 +109,9 @@ struct System {
     /// Drive a cluster that is already running, and that nothing else writes to
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', group = "subject")]
     cluster: Vec<String>,
+    // Gains figures that include encryption. Off because nodes are plain by default. Turn it on to
+    // size a cluster that uses TLS. Two undisturbed storms with it had a quiet p99 of 13.1 and 13.4
+    // ms (docs/scale.md): journal/investigations/five-machines.md.
     /// Use mutual TLS. For a cluster that the benchmark starts, missing certificates are made
     #[arg(long, value_name = "CERTDIR", conflicts_with = "against")]
     tls: Option<PathBuf>,

@@ -22,6 +22,9 @@ pub(crate) struct Arguments {
     /// Make a certificate for one application, in CERTDIR/NAME
     #[arg(long, value_name = "NAME", group = "task")]
     application: Option<String>,
+    // Gains a certificate that can change nothing; there is nothing to measure. Off because most
+    // applications write. Turn it on for reports and audits.
+    // journal/bugs/68-reader-exhausts-memory.md shows what a reader can still cost a node.
     /// Let that application only read
     #[arg(long, conflicts_with_all = ["nodes", "cluster", "operator", "revoke"])]
     read_only: bool,

@@ -12,6 +12,9 @@ pub(crate) struct Arguments {
     /// The file that the nodes were started with
     #[arg(long, env = "QUILLMARK_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
+    // Gains the way into a cluster that uses TLS. Off because nodes are plain by default. Turn it
+    // on when they have `--tls`. Its cost here was not measured; journal/27-peer-links.md has it
+    // between nodes.
     /// Use mutual TLS, with certificates from `quillmark certs` [env: QUILLMARK_TLS]
     #[arg(long, value_name = "CERTDIR")]
     tls: Option<PathBuf>,

@@ -20,6 +20,9 @@ pub(crate) struct Arguments {
     /// Quiet writes a second, on each node
     #[arg(long, default_value_t = 6_667, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    // Gains a probe that is loaded as a hot spot loads a node. Its effect was not measured by
+    // itself. Off because quiet writes come in small batches. Turn it on for the one sender that
+    // stands for the hot groups: journal/41-benchmark-workload.md.
     /// Hot writes a second, on the first node
     #[arg(long, default_value_t = 60_000)]
     hot: u32,

@@ -44,21 +44,38 @@ pub(crate) struct Flags {
     /// How often every replica is read and compared with its group's others. 0s means never
     #[arg(long, default_value = "24h", value_parser = crate::duration::parse)]
     scrub_every: Duration,
+    // Gains encryption, and callers with names and roles. Off because it needs certificates first.
+    // Turn it on for any node beyond loopback. Between nodes, at 50,000 messages a second, its CPU
+    // cost was within the noise (47 µs against 49, one run each): journal/27-peer-links.md.
     /// Use mutual TLS on both ports, with certificates from `quillmark certs`
     #[arg(long, value_name = "CERTDIR")]
     pub(crate) tls: Option<PathBuf>,
+    // Gains a cluster on several machines without certificates. No gain in speed has been shown
+    // (journal/27-peer-links.md). Off because whoever can connect is then an admin. Turn it on only
+    // for a trial, on a network that is all your own: journal/bugs/69-calls-from-web-pages.md.
     /// Allow plain, unauthenticated connections on addresses other than loopback
     #[arg(long, conflicts_with = "tls")]
     insecure: bool,
+    // Gains a log that programs can parse; nothing was measured. Off because people read plain
+    // lines more easily. Turn it on where a collector takes the log. No journal entry covers it.
     /// Write the log as lines of JSON
     #[arg(long)]
     log_json: bool,
+    // Gains the timing of a slow disk on a fast one. Off because every write waits that much
+    // longer. Turn it on only in benchmarks and tests. It is a test's load, so it has no gain to
+    // measure: journal/14-overlapping-syncs.md has runs with it.
     /// For testing: add this to every sync of the log
     #[arg(long, default_value = "0s", value_parser = crate::duration::parse)]
     inject_fsync_delay: Duration,
+    // Gains the slow deletions that the design must bear, of 400 ms each. Off because it only holds
+    // up cleanup. Turn it on only in benchmarks and tests. It has no gain to measure:
+    // journal/03-removal-and-cleanup.md.
     /// For testing: add this to the deletion of each removed replica
     #[arg(long, default_value = "0s", value_parser = crate::duration::parse)]
     inject_delete_delay: Duration,
+    // Gains tests of failed syncs and of the scrubber on real nodes; there is nothing to measure.
+    // Off because an admin's call could then damage data. Turn it on only where the data can be
+    // thrown away: journal/33-scrubber.md.
     /// For testing: let admins slow or fail this node's syncs, and damage its copies
     #[arg(long)]
     allow_fault_injection: bool,

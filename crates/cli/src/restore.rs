@@ -18,6 +18,9 @@ pub(crate) struct Arguments {
     /// The backup to restore, from `backup --list` [default: the latest]
     #[arg(long)]
     id: Option<String>,
+    // Gains up to 60 s, by design; it was not measured. Off because a backup has no request ids, so
+    // a write that is resent within its deadline would run twice. Turn it on only if no client of
+    // the old cluster is still running: journal/31-backup.md.
     /// Do not wait for the deadlines of the backup's last writes, as no client will resend them
     #[arg(long)]
     no_wait: bool,

@@ -29,6 +29,9 @@ pub(crate) struct Target {
     /// Without --address, take the addresses from this cluster.toml [env: QUILLMARK_CLUSTER]
     #[arg(long, global = true, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    // Gains the way into a cluster that uses TLS. Off because nodes are plain by default. Turn it
+    // on when they have `--tls`. Its cost here was not measured; journal/27-peer-links.md has it
+    // between nodes.
     /// Use mutual TLS, with certificates from `quillmark certs` [env: QUILLMARK_TLS]
     #[arg(long, global = true, value_name = "CERTDIR")]
     tls: Option<PathBuf>,

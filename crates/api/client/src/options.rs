@@ -41,6 +41,9 @@ impl Default for Options {
             max_in_flight: 65_536,
             retry_busy: true,
             follow_windows: true,
+            // Gains the way into a cluster that uses TLS. Off because it needs a certificate. Turn
+            // it on when the nodes have `--tls`. Its cost in a client was not measured;
+            // journal/27-peer-links.md has it between nodes.
             tls: None,
             clock: Clock(Arc::new(unix_micros)),
         }

@@ -15,6 +15,9 @@ pub(crate) struct Arguments {
     /// Which of its disks, if it has had several
     #[arg(long, value_parser = |text: &str| u64::from_str_radix(text, 16))]
     disk: Option<u64>,
+    // Gains use from a script; there is nothing to measure. Off because the disk is shut out for
+    // good. Turn it on only where it is known to be lost, and name it with `--disk`:
+    // journal/bugs/13-destroyed-hits-a-sound-disk.md.
     /// Do not ask first
     #[arg(long)]
     yes: bool,

@@ -28,9 +28,14 @@ pub(crate) struct Arguments {
     /// The node whose copy is sound
     #[arg(long)]
     node: u32,
+    // Gains service for a group whose every copy is condemned or lost; there is nothing to measure.
+    // Off because that copy was found damaged. Turn it on only as the last resort before a restore:
+    // journal/bugs/14-damaged-copy-returns.md.
     /// Put that node's condemned copy back in service, if the group has no other left
     #[arg(long)]
     reinstate: bool,
+    // Gains use from a script; there is nothing to measure. Off because the other copies are
+    // replaced for good. Turn it on only once a person has compared them: journal/33-scrubber.md.
     /// Do not ask first
     #[arg(long)]
     yes: bool,

@@ -16,6 +16,9 @@ use quillmark_proto::{ChangeRequest, change_request::Change};
 pub(crate) struct Arguments {
     #[command(subcommand)]
     action: Action,
+    // Gains the time that the change takes, which was not measured. Off so that success means that
+    // the change is done, and a retired node may be switched off. Turn it on to begin several
+    // changes at once, and then run `cluster wait`: journal/34-health.md.
     /// Return once the change is recorded; the cluster carries it out regardless
     #[arg(long, global = true)]
     no_wait: bool,
@@ -46,6 +49,9 @@ enum Action {
     ///
     /// Declare those disks destroyed first. The latest writes of those groups may be missing.
     Recover {
+        // Gains use from a script; there is nothing to measure. Off because recovery can lose
+        // acknowledged writes. Turn it on only once a person has decided on that:
+        // journal/32-forced-recovery.md.
         /// Do not ask first
         #[arg(long)]
         yes: bool,

@@ -10,6 +10,8 @@ use anyhow::{Result, ensure};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    // Gains output that programs can parse; there is nothing to measure. Off because people read
+    // tables more easily. Turn it on in scripts. journal/34-health.md says what it reports.
     /// Print JSON instead of tables
     #[arg(long)]
     json: bool,

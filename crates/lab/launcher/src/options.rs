@@ -51,9 +51,18 @@ impl Options {
             base_port: None,
             node_arguments: Vec::new(),
             node_environment: Vec::new(),
+            // Gains links that can be cut without root. Off because every packet then takes a
+            // further hop, whose cost was not measured. Turn it on to test partitions:
+            // journal/checks/checking-histories.md.
             proxied: false,
             forwarding_proxied: true,
+            // Gains the status of nodes that use TLS; there is nothing to measure. Off because they
+            // are plain by default. Turn it on when `node_arguments` has `--tls`. No journal entry
+            // covers it.
             tls: None,
+            // Gains the loss of whatever was not synced, which a kill does not bring. Off because
+            // it needs root and loop devices. Its cost was not measured. Turn it on to test
+            // durability: journal/checks/power-loss.md.
             power: None,
         }
     }

@@ -36,6 +36,9 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Options {
         Options {
+            // Gains encryption and roles; its cost on this port was not measured by itself. Off
+            // because it needs certificates. Turn it on beyond loopback, as `--tls` does:
+            // journal/27-peer-links.md.
             tls: None,
             credits: Credits::default(),
             call_bytes: 1 << 30,
@@ -45,7 +48,13 @@ impl Default for Options {
             connections: 4_096,
             pipelines: 4_096,
             stall_timeout: Duration::from_secs(20),
+            // Gains cheaper sleeps: three runtimes of one thread took 52 to 58% of a core, where
+            // one of three took 86%. Off because the caller must own the threads. Turn it on under
+            // real load, as a node does: journal/22-gateway-threads.md.
             runtimes: Vec::new(),
+            // Gains a wake-up for each quiet write: 226 µs of CPU a write against 293, in one run
+            // each. Off because only a node has a poller. Turn it on wherever there is one, as a
+            // node does: journal/22-gateway-threads.md.
             poller: None,
         }
     }

@@ -36,6 +36,10 @@ impl Default for Config {
     /// For handlers that only compute, where a turn is often cheaper than waking a thread.
     fn default() -> Config {
         Config {
+            // Gains lookups without a lock: with sixteen fetched at a time, a write took 163 µs of
+            // CPU against 175 to 182. Off because the table is allocated in full, and only the
+            // caller knows its size. Set it for many groups, as a node does:
+            // journal/investigations/hot-account.md.
             expected_groups: 0,
             turn_messages: 128,
             turn_cost: 64 << 10,
@@ -43,6 +47,10 @@ impl Default for Config {
             min_batch: 16,
             max_batch: 32,
             poller_batch: 12,
+            // Gains quiet turns where the cores run out: a p99 of 32 and 29 ms against 61 and 33,
+            // on two machines of 8 cores. Off because it did harm (80 and 45 against 73 and 34)
+            // unless the other threads had a lower priority. Turn it on together with that, as a
+            // node does: journal/44-thread-priorities.md.
             reserved_workers: 0,
             unhurried_period: Duration::from_millis(2),
             lazy_period: Duration::from_millis(10),

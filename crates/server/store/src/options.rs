@@ -52,6 +52,9 @@ impl Options {
         let buffer_bytes = (memory_bytes / 3).min(reserve_bytes / 4).clamp(16 * MIB, 768 * MIB);
         Options {
             node,
+            // These two gain the timing of a slow disk, and have no gain to measure. Off because
+            // they only slow the store. Set them in benchmarks and tests alone:
+            // journal/14-overlapping-syncs.md and journal/03-removal-and-cleanup.md.
             sync_delay: Duration::ZERO,
             delete_delay: Duration::ZERO,
             log_lanes: 3,

@@ -26,6 +26,9 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Options {
         Options {
+            // Gains encryption, and peers that prove who they are, for a CPU cost within the noise
+            // (47 µs against 49, one run each). Off because it needs certificates. Turn it on
+            // beyond loopback, as `--tls` does: journal/27-peer-links.md.
             tls: None,
             idle_timeout: Duration::from_secs(10),
             stall_timeout: Duration::from_millis(1500),

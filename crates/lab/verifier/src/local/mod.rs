@@ -38,6 +38,9 @@ pub struct Options {
     /// Draws the episodes' order and their nodes.
     #[arg(long, default_value_t = rand::random(), hide_default_value = true)]
     pub seed: u64,
+    // Gains episodes that drop real packets; there is nothing to measure. Off because it needs
+    // root, and changes the network that it runs in. Turn it on for every full check, in a
+    // namespace of its own: journal/checks/independent-check.md.
     /// Also cut links between nodes. Needs root, and `unshare --net` before the command.
     #[arg(long)]
     pub cuts: bool,

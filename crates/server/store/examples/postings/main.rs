@@ -70,6 +70,8 @@ struct Arguments {
     /// Seconds for each line of the report
     #[arg(long, default_value_t = 60)]
     window: u64,
+    // Gains figures for data that is replaced, which journal/08-second-store.md has. Off because a
+    // ledger mostly appends. Turn it on to measure what compaction frees, and at what cost.
     /// Replace entries instead of adding them. The fill needs it too
     #[arg(long)]
     overwrite: bool,

@@ -139,8 +139,13 @@ fn config(directory: &Path, file_bytes: u64) -> Config {
         dir: directory.to_string_lossy().into_owned(),
         target_file_size: ReadableSize(file_bytes),
         purge_threshold: ReadableSize(file_bytes),
+        // Zero turns compression off. It would gain a smaller log, which was not measured, and take
+        // time on the log's thread before each sync. Try it only where the disk's bandwidth is the
+        // limit. journal/09-log-stream.md describes the log, but has no trial of this.
         batch_compression_threshold: ReadableSize(0),
-        // The engine would prefill all its files at start-up. `Spares` makes them as needed.
+        // Recycled files gain syncs that need not change a file's size, which was not measured with
+        // this switch. Off because the engine would prefill all its files at start-up, and `Spares`
+        // recycles them as needed. Turn it on only in place of `Spares`: journal/09-log-stream.md.
         enable_log_recycle: false,
         recovery_threads: 1,
         ..Config::default()

@@ -22,7 +22,9 @@ pub(super) fn options(
     is_direct: bool,
 ) -> Result<Options, Error> {
     let without_setters = [
-        // Space that is reserved for a file and not used would be freed in one go, and hold up syncs.
+        // Reserving space would gain files in fewer pieces, which was not measured. Off because
+        // what is not used would be freed in one go, and hold up syncs. Turn it on only if the log
+        // has a disk of its own: journal/43-disk-requests.md.
         "allow_fallocate=false",
         // Each piece of a file waits for the last, or they would queue in front of the log's syncs.
         "strict_bytes_per_sync=true",
@@ -47,10 +49,15 @@ pub(super) fn options(
     options.set_block_based_table_factory(&files);
     options.set_compression_type(DBCompressionType::Lz4);
 
-    // Or a compaction that meets a bad block would stop all writes. Blocks are checked regardless.
+    // This would gain an early stop at any damage, and there is nothing to measure. Off because a
+    // compaction that meets a bad block would stop all writes. Blocks are checked regardless. Turn
+    // it on only to debug a damaged store: journal/33-scrubber.md.
     options.set_paranoid_checks(false);
 
-    // Nothing is written to the memtable, and levels are only places for runs.
+    // Nothing is written to the memtable, and levels are only places for runs. RocksDB's own
+    // compactions and sizing of levels would gain a store without a planner. They are off because
+    // the first store, which had its compactions, wrote 2,997 bytes a posting where this one writes
+    // 529, and could fill a disk. Never turn them on beside the planner: journal/07-state-store.md.
     options.set_write_buffer_size(64 * KIB);
     options.set_disable_auto_compactions(true);
     options.set_num_levels(LEVELS);
