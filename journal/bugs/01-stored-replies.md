@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 124 KB of valid writes, each with a request id, a `Delete` and 15 `Get`s of a 64 KiB value, filled three disks of 512 MiB. All three nodes exited, and did so

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 After one flipped bit in `state/MANIFEST`, or with a `state/` from before a move, the node started without a complaint. Adding 1 to a balance of 1000 gave 1.

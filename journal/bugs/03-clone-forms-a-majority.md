@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node was frozen, and a clone of it served. The clone then paused, and a member that had never answered it was let in again, or was given new replicas.

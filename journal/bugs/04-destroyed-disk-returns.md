@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One old machine got its power back. The live nodes took its map, and deleted their replicas. Or the nodes that had been declared destroyed were only frozen, and went on as a second ledger with every link in order.

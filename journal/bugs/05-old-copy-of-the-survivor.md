@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The last disk was copied for safety, before or after `recover`. Started long after the repair, the copy served old balances alone, or helped to elect a member that lagged.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node was cut off while its groups moved and took writes. By its old map they had lost two disks, so its copies were revived, and the writes were lost.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Three of five disks were lost in a wave of moves. Groups were revived on the node that they were leaving, which then removed them.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Two disks were lost in a wave of moves. The command succeeded, and over a hundred groups had no majority.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Two survivors were started on new machines, and found each other. The command said that one was away, and advised declaring its disk destroyed.

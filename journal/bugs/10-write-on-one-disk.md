@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Writes that arrived during the revival, or just after a restart of the survivor, were acknowledged with one disk left in the cluster.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 Every disk of the metadata group was destroyed, and every other group had a copy. `recover` said "1 groups have no copy left, and need a backup". An operator who restored the last one would lose every write since.

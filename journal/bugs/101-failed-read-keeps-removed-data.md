@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 It was found by reading, and the test below then showed it. `cleanups_pending` said 0 while a removed copy could still be read from its file, also after a restart.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 Under bursts, the free space of a small disk was seen to dip to 11 to 15 MiB. In the test below, the process exits with "No space left on device".

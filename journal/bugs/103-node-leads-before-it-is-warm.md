@@ -2,6 +2,8 @@
 
 **Status:** fixed, but not measured at the size that showed it.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 With 2 billion keys, [the store's p99 was 3.8 s](../07-state-store.md#figures) in its first minute. A node takes its leaderships back after 3 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 A node was drained, and resumed by 1,100 later commands. Then all clocks jumped a day ahead. A late copy of the drain ran again, though its id was seconds old.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 A group lost its majority while its uncommitted entries filled its leader's memory for entries. The other groups of that node then answered `BUSY` to every scan and every write of over 450 bytes, until the majority returned.

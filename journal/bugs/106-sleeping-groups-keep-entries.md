@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 With a member that was present but took nothing, idle groups kept entries for it in nearly three quarters of the memory for entries. New entries could then take all of that memory again.

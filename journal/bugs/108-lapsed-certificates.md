@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 A review found both by reading. A stream stayed open after its certificate had run out, and the certificate of a retired node could still change the cluster.

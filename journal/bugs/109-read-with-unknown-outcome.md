@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 A review found it by reading. While a node had no room for more calls that look for a leader, a read by `Execute` that it did not answer in time ended as `OUTCOME_UNKNOWN`.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Two of five nodes were away past the repair time, and started on empty directories. With no command given, the rebalancer put a majority of 20 groups of 100 on those two.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 A node was emptied and stopped, and then another died. Its groups were sent to the first, and stayed on two copies until `--repair-after` had passed a second time.

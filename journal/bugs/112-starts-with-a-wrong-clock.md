@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** an independent check of the promises.
+
 ## How it showed
 
 With [the fix of bug 54](54-wrong-clock.md), a node was started under load with its clock 120 or 3,600 s behind. In two runs of three, an `Execute` that reached it within 0.7 s was refused as

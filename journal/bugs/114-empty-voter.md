@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 In seed 252970 of the simulator, at commit 55cf1d6, a member of the metadata group was cut off, and a restarted newcomer that waited for its answer was given its vote. A moment later, before the newcomer had its snapshot, the leader's disk was wiped.

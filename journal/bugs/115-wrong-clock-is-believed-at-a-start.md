@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of the fix that it follows.
+
 ## How it showed
 
 With [the fix of bug 54](54-wrong-clock.md), one node of four had its clock 30 s ahead, and another was restarted with its clock 30 s behind. It went by that clock, and ran writes 20 s late.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of the fix that it follows.
+
 ## How it showed
 
 With [the fix of bug 104](104-repeated-command-after-a-jump.md), a cluster had no command for an hour. The node that edits the map was restarted, and recorded a drain and 1,100 later commands.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of the fix that it follows.
+
 ## How it showed
 
 Only in a test of the budget. With [the fix of bug 105](105-stranded-entries.md), a node went on taking entries however many were stranded.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Three nodes each had one sync fail. At their next start all three set their data aside, and confirmed balances were gone. A node whose last record had lost a sector did the same.

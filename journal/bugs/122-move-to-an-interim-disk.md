@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the tests of `quillmark chaos`.
+
 ## How it showed
 
 `the_promises_hold_when_disks_go_away_and_return` failed about once in 21 runs. After two failed mounts both nodes were back on their own disks, and one group served nothing

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the tests of `quillmark chaos`.
+
 ## How it showed
 
 On a crowded machine, single moves took 15 to 60 s and more, and the short tests of `chaos` failed with moves left stuck. Leaders logged `the copy that leaves cannot be compared`, again and again.

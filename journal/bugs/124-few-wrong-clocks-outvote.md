@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of the fix that it follows.
+
 ## How it showed
 
 In a test of the monitors, with [the fix of bug 115](115-wrong-clock-is-believed-at-a-start.md). Five nodes had links with a round trip of 0.6 s, and two had their clocks 30 s behind.

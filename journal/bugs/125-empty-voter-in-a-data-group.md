@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the developer who fixed bug 114.
+
 ## How it showed
 
 It was suspected while [bug 114](114-empty-voter.md) was fixed, and then staged. A disk went back to before it had its replica of a group. Before the leader had refilled it, the leader's disk was destroyed.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 Seeds 100037, 156387, 229165 and 294003 of the simulator never settled. In the one that was traced, the map went through 600 versions, in which the metadata group grew to five members and shrank to three by turns.

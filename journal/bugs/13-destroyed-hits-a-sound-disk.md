@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node came back while the command waited at its question, and was destroyed. And the same command, given again while the node restarted on its new disk, destroyed that one.

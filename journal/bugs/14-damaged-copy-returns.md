@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node was killed just after its copy had been replaced. It came back with the damaged copy, and the cluster was called healthy.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 An export gave a value that only the condemned copy had. A transfer that had broken off went on with a copy that had since been replaced.

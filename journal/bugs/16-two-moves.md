@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The leader's copy differed. After two moves all three copies had its wrong value, and the scrubber found them sound.

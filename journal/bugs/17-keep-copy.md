@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With one slow link, the two bad copies repaired each other. With a bad block in the named copy, the group served nothing. And the manual's way of reading the copies reached only two of them.

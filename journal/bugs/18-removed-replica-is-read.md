@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node that came back, cut off, on a disk from before a removal gave out the removed copies. So did one that was paused and declared destroyed, or whose clone had confirmed the removal.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A scheduled backup ran beside a full one. The full one was verified and the folders before it deleted. The latest backup then lacked parts.

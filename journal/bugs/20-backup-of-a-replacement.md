@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The schedule fired between `init` and `restore`, or during the restore. `restore` then succeeded with no keys, or with a third of them.

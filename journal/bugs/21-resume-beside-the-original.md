@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Both commands reported success, and `--verify` found an index that was not the one in the manifest.

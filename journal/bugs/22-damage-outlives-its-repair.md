@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One backup read a copy with a damaged value. After the scrubber had mended it, later backups still restored that value.

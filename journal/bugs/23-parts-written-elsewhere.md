@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The share was unmounted on one node during a backup. The command reported success, and `--verify` found parts missing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One restore was paused, and a second finished. Clients deleted keys. The first woke, and put them back.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A client wrote one key, with the backup's own value, before the restore had reached it. `restore` exited 0 without the 101 keys after it.

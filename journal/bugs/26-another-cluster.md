@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node of a second cluster took the address of a dead or retired node. Of 1,100 writes that the Python client reported as saved, 300 were in the other cluster, and the Rust client lost 15 of 60.

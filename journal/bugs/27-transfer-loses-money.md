@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 `send eu/17 acme bob 30` and `send 17 acme/eu bob 50` both succeeded, and 200 became 150. A transfer to an empty name was debited, and stranded every later one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 After a backup under load and a restore, `finish_transfers.py` printed nothing, though 23 transfers had one leg. The total was 166 short.

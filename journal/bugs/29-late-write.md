@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With only a gRPC timeout, 50 of 50 writes ran up to 4 s late, after the nodes had been paused or the client's packets lost.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 An `add` that timed out and took effect exited 1, like one that changed nothing. So did a `get` with no answer, like one of a missing key. `execute` printed different values alike, and one with a newline as two lines.

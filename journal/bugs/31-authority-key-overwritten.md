@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 In a folder that held only `authority.key`, as the manual's advice to lock it away leaves it, `quillmark certs` exited 0 and replaced the key.

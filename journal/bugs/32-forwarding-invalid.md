@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With a timeout of 120 s and the leader's clock 20 ms behind, 20 of 20 writes were refused by way of another node. So was a request of exactly 256 KiB.

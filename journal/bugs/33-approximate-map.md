@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 On a map of 319,995 spans, 109,186 of 640,000 groups were shown so, and a `Move` from such a node was refused.

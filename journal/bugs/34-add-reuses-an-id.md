@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The cluster grew twice, from two copies of `cluster.toml`. The second command gave out id 4 again, took the running node 4 for the new one, and exited 0. The command that it printed then ended that node.

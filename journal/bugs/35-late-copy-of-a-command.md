@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The first node that `cluster pause-rebalancer` asked was cut off, so the command succeeded through the second. It was undone, the cut healed, and the rebalancer was paused again.

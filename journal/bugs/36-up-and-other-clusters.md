@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A second `up`, on ports that were taken, printed Ready, and its directory was never bootstrapped afterwards. After `cluster retire`, `up` failed at every start. A second `up` on a running directory rewrote its `cluster.toml`.

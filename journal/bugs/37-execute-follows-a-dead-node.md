@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With one node of 24 dead, 80 of 138 calls for the groups that it had led were `UNAVAILABLE`, until the repair.

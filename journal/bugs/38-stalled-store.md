@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With its flushes held up, or 28 runs behind with compaction, a node answered nobody for the groups that it led. Nothing was refused, and `status` said healthy.

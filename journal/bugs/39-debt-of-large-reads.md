@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One reader took two replies from each of 1,500 groups in 6 s. The next account to turn hot then answered nothing for 53 s, on an idle node.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 After 11.4 million writes with ids to 3,000 groups in turn, idle nodes with `--memory 256MiB` held 558 MiB, and as much after each restart.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Two of three zones lost each other, and 39 of 480 groups stopped, though each had two connected majorities. Likewise a node that could reach only one neighbour stayed fenced when their groups' third member died.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With syncs of 800 ms on every node, a move among four running nodes did not end in 70 s. With 600 ms, groups whose leader was killed elected no other in 45 s, for as long as clients waited.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One bit of a stored value was flipped, and a client overwrote that key. The node exited with "could not flush the state store", and did so again in every start.

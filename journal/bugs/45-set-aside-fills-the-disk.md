@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node whose disk was 55% full found damage at start-up. It was rebuilt only in part, and 18 of 32 groups refused writes for good.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Every key was deleted while one group was read for a backup, and 417 MiB of tables stayed. Deleting 364 MiB of large values among a million small ones freed nothing. Writes never resumed.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 In one run of six, a load with 2,700 large writes in flight took three disks of 512 MiB to nothing. The nodes exited, and could not start again.

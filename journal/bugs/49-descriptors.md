@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With a limit of 1,024, all three nodes exited with 405 MiB on disks of 1 GiB. With 4,096, idle TCP connections stopped a node.

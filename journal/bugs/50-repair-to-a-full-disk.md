@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One disk of 20 was full, and its groups had been moved away. Another node died, and 30 of its 32 groups waited for the full disk. `move`, `drain` and `retire` changed nothing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The whole network was down for longer than `--repair-after`. On its return the cluster gave up on 19 of 21 nodes, moved their groups, and was unavailable a second time.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 As the metadata group grew from three members to five, an old member died and a newcomer restarted. The group's move never ended, the dead node was never fenced, and one later restart stopped half of the groups.

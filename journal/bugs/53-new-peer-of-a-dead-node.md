@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node had been dead for 12 s. One of its groups was moved to a node that was not its neighbour, which was then killed and started. The group waited for the dead node, and could not be repaired.

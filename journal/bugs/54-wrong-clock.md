@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A node whose clock was 30 s behind ran writes that were sent 20 s after their deadline. With a clock 10 s ahead, or 120 s behind, its groups took no write while `status` exited 0.

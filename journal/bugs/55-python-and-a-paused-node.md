@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 After a burst of 20,000 calls, every call for that node's groups was `Busy`, for as long as it was paused. With a timeout of 1 s, 25 of 25 calls never reached the new leader.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A write in flight at `close`, any later call, a second `close` and any call in a forked child never returned. `Aborted` could not be unpickled.

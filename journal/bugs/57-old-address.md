@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Node 3 moved, and node 4 took its address. A quarter of the groups never served the running clients again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 The nodes' certificates were renewed and reloaded, and the old ones revoked. In a healthy cluster, every listing then failed.

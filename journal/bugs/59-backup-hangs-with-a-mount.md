@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Syncs of the location hung on one node. The backup neither ended nor turned elsewhere.

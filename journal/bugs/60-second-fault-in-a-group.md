@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Two nodes restarted 25 s apart while one group was being copied. The command said that no replica could send it.

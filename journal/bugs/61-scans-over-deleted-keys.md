@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Over 400,000 deleted keys, one request of 255 scans and a `Put` kept its group `BUSY` for 16 to 20 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 While a flush took 3 s, a digest left a busy group without an answer for over 6 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With zones a, a, b and c, the node in c was drained, restarted and resumed. The metadata group stayed in a, a and b, and stopped when zone a went down. Five nodes were likewise left with three members.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A replica was moved off a quiet node, which then lost its last commit, the tombstone. Every start ended with "group 2 lost entries".

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 After two jumps ahead with an election between them, a group refused writes with ids though the clock was right.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 After a client, an admin and a node were revoked, each was let in again once the `s` of its signature had been replaced by `n - s`.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 While a revoked node ran, `/healthz` on the others repeated its view that no group could serve. Whoever had its key could end them all with one malformed status. Neither client looked at revocations.

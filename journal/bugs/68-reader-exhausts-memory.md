@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Unfinished calls, unfinished requests, unread replies and unread statuses each took a node with 512 MiB past 750. 250 calls of `ReadGroups` took one to 1,990.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A page of another site, in Chromium, changed a balance and paused the rebalancer. After DNS rebinding it could also list the accounts.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 One read-only connection wrote 582 MiB to `audit.jsonl` in 20 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With 4,300 silent connections on its client port, a node served 0 of 20 clients that had a certificate. On the peer port they delayed a node's return by 8 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 3,000 hellos a second raised the median quiet write from 2 ms to 821 ms on the client port, and to 240 ms on the peer port.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 An admin named a web server as the bucket. No line reached the audit log, the node sent its own session token there and passed the page back, and a false `Content-Length` ended it.

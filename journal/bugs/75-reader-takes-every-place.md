@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 Five idle connections with a read-only certificate made `quillmark put` fail, and one to each node stopped backups.

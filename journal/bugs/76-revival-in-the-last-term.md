@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 An admin called `Admin.Revive` with the term 2^64 - 1. It was stored, and the next campaign overflowed.

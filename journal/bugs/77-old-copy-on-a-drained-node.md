@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of bugs 4 to 10.
+
 ## How it showed
 
 A drained node was started on an old copy of its disk, after two other disks had been replaced. Some of its replicas, that of the metadata group among them, stayed "recovering",

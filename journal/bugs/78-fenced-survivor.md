@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of bugs 4 to 10.
+
 ## How it showed
 
 One of five nodes was cut off, and fenced. Then the three disks that kept the metadata group were lost. `recover` said that the groups were revived, but only 61 of 200 answered, though about 180 had a copy.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 In the simulator's seed 1206, a new node stored some pages of a map and crashed. It then got the bootstrap map, from a node on an old disk. Its next start failed with "a piece of the map is missing".

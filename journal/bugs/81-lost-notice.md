@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 In the simulator's seed 9000900188 the cluster never fell quiet. A cut of 74 ms had swallowed the notice that the last edit was committed, and one follower did not apply it. No answer was wrong.

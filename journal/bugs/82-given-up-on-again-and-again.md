@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 In the simulator, under a partial cut that outlasted `--repair-after`, the map never came to rest in 5 of 100 runs. In the one that was traced, a node was given up on, let in again, and given groups anew, over and over.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 Seeds 13762 and 19265 of the simulator ended with the metadata group stopped. In the one that was traced, a newcomer's snapshot was held up for 2 s, its move ended all the same, and the leader's disk was then lost.

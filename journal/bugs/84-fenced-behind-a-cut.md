@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 In seeds 23296, 123789 and 154232 of the simulator, a group elected nobody in the 30 s that were watched. Each time one of its members was running, fenced, and cut off from the metadata group's leader.

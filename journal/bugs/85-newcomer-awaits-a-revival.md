@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the simulator.
+
 ## How it showed
 
 In seed 90668 of the simulator, a member's disk was lost and replaced by a newcomer. Half a second later a second disk was lost, and the newcomer restarted. It never voted again, so the map could not be edited.

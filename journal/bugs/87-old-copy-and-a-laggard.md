@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the model of the recovery rule.
+
 ## How it showed
 
 It was found in the model, while [bug 85](85-newcomer-awaits-a-revival.md) was being fixed, and then staged in the simulator. Node 4 was taking the vote of node 3, which was away, when nodes 2 and 4 were lost. The metadata group was revived on node 1.

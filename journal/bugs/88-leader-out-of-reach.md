@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 With one link cut, and the majority connected, a client beside the cut got no answer from the groups that were led on its other side. `Execute` on that node waited out its deadline.

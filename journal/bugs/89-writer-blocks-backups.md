@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 With an application's certificate, one `put` to `quillmark/unfinished-restore` made every backup fail until an operator deleted the key.

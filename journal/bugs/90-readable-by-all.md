@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 Under the usual umask, any user of the machine could read the ledger's files and `audit.jsonl`. Only the systemd unit closed them.

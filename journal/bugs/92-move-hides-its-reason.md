@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 It was read in the code. When a move's target was lost, the command would not end with that reason, but with the refusal of its own repeat.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 The other nodes got new addresses while a client was idle, or used only one leader. When that one died, the client knew no address that worked.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** an independent check of the promises.
+
 ## How it showed
 
 `the_promises_hold_when_disks_go_away_and_return` failed once, on a crowded machine. After a failed mount, a node came back on its old disk. About 10 ms after it had loaded, `GetStatus` showed

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 With one bit flipped in the leader's copy, a node that read an edit from it panicked. Nothing would have kept it from adopting one that still decoded and applied. A copy that had lost its `version` passed for one that lags, and was written over.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 Seeds with bad copies had been spared lost disks and long absences, since 47 of 3,000 stalled. With those faults back, 34 of 3,000 did. In five, a member with a bad copy had the longest log,

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 It was read in the code. A node that stood still for 500 ms at the start of a page would return no accounts, and a token before the one that it was given. The next page then repeated accounts.
