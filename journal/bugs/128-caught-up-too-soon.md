@@ -1,6 +1,8 @@
 # 128. A group is said to have caught up while a member lacks an entry
 
-**Status:** open.
+**Status:** fixed.
+
+**Found by** the simulator.
 
 ## How it showed
 
@@ -16,12 +18,16 @@ No data is lost: the entry was on a majority. An operator who trusted the report
 
 ## Fix
 
-Not tried yet. A second pause should not shorten the first, and a leader whose turn is long overdue should not vouch for its followers.
+A leader's condition is judged at the time of asking. A follower whose entries have been in flight for over 500 ms has not caught up, whether or not the leader has had a turn since.
+One whose retry is a second overdue does not count towards a majority either, so such a group is no longer said to serve.
+
+In the simulator, a second pause no longer shortens the first.
 
 ## Test
 
-`a_group_is_not_said_to_have_caught_up_while_a_member_lacks_an_entry` in `sim/tests/open_bugs.rs`, which is expected to fail.
+In `sim/staged/surveys.rs`, `a_group_is_not_said_to_have_caught_up_while_a_member_lacks_an_entry` and `a_group_is_not_said_to_serve_while_its_leader_has_long_heard_no_follower` deny a leader its turns.
+They and `a_second_pause_does_not_shorten_the_first` fail without the fixes.
 
 ## Cost
 
-None yet.
+None. A leader that gets no turn, and has no entry in flight, is still said to serve.

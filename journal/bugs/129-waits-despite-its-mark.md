@@ -1,6 +1,8 @@
 # 129. A restarted node waits for an absent one, though it was owed a mark
 
-**Status:** open.
+**Status:** fixed.
+
+**Found by** the simulator.
 
 ## How it showed
 
@@ -8,19 +10,20 @@ In seed 198519 of the simulator, a node was restarted while another was away. Th
 
 ## Cause
 
-The oracle and the nodes count differently. Of four nodes, node 3 was cut off, and node 4 had been given up on and was only unfenced. By [the fix of bug 82](82-given-up-on-again-and-again.md), it is not taken back while it cannot reach node 3.
-So only two nodes were both up and meant to stay, and `can_fence` asks for three. Node 2 therefore stopped without waiting for a fence, node 3 was never fenced, and no mark was written. `is_owed_marks` counts node 4 too, since it is `Active`.
+Of four nodes, node 3 was cut off, and node 4 had been given up on and was only unfenced. By [the fix of bug 82](82-given-up-on-again-and-again.md), it is not taken back while it cannot reach node 3.
+So only two nodes were both up and meant to stay, and `can_fence` asks for three. Node 2 therefore stopped without waiting for a fence, node 3 was never fenced, and no mark was written.
 
-The cluster was in effect one of three nodes, where this wait is documented. The wait is the safe course, and no data is lost.
+Yet node 4 would have been taken back as soon as the map showed node 3 as missing, since fewer than three others were then left. No data is lost.
 
 ## Fix
 
-Not tried yet. Either the oracle should count only nodes that stay, or a node that was given up on should be taken back when fewer than three others are up.
+`can_fence` also counts a node that was given up on and is no longer missing. The stop then urges the reports as usual, the absent node becomes suspect, node 4 is taken back and given a seat in the metadata group,
+and the fence and the mark follow. The oracle and the recovery rule are unchanged.
 
 ## Test
 
-`a_restarted_node_that_was_owed_a_mark_does_not_wait` in `sim/tests/open_bugs.rs`, which is expected to fail.
+`a_restarted_node_that_was_owed_a_mark_does_not_wait`, in `sim/staged/fences.rs`, fails without the fix.
 
 ## Cost
 
-None yet.
+Such a stop waits for its fence, as any other does. If the node that was given up on has died again unnoticed, it waits its 7 s in vain.

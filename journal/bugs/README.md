@@ -130,6 +130,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 124 | [Over slow links, two wrong clocks outvoted three right ones](124-few-wrong-clocks-outvote.md) | fixed |
 | 125 | [A data group with an empty voter stayed stopped after another loss, and `recover` called it sound](125-empty-voter-in-a-data-group.md) | fixed |
 | 126 | [The metadata group took in a node that had been given up on, and dropped it, for ever](126-seat-for-a-node-given-up-on.md) | fixed |
-| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | open |
-| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | open |
-| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | open |
+| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | fixed |
+| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | fixed |
+| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | fixed |

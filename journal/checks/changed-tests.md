@@ -737,6 +737,13 @@ A third reader agrees about `fsync_fault.c` and the fillings. `interrupted_resto
 The retry in `Spread::stage` **was a rerun until it passed,** of the staging though not of the checks. It is gone, since
 [every first move now compares the copies](#checksums-that-change-and-first-moves-that-are-compared), and the staging runs once.
 
+## Pauses that overlap, and three seeds that were pinned
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| In the simulator, a second pause of a node no longer shortens the first. | Yes. It froze some of a node's steps while the rest ran, which [no pause does](../bugs/128-caught-up-too-soon.md). | Pauses are as long or longer. A leader that alone gets no turn is now staged on purpose. |
+| The expected failures of bugs 127 to 129, each one seed, are staged tests of the same names that must pass. | The bugs are fixed. | Each fails without its fix. No oracle was changed. |
+
 ## Two unit tests
 
 Neither change has had a second reader.

@@ -43,7 +43,7 @@ pub enum Body {
     TimeoutNow,
     /// The sender has acted on the belief that the receiver leads.
     Doubt,
-    /// The sender does not lead in this term.
+    /// The sender does not lead in this term, or in an earlier one.
     NotLeading,
 }
 

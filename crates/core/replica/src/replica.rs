@@ -100,14 +100,14 @@ impl<T> Replica<T> {
     }
 
     /// How the replica that `world` places here is doing. Looks without waking.
-    pub fn condition(&self, group: GroupId, world: &dyn World) -> Condition {
+    pub fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
         match &self.occupant {
             Occupant::Unread(_) => Condition::Recovering,
             Occupant::Vacant => Condition::Joining,
             _ if self.status().id != world.own_replica(group) => Condition::Joining,
             _ if !self.vouched && !world.vouched(group) => Condition::Recovering,
-            Occupant::Parked(parked) => parked.condition(group, world),
-            Occupant::Awake(member) => member.condition(group, world),
+            Occupant::Parked(parked) => parked.condition(group, world, now),
+            Occupant::Awake(member) => member.condition(group, world, now),
         }
     }
 

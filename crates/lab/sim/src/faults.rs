@@ -37,7 +37,11 @@ impl Simulation {
             Fault::CrashAll => self.nodes().for_each(|node| self.crash(node)),
             Fault::Relocate => self.relocate(node),
             Fault::Terminate => self.terminate(node),
-            Fault::Pause => self.process(node).paused_until = until,
+            Fault::Pause => {
+                // Steps have been put off until the end of any earlier pause.
+                let process = self.process(node);
+                process.paused_until = process.paused_until.max(until);
+            }
             Fault::Isolate => self.separate(&[node], until),
             Fault::Split => {
                 let side = self.some_nodes();

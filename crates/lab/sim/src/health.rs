@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
 };
 use quillmark_health::Survey;
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{GroupId, Moment, NodeId};
 use quillmark_placement::REPLICAS;
 use quillmark_replica::Replica;
 
@@ -22,7 +22,8 @@ impl Simulation {
             // Until a twin learns that it is superseded, it reports on a copy that no longer counts.
             let process = Some(process).filter(|_| !self.is_superseded_twin(node))?;
             let view = process.view.as_deref().filter(|_| !self.is_frozen(node))?;
-            let condition_of = |group| Some(self.replica(node, group)?.condition(group, view));
+            let now = Moment(self.event_queue.now() - process.started_at);
+            let condition_of = |group| Some(self.replica(node, group)?.condition(group, view, now));
             Some(quillmark_wiring::census(view, condition_of))
         };
         let censuses: Vec<_> = self.nodes().map(census_of).collect();

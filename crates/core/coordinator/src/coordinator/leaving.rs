@@ -4,7 +4,7 @@ use super::Coordinator;
 use crate::{View, message::Body};
 use quillmark_liveness::{Health, Monitor};
 use quillmark_model::{Disk, NodeId};
-use quillmark_placement::REPLICAS;
+use quillmark_placement::{NodeRecord, NodeState, REPLICAS};
 use std::{collections::BTreeSet, time::Duration};
 
 const URGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -62,7 +62,12 @@ impl Coordinator {
 /// Whether the metadata group seems to have a majority, and enough nodes to do without those that are down.
 fn can_fence(view: &View, monitor: &Monitor) -> bool {
     let is_up = |node: &NodeId| view.health(*node) != Health::Down || monitor.is_new(*node);
-    let staying = view.map().nodes().iter().filter(|(node, record)| record.stays() && is_up(node));
+    // One that was given up on and is back is taken back as soon as too few others are left.
+    let may_stay = |it: &NodeRecord| {
+        matches!(it.standing, NodeState::Active | NodeState::Drained)
+            && !(it.given_up && it.is_missing())
+    };
+    let staying = view.map().nodes().iter().filter(|(node, it)| may_stay(it) && is_up(node));
     let metadata = &view.map().metadata().wanted;
     staying.count() >= REPLICAS
         && metadata.iter().map(|id| id.node()).filter(is_up).count() * 2 > metadata.len()

@@ -1,8 +1,8 @@
-//! How a member is doing, judged from its last turn and the present world. It wakes nothing.
+//! How a member is doing, judged from its last turn and the present world and time. It wakes nothing.
 
 use super::{Lasting, Member, Parked};
 use crate::{Role, Status};
-use quillmark_model::{Condition, GroupId, Membership, Position, ReplicaId, World};
+use quillmark_model::{Condition, GroupId, Membership, Moment, Position, ReplicaId, World};
 
 /// What an awake member and a parked one have in common.
 struct Glance<'a> {
@@ -13,26 +13,26 @@ struct Glance<'a> {
 }
 
 impl<T> Member<T> {
-    pub(crate) fn condition(&self, group: GroupId, world: &dyn World) -> Condition {
+    pub(crate) fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
         let Member { consensus, lasting, .. } = self;
         let (membership, last) = (consensus.membership(), consensus.last());
-        Glance { status: consensus.status(), membership, last, lasting }.judge(group, world)
+        Glance { status: consensus.status(), membership, last, lasting }.judge(group, world, now)
     }
 }
 
 impl Parked {
-    pub(crate) fn condition(&self, group: GroupId, world: &dyn World) -> Condition {
+    pub(crate) fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
         let Parked { consensus, lasting } = self;
         // One that has yet to wake after a restart will go by this as soon as it does.
         let committed = consensus.has_unapplied().then(|| consensus.summary().committed);
         let membership = committed.as_ref().unwrap_or(consensus.membership());
         let last = consensus.last();
-        Glance { status: consensus.status(), membership, last, lasting }.judge(group, world)
+        Glance { status: consensus.status(), membership, last, lasting }.judge(group, world, now)
     }
 }
 
 impl Glance<'_> {
-    fn judge(&self, group: GroupId, world: &dyn World) -> Condition {
+    fn judge(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
         let Glance { status, membership, last, lasting } = self;
         let is_present = |id| world.presence(id).is_some();
         if status.role == Role::Learner {
@@ -48,8 +48,8 @@ impl Glance<'_> {
             || membership.members().filter(|&id| membership.votes(id) && Some(id) != status.id);
         if status.role == Role::Leader {
             let followers = &lasting.followers;
-            let is_caught_up = |id| is_present(id) && followers.is_caught_up(id);
-            let is_responsive = |id| is_present(id) && followers.is_responsive(id);
+            let is_caught_up = |id| is_present(id) && followers.is_caught_up(id, now);
+            let is_responsive = |id| is_present(id) && followers.is_responsive(id, now);
             return if others().all(is_caught_up) && !membership.has_sole_voter() {
                 Condition::Leading(others().collect())
             } else if membership.has_quorum(is_responsive) {

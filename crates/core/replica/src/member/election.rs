@@ -2,6 +2,7 @@
 //!
 //! With one exception in `could_win`, none of this bears on safety. It only decides when to try.
 
+use super::earliest;
 use crate::{Turn, budget::BackgroundTask, consensus::Consensus};
 use quillmark_model::{
     Body, BootId, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency,
@@ -25,7 +26,8 @@ const LONGEST_VOTE_SYNC: Duration = Duration::from_secs(5);
 const URGENT_POLL: Duration = Duration::from_millis(10);
 /// How long requests wait here for an election.
 const HOLD: Duration = Duration::from_millis(500);
-/// How long a leader that is being moved away may be silent before it is asked if it still leads.
+/// How long a leader that is being moved away may be silent before it is asked if it still leads, and
+/// how often one that has stood down says so.
 const DEPARTURE_POLL: Duration = Duration::from_secs(2);
 
 /// Whether a client is waiting for a leader.
@@ -50,9 +52,12 @@ pub(super) struct Election {
     /// How long its vote for itself in this term took to become durable, once it has.
     vote_sync_millis: Option<u16>,
     holding_since: Option<Moment>,
-    doubt_at: Option<Moment>,
+    /// When to repeat a doubt, or the word that this member does not lead.
+    repeat_at: Option<Moment>,
     /// Whether another member has asked for votes. Those who see the old leader may then have left it too.
     is_contested: bool,
+    /// Whether it has led or stood since it last followed anyone. Others may still believe in it.
+    has_stood: bool,
 }
 
 impl Election {
@@ -84,6 +89,11 @@ impl Election {
     /// `replica` has shown that it does not lead.
     pub(super) fn disown(&mut self, replica: ReplicaId) {
         self.leader.take_if(|&mut (leader, _)| leader == replica);
+    }
+
+    /// This member leads, or asks for real votes.
+    pub(super) fn stand(&mut self) {
+        self.has_stood = true;
     }
 
     pub(super) fn new_term(&mut self, as_candidate: bool, now: Moment) {
@@ -153,7 +163,7 @@ impl Election {
             };
         }
         self.campaign_at = Some(at);
-        self.campaign_at
+        earliest([self.campaign_at, self.disclaim(consensus, turn)])
     }
 
     /// Where to send waiting clients (0 if unknown), or `None` to hold them for this member's own campaign.
@@ -212,10 +222,36 @@ impl Election {
         if is_wanted && consensus.membership().voters.contains(&leader) {
             return None;
         }
-        if self.doubt_at.take_if(|at| *at <= turn.now).is_some() {
-            turn.send(consensus.id(), leader, consensus.term(), Body::Doubt, Urgency::Lazy);
+        Some(self.repeat(Body::Doubt, &[leader], consensus, turn))
+    }
+
+    /// Nor does a voter tell the others if it cannot win. They may go by another membership, under
+    /// which they could, and would wait for it for ever.
+    fn disclaim<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let id = consensus.id();
+        if !self.has_stood || !turn.is_present(id) || self.could_win(consensus, turn) {
+            self.repeat_at = None;
+            return None;
         }
-        Some(*self.doubt_at.get_or_insert(turn.now + DEPARTURE_POLL))
+        let members = consensus.membership().members();
+        let others: Replicas = members.filter(|&it| it != id && turn.is_present(it)).collect();
+        (!others.is_empty()).then(|| self.repeat(Body::NotLeading, &others, consensus, turn))
+    }
+
+    /// Sends `body` if it is time to, and returns when it next is.
+    fn repeat<T>(
+        &mut self,
+        body: Body,
+        receivers: &[ReplicaId],
+        consensus: &Consensus,
+        turn: &mut Turn<'_, T>,
+    ) -> Moment {
+        if self.repeat_at.take_if(|at| *at <= turn.now).is_some() {
+            for &to in receivers {
+                turn.send(consensus.id(), to, consensus.term(), body.clone(), Urgency::Lazy);
+            }
+        }
+        *self.repeat_at.get_or_insert(turn.now + DEPARTURE_POLL)
     }
 
     fn plan<T>(&mut self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {

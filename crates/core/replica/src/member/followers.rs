@@ -19,13 +19,13 @@ impl Followers {
     }
 
     /// Whether `member` holds every entry but those that are in flight.
-    pub(super) fn is_caught_up(&self, member: ReplicaId) -> bool {
-        self.laggard(member).is_none_or(Laggard::is_caught_up)
+    pub(super) fn is_caught_up(&self, member: ReplicaId, now: Moment) -> bool {
+        self.laggard(member).is_none_or(|it| it.is_caught_up(now))
     }
 
     /// Whether `member`, if it is present, can be expected to store a new entry soon.
-    pub(super) fn is_responsive(&self, member: ReplicaId) -> bool {
-        self.laggard(member).is_none_or(Laggard::is_responsive)
+    pub(super) fn is_responsive(&self, member: ReplicaId, now: Moment) -> bool {
+        self.laggard(member).is_none_or(|it| it.is_responsive(now))
     }
 
     /// Whether `member` lacks something, and has long made no progress.

@@ -33,7 +33,8 @@ impl Lag {
         }
     }
 
-    pub(super) fn is_late(self) -> bool {
-        self.is_late
+    /// This goes by the time, since the leader may have had no turn in which to `update`.
+    pub(super) fn is_late(self, now: Moment) -> bool {
+        self.is_late || now - self.marked_at > MAX_FLIGHT
     }
 }

@@ -16,7 +16,9 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
 /// A follower that needs more retries than this has not answered for a second.
 const MAX_RESPONSIVE_RETRIES: u8 = 2;
-/// After this many it has not for about four, which no working disk explains.
+/// Nor has one whose retry is this late, because the leader gets no turn.
+const MAX_OVERDUE: Duration = Duration::from_secs(1);
+/// After this many retries it has not for about four, which no working disk explains.
 const MUTE_RETRIES: u8 = 5;
 const STALLS_PER_SNAPSHOT: u8 = 3;
 /// Ample time to sync spooled entries that have arrived.
@@ -90,13 +92,14 @@ impl Laggard {
     }
 
     /// Whether it holds every entry but those that are in flight.
-    pub(super) fn is_caught_up(&self) -> bool {
-        self.is_about_to_answer() && !self.lag.is_late()
+    pub(super) fn is_caught_up(&self, now: Moment) -> bool {
+        self.is_about_to_answer() && !self.lag.is_late(now)
     }
 
     /// Whether, if it is present, it can be expected to store a new entry soon.
-    pub(super) fn is_responsive(&self) -> bool {
-        !self.awaits_transfer() && self.retries <= MAX_RESPONSIVE_RETRIES
+    pub(super) fn is_responsive(&self, now: Moment) -> bool {
+        let is_overdue = matches!(self.wait, Wait::Answer(until) if now - until > MAX_OVERDUE);
+        !self.awaits_transfer() && !is_overdue && self.retries <= MAX_RESPONSIVE_RETRIES
     }
 
     pub(super) fn is_mute(&self) -> bool {

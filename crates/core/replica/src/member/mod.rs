@@ -197,6 +197,9 @@ impl<T> Member<T> {
         self.hand_committed(writes.is_idle(), turn);
         self.requests.expire(&mut self.consensus, turn);
         let reviewing = mem::take(&mut self.reviewing);
+        if self.consensus.is_leader() || self.consensus.is_candidate() {
+            self.lasting.election.stand();
+        }
         if self.consensus.is_leader() && self.must_resign(turn) {
             self.resign(turn);
         }

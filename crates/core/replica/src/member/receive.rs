@@ -18,7 +18,7 @@ impl<T> Member<T> {
         let Envelope { from, term, .. } = envelope;
         match &envelope.body {
             Body::Doubt => return self.answer_doubt(from, term, turn),
-            Body::NotLeading if term == self.consensus.term() => {
+            Body::NotLeading if term >= self.consensus.term() => {
                 return self.lasting.election.disown(from);
             }
             Body::RequestVote { leader_transfer: false, .. } if self.is_loyal(from, turn) => return,

@@ -281,3 +281,24 @@ fn a_slow_newcomer_to_the_metadata_group_that_restarts_late_holds_up_no_fence() 
         simulation.recover_unaided();
     }
 }
+
+/// It comes back as the third goes, and so is taken back only once the map says that the third is missing.
+#[test]
+fn a_restarted_node_that_was_owed_a_mark_does_not_wait() {
+    for seed in 0..4 * SEEDS {
+        let mut simulation = Simulation::calm_with(seed, 4, 6, |it| it.repair_after = 8 * SECOND);
+        simulation.begin_absence(Absence::Down(4));
+        simulation.run_for(30 * SECOND);
+        simulation.begin_absence(cut_between(&[3], &[4]));
+        simulation.end_absence(&Absence::Down(4));
+        simulation.await_state("it is unfenced", |it| !it.record(4).is_missing());
+        simulation.run_for(2 * SECOND);
+        assert!(simulation.record(4).given_up, "it was taken back");
+
+        simulation.begin_absence(Absence::Down(3));
+        simulation.run_for(seed / 2 % 4 * 700 * MILLISECOND);
+        simulation.restart_alone(1 + seed as NodeId % 2, Stop::Clean);
+        simulation.demand_every_write();
+        simulation.recover_unaided();
+    }
+}

@@ -11,9 +11,11 @@ mod metadata;
 mod mounts;
 mod moves;
 mod needs;
+mod resignations;
 mod revivals;
 mod service;
 mod slow_disks;
+mod surveys;
 mod twins;
 mod zones;
 

@@ -65,9 +65,10 @@ fn describe(node: &Node, group: u64) -> ReplicaStatus {
 pub(crate) fn census(node: &Node) -> Census {
     let (waiting, strain) = (complaints(node), node.budget.strain());
     let Some(view) = node.view.load_full() else { return Census { waiting, ..Census::default() } };
+    let now = node.clock.now();
     let condition_of = |group| match strain {
         Strain::Stalled => Some(Condition::Stalled),
-        _ => node.replicas.inspect(group, |it| it.condition(group, &*view)),
+        _ => node.replicas.inspect(group, |it| it.condition(group, &*view, now)),
     };
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
