@@ -133,3 +133,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | fixed |
 | 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | fixed |
 | 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | fixed |
+| 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed |

@@ -4,7 +4,7 @@ use crate::{
     Input, Role, Snapshot, Status, Turn,
     consensus::Dormant,
     member::{Member, Parked},
-    recovery::{Recovered, recover},
+    recovery::{Recovered, next_reminder, recover},
     writes::Writes,
 };
 use quillmark_model::{
@@ -56,10 +56,15 @@ impl<T> Replica<T> {
             return None;
         }
         self.wake(turn);
+        if inputs.peek().is_none() {
+            self.report_empty(turn);
+        }
         for input in inputs {
             self.handle(input, turn);
         }
-        let Occupant::Awake(member) = &mut self.occupant else { return None };
+        let Occupant::Awake(member) = &mut self.occupant else {
+            return self.lost_replica(turn).map(|_| next_reminder(turn));
+        };
         let timer = member.advance(&mut self.writes, turn);
         if self.writes.is_idle()
             && member.is_idle()
@@ -254,16 +259,22 @@ impl<T> Replica<T> {
         turn.send(envelope.to, envelope.from, envelope.term, answer, Urgency::Hot);
     }
 
-    /// A disk that went back in time may have lost a whole replica. In an idle group nothing else
-    /// would tell the leader.
+    /// A disk that went back in time may have lost a whole replica.
+    fn lost_replica(&self, turn: &Turn<'_, T>) -> Option<ReplicaId> {
+        if !matches!(self.occupant, Occupant::Vacant) {
+            return None;
+        }
+        let own = turn.world.own_replica(turn.group)?;
+        (self.awaits(own, turn) && turn.world.floor(turn.group).term > 0).then_some(own)
+    }
+
+    /// In an idle group nothing else would tell the leader of that. It is repeated until a copy comes.
     fn report_empty(&self, turn: &mut Turn<'_, T>) {
-        let Some(own) = turn.world.own_replica(turn.group) else { return };
+        let Some(own) = self.lost_replica(turn) else { return };
         let (world, term) = (turn.world, turn.world.floor(turn.group).term);
-        if term > 0 && self.awaits(own, turn) {
-            let members = world.assignment(turn.group).into_iter().flat_map(Assignment::replicas);
-            for other in members.filter(|other| other.node() != own.node()) {
-                turn.send(own, other, term, Body::Behind { last: 0 }, Urgency::Hot);
-            }
+        let members = world.assignment(turn.group).into_iter().flat_map(Assignment::replicas);
+        for other in members.filter(|other| other.node() != own.node()) {
+            turn.send(own, other, term, Body::Behind { last: 0 }, Urgency::Hot);
         }
     }
 

@@ -59,6 +59,8 @@ struct Lasting {
     sweep_at: Option<Moment>,
     /// The latest that it wakes for that.
     vigil_until: Moment,
+    /// When a follower that is below its floor is to say so.
+    seek_at: Option<Moment>,
     /// The last round of reads.
     round: u64,
     retention: Retention,

@@ -7,7 +7,7 @@ use super::{
     leader_transfer::LeaderTransfer,
     reconfigure::{self, Readiness},
 };
-use crate::{Turn, budget::BackgroundTask, writes::Writes};
+use crate::{Turn, budget::BackgroundTask, recovery::next_reminder, writes::Writes};
 use quillmark_model::{Body, METADATA_GROUP, Moment, Position, ReplicaId, Urgency, Willingness};
 use std::time::Duration;
 
@@ -62,9 +62,7 @@ impl<T> Member<T> {
         writes: &Writes,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        if reviewing {
-            self.seek_leader(turn);
-        }
+        let seek_at = self.seek_leader(reviewing, turn);
         self.lasting.followers = Followers::default();
         self.lasting.leader_transfer = LeaderTransfer::default();
         self.lasting.move_at = None;
@@ -78,24 +76,31 @@ impl<T> Member<T> {
                 None => self.requests.abandon_in_flight(0, turn),
             }
         }
-        timer
+        earliest([timer, seek_at])
     }
 
     /// A leader learns what a restarted member has forgotten when that node becomes willing to lead,
-    /// which brings a review. One that stays unwilling must speak up, and to the members in the map,
+    /// which brings a review. One that stays unwilling must speak up, and so must any that is still
+    /// behind a while later, since that one notice may be lost. It speaks to the members in the map,
     /// since its own log may know none of them. A rejection of no entry brings a notice, and no more.
-    fn seek_leader(&self, turn: &mut Turn<'_, T>) {
+    fn seek_leader(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let (id, world) = (self.id(), turn.world);
-        let is_unnoticed =
-            world.presence(id).is_some_and(|it| it.willingness == Willingness::Unwilling)
-                && self.consensus.last().is_behind(world.floor(turn.group).last);
-        let Some(assignment) = world.assignment(turn.group).filter(|_| is_unnoticed) else {
-            return;
-        };
-        for other in assignment.replicas().filter(|&it| it != id && world.presence(it).is_some()) {
-            let body = Body::AppendRejected { index: 0, hint: Position::default() };
-            turn.send(id, other, self.consensus.term(), body, Urgency::Lazy);
+        let seek_at = self.lasting.seek_at.take();
+        let presence = world.presence(id)?;
+        if !self.consensus.last().is_behind(world.floor(turn.group).last) {
+            return None;
         }
+        let seek_at = seek_at.unwrap_or_else(|| next_reminder(turn));
+        let is_due = seek_at <= turn.now;
+        if is_due || reviewing && presence.willingness == Willingness::Unwilling {
+            let members = world.assignment(turn.group)?.replicas();
+            for other in members.filter(|&it| it != id && world.presence(it).is_some()) {
+                let body = Body::AppendRejected { index: 0, hint: Position::default() };
+                turn.send(id, other, self.consensus.term(), body, Urgency::Lazy);
+            }
+        }
+        self.lasting.seek_at = Some(if is_due { next_reminder(turn) } else { seek_at });
+        self.lasting.seek_at
     }
 
     /// A leader that is alive but useless would keep those who see it from voting for another.

@@ -7,7 +7,8 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
+use quillmark_model::{Body, GroupId, METADATA_GROUP, NodeId};
+use quillmark_placement::{Change, Command};
 
 /// A group with a write that only `restarter` and `holder` have.
 struct Stage {
@@ -125,5 +126,40 @@ fn declaring_a_disk_destroyed_ends_the_wait_while_the_metadata_group_is_down() {
         stage.simulation.declare_destroyed(disk);
         stage.simulation.run_for(SECOND);
         stage.simulation.demand_full_service(5 * SECOND);
+    }
+}
+
+/// The old copy knows of other members than the group has now, or has no replica of it at all.
+#[test]
+fn an_old_copy_catches_up_in_an_idle_group_though_its_first_exchange_with_the_leader_is_lost() {
+    for seed in 0..2 * SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        simulation.command_at(1, Change::PauseRebalancer(true).into());
+        let group = simulation.group_where(|nodes| !nodes.contains(&5));
+        let nodes = simulation.nodes_of(group);
+        let before_move = simulation.copy_of(5);
+        let (groups, move_id) = (vec![group], None);
+        simulation.command_at(1, Command::Move { groups, from: nodes[2], to: 5, move_id });
+        simulation.run_for(5 * SECOND);
+        let copy = if seed % 2 == 0 { before_move } else { simulation.copy_of(5) };
+        assert!(simulation.takes_write(group, 0, SECOND));
+        simulation.run_for(SECOND);
+
+        // A read makes it believe in its leader, so that it does not campaign.
+        simulation.withhold(group, |it| {
+            [it.from.node(), it.to.node()].contains(&5)
+                && !matches!(it.body, Body::ReadIndex { .. })
+        });
+        assert!(simulation.roll_back(5, copy));
+        simulation.run_for(15 * SECOND);
+        let read = simulation.begin_operation(group, None, SECOND);
+        simulation.attempt(read, simulation.nodes_of(group)[0]);
+        simulation.run_for(SECOND);
+        let last = |it: &Simulation, node| Some(it.replica(node, group)?.summary()?.last);
+        assert_ne!(last(&simulation, 5), last(&simulation, nodes[0]));
+
+        simulation.network.filters.clear();
+        simulation.await_state("it has caught up", |it| last(it, 5) == last(it, nodes[0]));
+        simulation.recover_unaided();
     }
 }

@@ -1,0 +1,27 @@
+# 130. An old copy stayed behind in an idle group, after one lost message
+
+**Status:** fixed.
+
+**Found by** the simulator.
+
+## How it showed
+
+In seed 9000003950, a node came back on an old copy of its disk while messages were being lost. Five minutes later one of its replicas still lacked five entries, though its leader was in reach.
+The group was reported as short of a copy. Its next write would have mended that, and no data was lost, but until then its last writes were on two disks.
+
+## Cause
+
+A leader learns what a member has forgotten from one notice, which it sends when that node becomes willing to lead, and from one answer. Nothing repeated either, since the leader thought that the member lacked nothing.
+The member did not campaign, because a read had made it believe in its leader. A disk that had lost a whole replica likewise said so only in a review.
+
+## Fix
+
+A follower whose log is below its floor reminds the other members every 20 to 30 s, and so does a node that has lost the replica (`next_reminder`).
+
+## Test
+
+`an_old_copy_catches_up_in_an_idle_group_though_its_first_exchange_with_the_leader_is_lost` stages both cases, and fails without the fix.
+
+## Cost
+
+After a restart, each replica that is still waiting its turn to catch up has a timer, and sends two small messages every 20 to 30 s. No format changed.
