@@ -46,6 +46,7 @@ impl Simulation {
             return false;
         }
         self.oracle.restarts.note_fault(disk);
+        self.rescue.blamed.extend(groups.iter().map(|&group| (group, disk)));
         self.accidents.extend(groups.into_iter().map(|group| (group, disk)));
         true
     }

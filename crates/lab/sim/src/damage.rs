@@ -39,9 +39,11 @@ impl Simulation {
         logs.all(|(id, last)| id == bad.replica || !is_voter(id) || lacks(last))
     }
 
-    /// Whether some group is in that state for good, since no disk of its members is left to come back.
-    pub(crate) fn has_lost_entries_to_bad_copy(&self) -> bool {
-        self.scenario.all_groups().any(|group| {
+    /// The groups that are in that state for good, since another of their disks has lost what it had,
+    /// and none is left to come back.
+    pub(crate) fn groups_lost_to_bad_copies(&self) -> Vec<GroupId> {
+        let is_lost = |&group: &GroupId| {
+            let is_another = |&(of, disk): &_| of == group && Some(disk) != self.mounted(VICTIM);
             let members = self.members(group);
             let log_of = |&id: &ReplicaId| {
                 let replica = self.view_of(id).and(self.replica(id.node(), group))?;
@@ -51,10 +53,14 @@ impl Simulation {
                 Some(_) => self.replica(id.node(), group).is_some(),
                 None => self.disk_of(id).is_none_or(|disk| self.is_lost(disk)),
             };
-            self.bad_copy(group).is_some_and(|bad| members.contains(&bad.replica))
+            // A surrender is no fault, so the group must still get over the loss of any one disk.
+            !self.scenario.has_surrenders
+                && self.bad_copy(group).is_some_and(|bad| members.contains(&bad.replica))
                 && members.iter().all(is_accounted_for)
+                && self.rescue.blamed.iter().any(is_another)
                 && self.is_left_in_bad_copy(group, members.iter().filter_map(log_of))
-        })
+        };
+        self.scenario.all_groups().filter(is_lost).collect()
     }
 
     fn bad_copy(&self, group: GroupId) -> Option<Applied> {

@@ -23,6 +23,7 @@ macro_rules! trace {
 mod absences;
 mod accidents;
 mod clients;
+mod clocks;
 mod counts;
 mod damage;
 mod disasters;
@@ -45,6 +46,7 @@ mod scenario;
 mod simulation;
 #[cfg(test)]
 mod staged;
+mod surrender;
 mod twins;
 mod waits;
 mod world;
@@ -53,4 +55,5 @@ pub use counts::Counts;
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
+    SEEDS_WITH_SURRENDERS,
 };

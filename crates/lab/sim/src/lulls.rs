@@ -10,7 +10,7 @@ use quillmark_placement::{Change, NodeState, REPLICAS};
 use std::collections::BTreeMap;
 
 /// Long enough for the last stragglers of a storm, and for the requests that they made time out.
-const SERVICE_TIMEOUT: Micros = 30 * SECOND;
+pub(crate) const SERVICE_TIMEOUT: Micros = 30 * SECOND;
 /// How soon after a node is ready its groups must be back.
 pub(crate) const RESTART_TIMEOUT: Micros = 5 * SECOND;
 /// A node that is killed this long after another's death must have a mark.

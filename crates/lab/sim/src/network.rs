@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::{Event, Packet},
 };
-use quillmark_config::ClusterFile;
+use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_coordinator::Event as Control;
 use quillmark_model::{Body, Envelope, METADATA_GROUP, NodeId, Urgency};
 use quillmark_placement::DiskState;
@@ -19,16 +19,40 @@ impl Simulation {
 
     /// The node comes back on another address, and nobody edits the other nodes' files.
     pub(crate) fn relocate(&mut self, node: NodeId) {
-        // Nobody can call on a node that has yet to join, so an address in its file must stay right.
-        let has_joined = |id| self.oracle.maps.latest().is_some_and(|map| map.node(id).is_some());
-        // Twins share one address.
-        if !self.nodes().all(has_joined) || self.twin.is_some() {
+        // Until a node has joined, the others' files say where it is. And twins share one address.
+        if !self.has_joined(node) || self.twin.is_some() {
             return;
         }
+        let is_joining = self.nodes().any(|it| !self.has_joined(it));
+        self.counts.add("nodes: relocated while one had yet to join", u64::from(is_joining));
         self.counts.note("nodes: relocated");
         self.crash(node);
         self.machine(node).relocations += 1;
         self.machine(node).file = None;
+    }
+
+    fn has_joined(&self, node: NodeId) -> bool {
+        self.oracle.maps.latest().is_some_and(|map| map.node(node).is_some())
+    }
+
+    /// Nobody can call on a node that has yet to join. So if the members in its file have moved, and
+    /// not one is left at its address, the operator must correct that file.
+    pub(crate) fn correct_useless_files(&mut self) {
+        for node in self.nodes() {
+            let Some(file) = &self.machines[node as usize - 1].file else { continue };
+            let has_moved = |it: &NodeEntry| it.peer != self.address_of(it.id);
+            let is_of_use = |it: &NodeEntry| {
+                !has_moved(it) && self.has_joined(it.id) && self.running(it.id).is_some()
+            };
+            if !self.has_joined(node)
+                && file.nodes.iter().any(has_moved)
+                && !file.nodes.iter().any(is_of_use)
+            {
+                self.counts.note("rescues: a file corrected");
+                self.crash(node);
+                self.machine(node).file = None;
+            }
+        }
     }
 
     /// A node gets an up-to-date file only when it moves, or starts on an empty disk.

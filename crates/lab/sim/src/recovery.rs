@@ -2,6 +2,7 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
+    lulls::SERVICE_TIMEOUT,
     oracle::Deposit,
     rescue::Stranded,
     simulation::Simulation,
@@ -48,9 +49,7 @@ impl Simulation {
             simulation.destroy_awaited_disks();
             simulation.calls.first().map_or(Ok(()), |call| Err(format!("{:?}", call.command)))
         })?;
-        let removed: Vec<_> = self.oracle.maps.removed().collect();
-        removed.into_iter().for_each(|(group, replica)| self.probe(group, replica));
-        self.run_for(POLL);
+        self.probe_the_removed();
         self.await_goal("fall quiet", |simulation| {
             simulation.is_settled()?;
             simulation.has_converged()?;
@@ -68,6 +67,41 @@ impl Simulation {
         })
     }
 
+    /// An excuse holds only for the groups that it concerns. Every other that has a majority must serve,
+    /// and beside a bad copy it must become as good as new, if the map can still be edited.
+    pub(crate) fn recover_the_rest(&mut self, stranded: Stranded) {
+        trace!(self, "some groups are stranded");
+        let lost = self.groups_lost_to_bad_copies();
+        self.demand_service(SERVICE_TIMEOUT);
+        if stranded == Stranded::BadCopy && !lost.contains(&METADATA_GROUP) {
+            for group in self.scenario.all_groups().filter(|it| !lost.contains(it)) {
+                let deadline = self.event_queue.now() + TIMEOUT;
+                while let Err(complaint) = self.is_as_good_as_new(group) {
+                    assert!(self.event_queue.now() < deadline, "beside a bad copy, {complaint}");
+                    self.run_for(POLL);
+                }
+                self.counts.note("groups: recovered beside one that is stranded");
+            }
+        }
+        self.probe_the_removed();
+    }
+
+    fn is_as_good_as_new(&mut self, group: GroupId) -> Progress {
+        self.is_group_settled(group, &*self.map()?)?;
+        if group != METADATA_GROUP {
+            self.serves(group)?;
+            self.run_for(POLL);
+        }
+        require!(self.survey().is_replicated(group), "group {group} is short of a copy");
+        self.has_group_converged(group, &*self.map()?)
+    }
+
+    fn probe_the_removed(&mut self) {
+        let removed: Vec<_> = self.oracle.maps.removed().collect();
+        removed.into_iter().for_each(|(group, replica)| self.probe(group, replica));
+        self.run_for(POLL);
+    }
+
     fn await_goal(
         &mut self,
         goal: &str,
@@ -75,7 +109,7 @@ impl Simulation {
     ) -> Result<(), Stranded> {
         let deadline = self.event_queue.now() + TIMEOUT + self.scenario.repair_after;
         while let Err(complaint) = check(self) {
-            if self.event_queue.now() >= deadline && self.has_lost_entries_to_bad_copy() {
+            if self.event_queue.now() >= deadline && !self.groups_lost_to_bad_copies().is_empty() {
                 return Err(Stranded::BadCopy);
             }
             assert!(self.event_queue.now() < deadline, "the cluster did not {goal}: {complaint}");
@@ -90,22 +124,25 @@ impl Simulation {
     fn is_settled(&mut self) -> Progress {
         let map = self.map()?;
         self.nodes().try_for_each(|node| self.is_in_place(node, &map))?;
-        for group in self.scenario.all_groups() {
-            let assignment = map.assignment(group).expect("the map has every group");
-            let status = |node| self.status(node, group);
-            let statuses = || self.nodes().map(|node| (node, status(node))).collect::<Vec<_>>();
-            require!(assignment.moving.is_none(), "group {group} is still moving");
-            let is_lost = |replica: ReplicaId| map.needs_repair(replica);
-            require!(!assignment.replicas().any(is_lost), "group {group} keeps a lost replica");
-            let preferred = assignment.wanted[0].node();
-            let leads = |node| status(node).is_some_and(|status| status.role == Role::Leader);
-            require!(
-                self.nodes().filter(|&node| leads(node)).eq([preferred]),
-                "group {group} is not led by node {preferred} alone: {:?}",
-                statuses()
-            );
-        }
+        self.scenario.all_groups().try_for_each(|it| self.is_group_settled(it, &map))?;
         require!(!map.is_rebalancing(), "the rebalancer has not finished");
+        Ok(())
+    }
+
+    fn is_group_settled(&self, group: GroupId, map: &Map) -> Progress {
+        let assignment = map.assignment(group).expect("the map has every group");
+        let status = |node| self.status(node, group);
+        let statuses = || self.nodes().map(|node| (node, status(node))).collect::<Vec<_>>();
+        require!(assignment.moving.is_none(), "group {group} is still moving");
+        let is_lost = |replica: ReplicaId| map.needs_repair(replica);
+        require!(!assignment.replicas().any(is_lost), "group {group} keeps a lost replica");
+        let preferred = assignment.wanted[0].node();
+        let leads = |node| status(node).is_some_and(|status| status.role == Role::Leader);
+        require!(
+            self.nodes().filter(|&node| leads(node)).eq([preferred]),
+            "group {group} is not led by node {preferred} alone: {:?}",
+            statuses()
+        );
         Ok(())
     }
 
@@ -151,15 +188,20 @@ impl Simulation {
     /// Whether each replica has applied all that was ever committed, and nothing else is left.
     fn has_converged(&self) -> Progress {
         let map = self.map()?;
+        self.scenario.all_groups().try_for_each(|it| self.has_group_converged(it, &map))?;
         for (node, process) in self.processes() {
-            for group in self.scenario.all_groups() {
-                let copy = process.data.applied(group).map(|it| (it.replica, it.position.index));
-                let last = self.oracle.last_committed(group);
-                let expected = map.replica_on(group, node).map(|replica| (replica, last));
-                require!(copy == expected, "group {group} is at {copy:?}, not {expected:?}");
-            }
             let held = process.budget.entry_bytes();
             require!(held == 0, "node {node} still holds {held} bytes of entries");
+        }
+        Ok(())
+    }
+
+    fn has_group_converged(&self, group: GroupId, map: &Map) -> Progress {
+        for (node, process) in self.processes() {
+            let copy = process.data.applied(group).map(|it| (it.replica, it.position.index));
+            let last = self.oracle.last_committed(group);
+            let expected = map.replica_on(group, node).map(|replica| (replica, last));
+            require!(copy == expected, "group {group} is at {copy:?}, not {expected:?}");
         }
         Ok(())
     }

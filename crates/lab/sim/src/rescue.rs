@@ -12,7 +12,8 @@ const REACTION_TIME: Micros = 6 * SECOND;
 /// How often disks are swapped for a group that has two of them at fault.
 const MAX_SWAPS: u32 = 6;
 
-/// Why no service is promised.
+/// Why some group is promised no service.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stranded {
     /// A group needs two disks that share a machine, and neither may be declared destroyed, since
     /// another of its disks is at fault. Nothing is lost.
@@ -27,6 +28,7 @@ impl Simulation {
     pub(crate) fn help_where_needed(&mut self) -> Result<(), Stranded> {
         self.end_maintenance();
         self.replace_needed_machines();
+        self.correct_useless_files();
         self.review_accidents();
         let (awaited, now) = (self.disks_rightly_awaited(), self.event_queue.now());
         if awaited.is_empty() {

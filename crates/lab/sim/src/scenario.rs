@@ -32,6 +32,8 @@ pub(crate) struct Scenario {
     /// How long each storm lasts.
     pub(crate) storms: Vec<Micros>,
     pub(crate) has_disaster: bool,
+    /// Whether one node often has no room for a snapshot beside the copy that it would replace.
+    pub(crate) has_surrenders: bool,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -48,12 +50,22 @@ pub(crate) struct Scenario {
 pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
 /// This seed and the later ones before that have copies that go bad.
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
-/// The one node whose copies do.
+/// The one node whose copies do, or are surrendered.
 pub(crate) const VICTIM: NodeId = 1;
 /// These seeds have clusters in which a node is not every other's neighbour.
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
+/// In these, a full node surrenders copies to make room.
+pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 
 impl Scenario {
+    /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
+    pub(crate) fn add_surrenders(&mut self) {
+        self.faults.extend([Fault::Crash, Fault::Isolate, Fault::Starve]);
+        (self.spool_bytes, self.limits.group_log_bytes) = (0, 500);
+        self.operation_gap = self.operation_gap.min(100 * MILLISECOND);
+        self.has_surrenders = true;
+    }
+
     pub(crate) fn add_bad_copies(&mut self) {
         use Fault::*;
         self.faults.extend([BadCopy, BadCopy, BadCopy, Crash, Starve]);
@@ -100,6 +112,7 @@ impl Scenario {
             faults_begin,
             storms: (0..rng.within(1..5)).map(|_| rng.within(2 * SECOND..12 * SECOND)).collect(),
             has_disaster: false,
+            has_surrenders: false,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

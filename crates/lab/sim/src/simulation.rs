@@ -7,7 +7,8 @@ use crate::{
     rescue::Stranded,
     rng::Rng,
     scenario::{
-        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS, Scenario,
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
+        SEEDS_WITH_SURRENDERS, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Disaster, Event, Machine, Network, Process, Rescue,
@@ -61,6 +62,9 @@ impl Simulation {
         if SEEDS_WITH_LARGE_CLUSTERS.contains(&seed) {
             scenario.enlarge(&mut rng);
         }
+        if SEEDS_WITH_SURRENDERS.contains(&seed) {
+            scenario.add_surrenders();
+        }
         Simulation {
             scenario,
             tracing,
@@ -106,6 +110,9 @@ impl Simulation {
                 Stranded::BadCopy => "seeds: ended with entries in a bad copy alone",
                 Stranded::NoCopy => "seeds: ended with a group that has no copy left",
             });
+            if stranded != Stranded::NoCopy {
+                self.recover_the_rest(stranded);
+            }
         }
 
         self.counts.note("seeds");
@@ -136,6 +143,7 @@ impl Simulation {
             if self.is_survey_due() {
                 self.check_health();
                 self.review_accidents();
+                self.review_clocks();
             }
         }
     }

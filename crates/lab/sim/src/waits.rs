@@ -153,7 +153,7 @@ impl Simulation {
         };
         let is_away = |&other: &ReplicaId| {
             !(self.reaches(own.node(), other.node()) && self.view_of(other).is_some())
-                && (may_be_revived || self.oracle.may_have_voted(group, other))
+                && (may_be_revived || self.oracle.seems_to_have_voted(group, other))
                 && !self.has_word_of_destruction(own, other)
         };
         self.oracle.restarts.has_past(own.node())

@@ -28,6 +28,7 @@ fn three_thousand_seeds_keep_every_promise() {
         "lulls: groups served during an absence",
         "lulls: restarts with a member away",
         "nodes: relocated",
+        "nodes: relocated while one had yet to join",
         "nodes: retired",
         "nodes: superseded",
         "removals: acknowledged",
@@ -69,6 +70,15 @@ fn five_hundred_seeds_replace_their_bad_copies() {
     // These seeds are excused from recovering, so they must stay rare. About 5 are expected.
     let excused = report.counts.get("seeds: ended with entries in a bad copy alone");
     assert!(excused <= 15, "{excused} seeds ended early");
+}
+
+#[test]
+fn three_hundred_seeds_lose_nothing_by_a_surrender() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_SURRENDERS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    assert!(report.counts.get("copies: surrendered") > 100, "few copies were surrendered");
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl Simulation {
     fn clocks(&mut self, node: NodeId) -> (Moment, u64) {
         let now = self.event_queue.now();
         let error = self.machine(node).clock_error;
-        self.oracle.clocks.note(error);
+        self.oracle.clocks.note(node, error);
         let wall = (EPOCH + now).saturating_add_signed(error);
         (Moment(now - self.process(node).started_at), wall)
     }

@@ -68,6 +68,9 @@ impl Simulation {
 
     pub(super) fn stage_snapshot(&mut self, node: NodeId, transfer: Transfer) {
         let Transfer { header, contents } = transfer;
+        if self.surrenders_for(node, &header) {
+            return;
+        }
         let (group, position) = (header.group, header.applied.position);
         trace!(self, "node {node} stages group {} for {:?} {position:?}", group as i64, header.to);
         self.counts.note("replicas: snapshots received");

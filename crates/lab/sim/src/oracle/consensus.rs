@@ -27,6 +27,8 @@ pub(super) struct Group {
     /// The same, for those that may yet be committed.
     proposed: Vec<(u64, Membership)>,
     newest_voter: MapVersion,
+    /// The newest voter in any log from which a restarted replica was answered.
+    pub(super) newest_told: MapVersion,
     /// A digest of the first copy seen at each index.
     states: FxHashMap<u64, u64>,
     durable: FxHashMap<ReplicaId, Durable>,
@@ -76,6 +78,7 @@ impl Group {
             committed_in: 0,
             proposed: Vec::new(),
             newest_voter: 1,
+            newest_told: 1,
             memberships: vec![(Position::BOOTSTRAP.index, Membership::bootstrap(voters))],
             states: FxHashMap::default(),
             durable: FxHashMap::default(),

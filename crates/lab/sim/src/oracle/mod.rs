@@ -145,6 +145,10 @@ impl Oracle {
         pair: (NodeId, Disk),
         log: Option<(ReplicaId, LogSummary)>,
     ) {
+        if let Some((_, log)) = &log {
+            let told = &mut self.group(group).newest_told;
+            *told = log.latest.newest_voter.max(*told);
+        }
         let heard = log.map(|(id, log)| (self.group(group).stored(id).term, log.floor.last));
         let (term, floor) = heard.unwrap_or_default();
         self.restarts.answered(group, pair, term, floor);
@@ -214,6 +218,13 @@ impl Oracle {
     pub(crate) fn may_have_voted(&self, group: GroupId, replica: ReplicaId) -> bool {
         group == METADATA_GROUP
             || replica.version() <= self.groups.get(&group).map_or(1, Group::newest_voter)
+    }
+
+    /// Whether a restarted member has reason to. An entry that was never committed counts only if some
+    /// log still had it when that member asked.
+    pub(crate) fn seems_to_have_voted(&self, group: GroupId, replica: ReplicaId) -> bool {
+        let newest = |it: &Group| it.newest_told.max(it.membership().newest_voter);
+        group == METADATA_GROUP || replica.version() <= self.groups.get(&group).map_or(1, newest)
     }
 
     pub(crate) fn last_committed(&self, group: GroupId) -> u64 {

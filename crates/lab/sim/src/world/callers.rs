@@ -5,7 +5,7 @@ use crate::{
     oracle::{AttemptId, OperationId},
 };
 use quillmark_coordinator::RemovalWatch;
-use quillmark_model::{BootId, GroupId, NodeId};
+use quillmark_model::{BootId, Disk, GroupId, NodeId};
 use quillmark_placement::Command;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,4 +35,6 @@ pub(crate) struct Rescue {
     pub(crate) next_action: Option<Micros>,
     pub(crate) swaps: u32,
     pub(crate) has_acted: bool,
+    /// Every disk that was ever at fault, with each group that it had.
+    pub(crate) blamed: Vec<(GroupId, Disk)>,
 }
