@@ -124,7 +124,8 @@ is kept checks neither.
 ## Limits
 
 - Two disks of one node cannot answer each other. If a group needs that while a third disk is at fault, no operator can safely help. Such a seed
-  ends early, checked for safety alone, and is counted: about 1 in 100.
+  ends once its other groups have served, and is counted: about 1 in 100.
+- No disk is ever full. In seeds from 700,000,000, chance says that a snapshot does not fit, and one node then [surrenders its copy](bugs/47-full-node-returns.md).
 - A restarted replica is excused while any other member is away, even one that had answered it before, unless the lull itself restarted it.
 - A log never forgets a record that a mark follows or that the state store depends on, since the real store reports that as damage.
 - If a data group's last notice is lost and no link is reset, that follower keeps its last entries

@@ -54,6 +54,6 @@ The later parts had a review of their own.
 - **A race could have lost writes.** A write that was under way could take a copy further after the others' positions had been checked. The log would then forget entries that only the leader was known to hold.
   The store now drops a write to a condemned copy, and surrenders only a copy that is still where it was checked. It was found by reading, and `a_surrendered_copy_gets_no_further_than_was_allowed` shows it.
 - **Faults just after a surrender lost nothing.** The leader was killed for good (3 times) or wiped (6), another node came back on an old disk (1), and all were killed during the purge (1). Every key was then read back rightly.
-  With all killed and one wiped as well, the cluster waits for `cluster destroyed`, as it does without a surrender. That and `cluster recover` were not tried. The simulator has condemned copies, but no surrender.
+  With all killed and one wiped as well, the cluster waits for `cluster destroyed`, as it does without a surrender. That and `cluster recover` were not tried. The simulator has since been given surrenders (`three_hundred_seeds_lose_nothing_by_a_surrender`).
 - **In 4 of those 9 losses of the leader, the disk did not get its room back.** That is [bug 120](120-entries-of-a-surrendered-copy.md).
 - `snapshots_that_fill_a_disk_together_give_way_in_turn` is new. The reproduction held three times of three. An earlier failure of it, one in four, is still unexplained.

@@ -556,7 +556,7 @@ A second reader agrees. The old tests demanded only that a bug showed, and the n
 
 A third reader found the tightened oracle **still looser than the first, and left it so.** Until clocks differ it is as strict. From then on, to the seed's end, any time between the
 extremes passes, even once the clocks are right again. So it would not notice a node that follows the wrong clock, as in [bug 124](../bugs/124-few-wrong-clocks-outvote.md). Only the staged tests and those of
-`liveness` hold a node to the true time. The first form cannot come back, since it demands bug 54.
+`liveness` hold a node to the true time. The first form cannot come back, since it demands bug 54. It has since been [tightened again](#the-simulator-tightened-again).
 
 ## Copies, clones, clocks and timeouts
 
@@ -711,6 +711,8 @@ Another agrees with those two, from the code alone.
   The bound of 15 limits that, and cannot fail by chance while the seeds are fixed. If a change redraws them, a mean of 5 exceeds it less than once in 10,000 times.
 - The demand for an acknowledgement is stricter, here and in `chaos`. It comes after the demand on disks that are there, so it cannot hide a removal that those owe.
 
+That excuse, and the three rows that say **Left**, have since been [tightened](#the-simulator-tightened-again).
+
 | What it no longer covered | What became of that |
 |---|---|
 | Lost, old, unmounted or cloned disks, or long absences, beside a bad copy | **Restored,** which found [bug 97](../bugs/97-condemned-leader-stalls.md). There is one new excuse: no other voter that counts has an entry that the bad copy was given before its replica heard of the damage. At the end of a seed it applies only once the goal's time is up, and only if no member's disk is left to bring back. At most 15 of 500 seeds may end so. Seeds with disasters draw the same faults as before. |
@@ -743,6 +745,19 @@ The retry in `Spread::stage` **was a rerun until it passed,** of the staging tho
 |---|---|---|
 | In the simulator, a second pause of a node no longer shortens the first. | Yes. It froze some of a node's steps while the rest ran, which [no pause does](../bugs/128-caught-up-too-soon.md). | Pauses are as long or longer. A leader that alone gets no turn is now staged on purpose. |
 | The expected failures of bugs 127 to 129, each one seed, are staged tests of the same names that must pass. | The bugs are fixed. | Each fails without its fix. No oracle was changed. |
+
+## The simulator, tightened again
+
+None of these has had a second reader. Each only adds a demand or a fault. The last two change what seeds draw.
+
+| What was loose | Now | What is left, and why |
+|---|---|---|
+| Once clocks had differed, any time between the extremes passed, to the seed's end. | A node that does not go by its own clock must stay between what that clock has shown and what **two** machines have reached. In a calm, with all clocks alike, one that hears a neighbour must be back on its own within 5 s. After such a calm the past is forgotten. | Two clocks that are wrong alike may outvote a right one, which a node that hears only those cannot tell from the truth. The oracle does not ask whom it hears, so [bug 124](../bugs/124-few-wrong-clocks-outvote.md) is still held only by the tests of `liveness`. |
+| An excused bad copy ended its whole seed, and no disk need have been lost. | Another disk of that very group must have been at fault. Every other group must then settle, serve, have three copies and converge (`recover_the_rest`). Removed replicas are probed. | If the stranded group is the metadata group, the others need only serve, since no move can end. Silence, an empty budget and the acknowledgement of removals are not demanded, since the stranded group can hold up each. |
+| A seed with two disks of a group at fault was checked for safety alone. | Every group that is owed service must take a write, and removed replicas are probed. | The stranded group itself. One machine runs on one disk at a time, and declaring the other destroyed could lose a write. |
+| A restarted replica could wait for any newcomer that any leader had ever tried to make a voter. | Only if that was committed, or was in a log from which a restarted replica was answered. | That wait itself. `a_voter_that_only_the_restarted_log_names_is_awaited` stages a case in which such a newcomer alone holds an acknowledged write. Where every old voter has answered, the wait may be needless, but to end it takes a new clause in [the rule](../04-recovery-rule.md). |
+| No node changed its address while another had yet to join. | Any member may. The operator corrects the newcomer's file only if an address in it has changed, and no running member is left at any. | [The newcomer itself does not move](suspects.md). |
+| No copy was surrendered. | Seeds from 700,000,000 surrender copies, and have no excuse for entries that are left in one. The tests run 300. | Room is not simulated, and the rule is a copy of the node's. |
 
 ## Two unit tests
 
