@@ -2,8 +2,8 @@
 
 use crate::backup_faults::Running;
 use crate::harness::{
-    Cluster, Filling, GROUPS, Load, Move, QUILLMARK, UNTHROTTLED, account_in, quillmark, request,
-    run, scratch, until,
+    Cluster, Filling, FsyncFault, GROUPS, Load, Move, QUILLMARK, UNTHROTTLED, account_in,
+    quillmark, request, run, scratch, until,
 };
 use crate::python::python;
 use futures::future::try_join_all;
@@ -14,6 +14,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Stdio,
+    time::{Duration, SystemTime},
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -189,11 +190,14 @@ async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     cluster.shell(&format!("backup {path}")).await.succeeds();
     drop(cluster);
 
-    let cluster = Cluster::start(3).await;
+    // The filling then takes seconds.
+    let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
+    // However slow an export is, the restore cannot end first: it stops short of the filling's end.
+    let backstop = FsyncFault::new("stop-at-send", "entry/0000018").await;
     let mut restore = cluster.command(&format!("restore --no-wait --id {id} {path}"));
-    // That key is in the middle of the filling.
-    Running::until_fault(&mut restore, "stop-at-send", "entry/00000096").await.kill().await;
-    assert!(export(&cluster).await.contains("filling"), "it had not begun");
+    let restore = Running::start(restore.envs(backstop.environment.clone()));
+    until("some of the filling is in", async || export(&cluster).await.contains("filling")).await;
+    restore.kill().await;
     assert!(export(&cluster).await.len() < expected.len(), "it was over too soon");
     (cluster, id, expected)
 }
@@ -295,6 +299,11 @@ async fn s3_is_used_over_https_only_if_its_certificate_is_trusted() {
     assert!(export(&cluster).await == expected);
 }
 
+fn time_of(audited: &str) -> SystemTime {
+    let line: serde_json::Value = serde_json::from_str(audited).unwrap();
+    humantime::parse_rfc3339(line["timestamp"].as_str().unwrap()).unwrap()
+}
+
 #[tokio::test]
 async fn nodes_back_up_straight_to_s3_and_log_no_secret() {
     let s3 = S3::start(None).await;
@@ -306,20 +315,26 @@ async fn nodes_back_up_straight_to_s3_and_log_no_secret() {
         |node| fs::read_to_string(cluster.nodes.data_directory(node).join("audit.jsonl")).unwrap();
     let lines = |node, command: &str| {
         let is_it = |line: &&str| line.contains(command) && line.contains("s3://ledger/nightly");
-        audit(node).lines().filter(is_it).count()
+        audit(node).lines().filter(is_it).map(time_of).collect::<Vec<_>>()
     };
-    // A backup is announced to one node after another, until one answers promptly.
-    let announced = || [1, 2, 3].map(|node| lines(node, "BeginBackup"));
+    let announced = || [1, 2, 3].map(|node| lines(node, "BeginBackup").len());
+    let mut beginnings = Vec::new();
     for backups in 1..=2 {
         let before = announced();
+        beginnings.push(SystemTime::now());
         let output = shell(&cluster, "backup").await;
         assert!(!format!("{output:?}").contains("by way of this command"), "{output:?}");
         assert!(output.succeeds().contains("60 groups were unchanged") || backups == 1);
-        let is_ordered_once = || lines(1, "") == lines(1, "BeginBackup") + backups;
+        let is_ordered_once = || lines(1, "").len() == lines(1, "BeginBackup").len() + backups;
         until("the backup is audited", async || announced() != before && is_ordered_once()).await;
         assert!(announced().iter().all(|&count| count <= backups), "{:?}", announced());
     }
     for node in 1..=3 {
+        // A backup is announced to node 1, and to the next only once that has had 2 s to answer.
+        for time in lines(node, "BeginBackup") {
+            let waited = beginnings.iter().rev().find_map(|&it| time.duration_since(it).ok());
+            assert!(waited >= Some(Duration::from_secs(2) * (node - 1)), "{node}: {waited:?}");
+        }
         let log = fs::read_to_string(cluster.path(&format!("node-{node}.log"))).unwrap();
         assert!(!(log + &audit(node)).contains("hush-hush"));
     }

@@ -3,7 +3,7 @@
 use crate::harness::{
     Cluster, Filling, GROUPS, Load, TIMEOUT, UNTHROTTLED, account_in, find, until,
 };
-use quillmark_proto::InjectFaultRequest;
+use quillmark_proto::{Census, GetCensusRequest, InjectFaultRequest};
 use serde_json::Value;
 use std::process::Stdio;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -25,7 +25,12 @@ async fn await_counts(cluster: &Cluster, expected: (u64, u64)) {
 
 /// The codes of `/livez`, `/healthz` and `/readyz`.
 async fn probes(cluster: &Cluster, node: u32) -> [u16; 3] {
-    let code = async |path| cluster.http_get(node, path).await.0;
+    let code = async |path| {
+        let (code, body) = cluster.http_get(node, path).await;
+        // Shown only if the test fails.
+        eprint!("{path} on node {node}: {body}");
+        code
+    };
     [code("/livez").await, code("/healthz").await, code("/readyz").await]
 }
 
@@ -108,9 +113,20 @@ async fn a_restarted_node_that_waits_for_an_absent_one_is_no_help() {
 
     cluster.restart(3).await;
     cluster.shell("cluster wait").await.succeeds();
+    for node in 1..=3 {
+        let census = cluster.connect(node).await.admin().get_census(GetCensusRequest {}).await;
+        let Census { awaited, conditions, .. } = census.unwrap().into_inner();
+        let silent = conditions["recovering"] + conditions["joining"];
+        assert!(awaited.is_empty() && silent == 0, "too soon for node {node}: {conditions:?}");
+    }
     assert_eq!(probes(&cluster, 1).await[..2], [200; 2]);
+
     // About now the two take their leaderships back, and a group that is changing hands fails `/readyz`.
-    until("every probe succeeds", async || probes(&cluster, 1).await == [200; 3]).await;
+    for group in 0..GROUPS {
+        cluster.await_leader(cluster.client.map().nodes_of(group)[0], group).await;
+    }
+    cluster.shell("cluster wait").await.succeeds();
+    assert_eq!(probes(&cluster, 1).await, [200; 3]);
 }
 
 #[tokio::test]

@@ -219,16 +219,38 @@ async fn neither_a_backup_nor_a_client_notices_a_flipped_bit_in_the_leaders_copy
     assert_replaced(cluster, group, filling).await;
 }
 
+/// After `damage_and_repair`, every copy of the metadata group must be as that on `kept` was before.
+///
+/// The cluster may edit its map at any time, which changes the checksum. The edits before and after a
+/// round show whether it did. Such a round is held to all else, and is followed by another.
+async fn assert_map_is_kept(cluster: &Cluster, kept: usize, damage_and_repair: impl AsyncFn()) {
+    let edit = async |line| {
+        let said = cluster.shell(line).await.succeeds();
+        let version = said.trim().strip_prefix("Recorded in map version ").unwrap();
+        version.trim_end_matches('.').parse::<u64>().unwrap()
+    };
+    for _ in 0..10 {
+        let version = edit("cluster pause-rebalancer").await;
+        let sound = await_all_alike(cluster, &[1, 2, 3], METADATA_GROUP).await;
+        damage_and_repair().await;
+        let checksum = await_all_like(cluster, &[1, 2, 3], METADATA_GROUP, &sound[kept - 1]).await;
+        assert_ne!(digests(cluster, &[1], METADATA_GROUP).await[0].copy, sound[0].copy);
+        if edit("cluster resume-rebalancer").await == version + 1 {
+            return assert_eq!(checksum, sound[0].checksum);
+        }
+    }
+    panic!("the map never stood still");
+}
+
 #[tokio::test]
 async fn a_copy_of_the_metadata_group_that_differs_is_replaced() {
     let cluster = Cluster::start_with(3, &FLAGS).await;
-    cluster.shell("cluster pause-rebalancer").await.succeeds();
-    let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
-    alter(&cluster, 1, METADATA_GROUP).await;
-    until("it is found", async || total(&cluster, "scrub_damaged_total").await > 0).await;
-    await_all_like(&cluster, &[1, 2, 3], METADATA_GROUP, &sound[1]).await;
-    assert_ne!(digests(&cluster, &[1], METADATA_GROUP).await[0].copy, sound[0].copy);
-    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    assert_map_is_kept(&cluster, 2, async || {
+        let found = total(&cluster, "scrub_damaged_total").await;
+        alter(&cluster, 1, METADATA_GROUP).await;
+        until("it is found", async || total(&cluster, "scrub_damaged_total").await > found).await;
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -252,14 +274,14 @@ async fn a_record_of_the_map_that_fails_its_checksum_is_replaced_without_the_scr
 #[tokio::test]
 async fn a_dispute_in_the_metadata_group_is_settled_like_any_other() {
     let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
-    cluster.shell("cluster pause-rebalancer").await.succeeds();
-    let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await.remove(2);
-    for node in 1..=2 {
-        alter(&cluster, node, METADATA_GROUP).await;
-    }
-    cluster.shell(&format!("cluster keep-copy {METADATA_GROUP} --node 3 --yes")).await.succeeds();
-    await_all_like(&cluster, &[1, 2, 3], METADATA_GROUP, &sound).await;
-    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    assert_map_is_kept(&cluster, 3, async || {
+        for node in 1..=2 {
+            alter(&cluster, node, METADATA_GROUP).await;
+        }
+        let keep = format!("cluster keep-copy {METADATA_GROUP} --node 3 --yes");
+        cluster.shell(&keep).await.succeeds();
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -85,6 +85,13 @@ async fn read(
     let (mut task, has_advanced) = (JoinSet::new(), Arc::new(AtomicBool::new(false)));
     let reading = take(node.clone(), group, index, pace, has_advanced.clone());
     task.spawn_on(reading, node.snapshots.runtime());
+    while_advancing(task, &has_advanced).await
+}
+
+pub(super) async fn while_advancing(
+    mut task: JoinSet<Digest>,
+    has_advanced: &AtomicBool,
+) -> Result<Digest, Status> {
     loop {
         match timeout(HANG, task.join_next()).await {
             Ok(Some(Ok(digest))) => return Ok(digest),

@@ -39,10 +39,25 @@ pub(super) async fn ask_with_grace<T, F: Future<Output = Result<Response<T>, Sta
     grace: Duration,
     call: impl FnOnce(NodeConnection) -> F,
 ) -> Option<T> {
-    let absence = async {
+    let is_heard = || node.view.load().as_ref().is_some_and(|view| view.hears(replica));
+    let exchange = async { Some(call(connect(node, replica.node()).await?).await) };
+    match while_heard(is_heard, grace, exchange).await {
+        Some(Ok(response)) => return Some(response.into_inner()),
+        Some(Err(status)) if status.code() == Code::FailedPrecondition => {}
+        _ => drop(node.scrubber.peers.0.lock().remove(&replica.node())),
+    }
+    None
+}
+
+pub(super) async fn while_heard<T>(
+    is_heard: impl Fn() -> bool,
+    grace: Duration,
+    exchange: impl Future<Output = Option<T>>,
+) -> Option<T> {
+    let absence = async move {
         let mut until = Instant::now();
         loop {
-            if node.view.load().as_ref().is_some_and(|view| view.hears(replica)) {
+            if is_heard() {
                 until = Instant::now() + grace;
             } else if Instant::now() >= until {
                 return;
@@ -50,18 +65,11 @@ pub(super) async fn ask_with_grace<T, F: Future<Output = Result<Response<T>, Sta
             sleep(PRESENCE_POLL).await;
         }
     };
-    let exchange = async { Some(call(connect(node, replica.node()).await?).await) };
-    let answer = tokio::select! {
+    tokio::select! {
         biased;
         () = absence => None,
         answer = exchange => answer,
-    };
-    match answer {
-        Some(Ok(response)) => return Some(response.into_inner()),
-        Some(Err(status)) if status.code() == Code::FailedPrecondition => {}
-        _ => drop(node.scrubber.peers.0.lock().remove(&replica.node())),
     }
-    None
 }
 
 /// How the copy of `replica` stands, if its node says. It is not read.

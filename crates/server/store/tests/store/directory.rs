@@ -41,6 +41,70 @@ fn an_earlier_store_gets_the_new_format_once_it_has_been_accepted() {
     assert_eq!(identity(), new);
 }
 
+/// Gives the store in `directory` another format, and leaves out the checksum.
+fn set_format(directory: impl AsRef<Path>, format: u32) {
+    let path = directory.as_ref().join("identity");
+    let text = fs::read_to_string(&path).unwrap();
+    let fields = text.split_once('\n').unwrap().1.split_once("checksum").unwrap().0;
+    fs::write(path, format!("quillmark {format}\n{fields}")).unwrap();
+}
+
+fn format_of(directory: impl AsRef<Path>) -> u32 {
+    let text = fs::read_to_string(directory.as_ref().join("identity")).unwrap();
+    text.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn an_earlier_store_takes_no_record_while_its_release_would_still_open_it() {
+    let directory = tempdir().unwrap();
+    Node::open(&directory).append(1, 2, 10);
+    set_format(&directory, 5);
+    // The new identity cannot be written.
+    fs::create_dir(directory.path().join("identity.new")).unwrap();
+    assert!(Node::open_with(&directory, small()).is_err());
+    assert_eq!(format_of(&directory), 5);
+
+    fs::remove_dir(directory.path().join("identity.new")).unwrap();
+    let node = Node::open(&directory);
+    assert!(format_of(&directory) > 5);
+    assert_eq!(node.recovered_tail(1).entries.len(), 1);
+}
+
+#[test]
+fn a_store_of_the_next_format_is_left_alone() {
+    let directory = tempdir().unwrap();
+    Node::open(&directory).append(1, 2, 10);
+    set_format(&directory, format_of(&directory) + 1);
+    assert_left_alone(&directory);
+}
+
+/// A release refuses a directory only by its format, and would stop at a record that it does not know.
+/// So if this fails, add a row with a format of the directory that no release has had.
+#[test]
+fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format() {
+    let sources = [
+        "core/ledger/src/format.rs",
+        "core/coordinator/src/codec.rs",
+        "server/store/src/log/commit.rs",
+        "server/store/src/state/record.rs",
+        "server/store/src/state/history.rs",
+    ];
+    let rows = [(6, [2, 2, 1, 1, 2])];
+
+    let latest_version = |source| {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(source);
+        let text = fs::read_to_string(path).unwrap();
+        let values = ["VERSION: u8 = ", "FORMAT: u8 = "].map(|name| text.split(name).skip(1));
+        let number = |rest: &str| rest.split_once(';').unwrap().0.parse::<u8>().unwrap();
+        values.into_iter().flatten().map(number).max().unwrap()
+    };
+    let directory = tempdir().unwrap();
+    drop(Node::open(&directory));
+    let (since_format, versions) = rows[rows.len() - 1];
+    assert_eq!(sources.map(latest_version), versions);
+    assert!(format_of(&directory) >= since_format && rows.is_sorted_by(|a, b| a.0 < b.0));
+}
+
 #[test]
 fn the_sample_of_an_identity_is_still_read() {
     let directory = tempdir().unwrap();
