@@ -7,6 +7,7 @@ mod empty_voters;
 mod entries;
 mod fences;
 mod forgetting;
+mod ghosts;
 mod metadata;
 mod mounts;
 mod moves;
