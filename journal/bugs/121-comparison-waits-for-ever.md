@@ -25,6 +25,7 @@ The Rust client's connections, which the scrubber uses, have TCP keepalive. A si
 
 `a_silent_connection_is_probed` checks that the kernel's timer is set. The cut itself needs root, and was staged by hand: in three runs the scrubber went on within 25 s of its end.
 `a_reminder_that_finds_no_appointment_is_repeated` uses a stand-in for the store. The race has not been staged on purpose.
+A second reader saw the first test fail without the keepalive, and the second with a single reminder.
 
 ## Cost
 

@@ -19,6 +19,8 @@ the first record is written, so a directory that this build refuses can still be
 ## Test
 
 `an_earlier_store_gets_the_new_format_once_it_has_been_accepted`, and the last lines of `the_disks_of_version_0_2_can_still_be_read_and_written`.
+`an_earlier_store_takes_no_record_while_its_release_would_still_open_it` fails without the upgrade, as the first does. `a_store_of_the_next_format_is_left_alone` puts this build in the earlier one's place.
+`no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format` guards against the cause. It reads the versions from the sources, so it cannot see a record that changes and keeps its version.
 By hand: 7c70588 made a cluster, and this build wrote to it. 7c70588 then refused it as format 6, and changed no file.
 
 ## Cost

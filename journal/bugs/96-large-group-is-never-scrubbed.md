@@ -18,7 +18,9 @@ Once one copy has failed or missed the index, the others are called off within a
 
 ## Test
 
-`a_reading_ends_when_its_caller_leaves`, `readings_that_cannot_be_compared_are_not_waited_for`. No test reads for an hour, and no group of that size has been scrubbed.
+`a_reading_ends_when_its_caller_leaves`, `readings_that_cannot_be_compared_are_not_waited_for`.
+`readings_that_advance_are_waited_for_all_day_though_heartbeats_are_missed` and `readings_end_once_they_stand_still_or_their_nodes_fall_silent` run the three waits of a comparison on a simulated clock.
+Both fail with a limit of an hour put into `gather`. They would not see one in its callers, and no group of that size has been scrubbed.
 
 ## Cost
 
@@ -27,4 +29,4 @@ A second move of it first reads for 20 minutes or more. A restart of any of its 
 
 ## Review
 
-**Without its limit, a comparison could wait for ever:** that is [bug 121](121-comparison-waits-for-ever.md), now fixed. The lifted limit itself still has no test, since that would have to read for an hour.
+**Without its limit, a comparison could wait for ever:** that is [bug 121](121-comparison-waits-for-ever.md), now fixed.

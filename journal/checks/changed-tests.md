@@ -761,9 +761,38 @@ None of these has had a second reader. Each only adds a demand or a fault. The l
 
 ## Two unit tests
 
-Neither change has had a second reader.
-
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The reader in `a_connection_moves_with_its_socket_and_loses_nothing` yields after each byte. | Yes. A task moves between polls, and one poll could read all three bytes. Pinned to one core it failed 6 of 1,200 runs, and now none of 1,200. | Stricter. The second byte must be read on the new thread too. |
 | `a_value_that_cannot_be_decoded_is_fatal` gave way to `a_damaged_record_is_not_adopted_and_its_copy_is_replaced`. | It demanded the panic that is [bug 95](../bugs/95-damaged-metadata.md). | The record must still not be adopted. |
+
+A second reader agrees with both.
+
+- The first is stricter, and cannot fail by chance. The seat moves before the first byte is written, and the second is written only once the first was heard, so a poll that began after the move must read it.
+  No assertion was dropped. It no longer reads twice in one poll, which it did only by chance.
+- The second is as strict. The old test gave noise to the readers of a delta and of the whole map. The new one spoils each of the first 24 bytes of both, and of the version. With the first byte spoilt a value is of no known format, as the noise was.
+  It also demands the right map afterwards, and that the damage was noticed.
+
+## Five tests that had been left looser
+
+Each is now as strict as at 7c70588, or as its first form. No change to the node was needed. These changes have had no second reader.
+
+| Test | What it demands now |
+|---|---|
+| `a_copy_of_the_metadata_group_that_differs_is_replaced`, `a_dispute_in_the_metadata_group_is_settled_like_any_other` | The checksum from before the damage, beside the ids. Only an edit of the map may change it, and the versions of the edits before and after show whether there was one. If so, the round is held to everything else, and another follows. No failure is passed over, and the tests cannot pass without that comparison. |
+| `nodes_back_up_straight_to_s3_and_log_no_secret` | Node 1 must have each announcement, unless the next node's audit log shows that the command had waited its 2 s. Node 3 may have one only after 4 s. To demand more would forbid the command to pass over a node that hangs, as it did at 7c70588 too. |
+| `interrupted_restore` | As at 7c70588, the cluster takes 1 MB/s, and the command is killed wherever it is once an export shows some of the filling. In six runs that was after 5 to 10 keys. It stops by itself near the filling's end, so a slow export cannot miss it. |
+| `a_restarted_node_that_waits_for_an_absent_one_is_no_help` | Both things that its old last line caught. At once after `cluster wait`, no node may await another or have a replica that is recovering. Once the leaderships are back and `cluster wait` has returned again, all three probes must succeed at once. |
+
+The health test's old line asked for more than can be given: that `/readyz` succeeds while leaderships return, which they do about when that command ends. With syncs of 200 ms, `/readyz` went from yes back to no just then
+in 10 rounds of 10, after its three looks, and rightly, since groups were between leaders. The window is narrow. The old line itself passed all of 24 runs on a crowded machine.
+
+## Second readings that were missing
+
+| Change | Verdict |
+|---|---|
+| The quarter that was restored in `greed.rs`. e4c8dbb | As strict. That line is again as it was before 537476e, and nothing else in the file has changed. |
+| `catch_up`, restored. 3b404cb | As strict. `recovery.rs` is byte for byte that of 7c70588. So the remark above, that nothing holds such a catch-up to 55 s, is no longer true. |
+| The checksums that were restored in `scrub.rs` and `spread.rs`. e4c8dbb | Stricter than at first. All four comparisons are with a checksum from before the repair, and the ids are checked too. Their groups are written without request ids, so they cannot fail by chance. |
+| The steps that the tests of bugs 114 and 125 share. d6d42f6 | The same. Only the start of the cluster has moved out of them. |
+| A second pause no longer shortens the first, and bugs 127 to 129 are staged. a20a4f2 | As strict, from the diff. No draw and no oracle's demand has changed, and nothing else ends a pause early. The three old tests demanded only that a bug showed. |

@@ -48,3 +48,4 @@ This is what became of each.
 | On a crowded machine, the short tests of `chaos` fail with moves left stuck. | Real. With a load of 150 to 470 on 32 cores, 6 of 10 rounds of those tests had such a failure. One was [bug 122](../bugs/122-move-to-an-interim-disk.md), and in one the shared disk stalled. Runs like the other four showed [bug 123](../bugs/123-late-mail-displaces-ticks.md). |
 | On a crowded machine, the nodes of several tests never began to listen. | Most likely slow syncs. A new node made 807 in a row before it listened or logged, nearly all for its first log files. With 80 ms added to each, a test failed in just that way. Those files are now synced 2 MiB at a time, and that test passed in 10 s: `a_new_node_listens_after_few_syncs`. A full disk, a port in use or a refused `--memory` would have ended the node, which the tests report as such. |
 | A data group with a voter that has no copy stays stopped after it loses another disk. | It was real, and is [bug 125](../bugs/125-empty-voter-in-a-data-group.md). |
+| Four tests of backups once timed out on a crowded machine. | Not explained, and not seen again. The 47 tests of backups and restores ran five times at a load of 400 to 600 on 32 cores, and none timed out. In one run three that keep a command stopped found it killed by SIGHUP. The shell that had started the run in the background had just exited, and a stopped `sleep` dies in the same way. Start such a run with `setsid`. |
