@@ -4,7 +4,7 @@
 //! change both. Room itself is not simulated: chance says that a snapshot does not fit.
 
 use crate::{scenario::VICTIM, simulation::Simulation};
-use quillmark_model::{Applied, Data, GroupId, NodeId, ReplicaId};
+use quillmark_model::{Applied, Data, GroupId, NodeId, ReplicaId, VoteFloor};
 use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots::{Header, condemn};
 
@@ -22,6 +22,7 @@ impl Simulation {
         }
         trace!(self, "node {node} surrenders its copy of group {}", group as i64);
         self.counts.note("copies: surrendered");
+        self.check_is_spare(group, &own);
         self.process(node).data.condemn(group, own.copy);
         self.process(node).data.damage(group);
         self.machine(node).disk.flushed = self.process(node).data.clone();
@@ -44,6 +45,20 @@ impl Simulation {
         };
         log.is_some_and(|log| committed > log.last.index)
             && others.filter_map(|it| self.sound_copy(it, group)).filter(is_as_good).count() >= 2
+    }
+
+    /// Unless the group has had its one fault already, two other disks must hold all that the copy was given.
+    fn check_is_spare(&mut self, group: GroupId, own: &Applied) {
+        let entrusted = self.process(VICTIM).replicas[&group].entrusted;
+        let last = if own.position.is_behind(entrusted) { entrusted } else { own.position };
+        let holds = |&id: &ReplicaId| {
+            id != own.replica && self.oracle.has_stored(group, id, VoteFloor { term: 0, last })
+        };
+        assert!(
+            self.accidents.contains_key(&group)
+                || self.members(group).into_iter().filter(holds).count() >= 2,
+            "group {group} has entries on one disk, once its copy is surrendered"
+        );
     }
 
     fn sound_copy(&self, replica: ReplicaId, group: GroupId) -> Option<Applied> {
