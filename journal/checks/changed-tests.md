@@ -757,7 +757,10 @@ None of these has had a second reader. Each only adds a demand or a fault. The l
 | A seed with two disks of a group at fault was checked for safety alone. | Every group that is owed service must take a write, and removed replicas are probed. | The stranded group itself. One machine runs on one disk at a time, and declaring the other destroyed could lose a write. |
 | A restarted replica could wait for any newcomer that any leader had ever tried to make a voter. | Only if that was committed, or was in a log from which a restarted replica was answered. | That wait itself. `a_voter_that_only_the_restarted_log_names_is_awaited` stages a case in which such a newcomer alone holds an acknowledged write. Where every old voter has answered, the wait may be needless, but to end it takes a new clause in [the rule](../04-recovery-rule.md). |
 | No node changed its address while another had yet to join. | Any member may. The operator corrects the newcomer's file only if an address in it has changed, and no running member is left at any. | [The newcomer itself does not move](suspects.md). |
-| No copy was surrendered. | Seeds from 700,000,000 surrender copies, and have no excuse for entries that are left in one. The tests run 300. | Room is not simulated, and the rule is a copy of the node's. |
+| No copy was surrendered. | Seeds from 700,000,000 surrender copies, and have no excuse for entries that are left in one. Two other disks must hold all that such a copy was given. The tests run 300. | Room is not simulated, and the rule is a copy of the node's. |
+
+Four bugs were planted by hand. A node that follows the earliest clock was caught by seed 3, and one that never returns to its own by seed 273.
+A surrender beside one sound copy was caught by seed 700000201, and one that does not wait for an entry to be committed without it by 700000173.
 
 ## Two unit tests
 

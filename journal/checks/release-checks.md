@@ -93,5 +93,7 @@ two nodes were down past the repair time, and the rebalancer then filled both ne
 
 On 227251b, seeds 0 to 299,999 ran in 30 blocks, each of which stopped at its first failure. 22 blocks passed. Of the 8 failures, none was a lost write or a wrong answer to a request.
 Four were [bug 126](../bugs/126-seat-for-a-node-given-up-on.md), and two are bugs [128](../bugs/128-caught-up-too-soon.md) and [129](../bugs/129-waits-despite-its-mark.md).
-Seed 88639 (a node kept 373 bytes of entries) passes with the fix of bug 126, and 211514 (a group with a connected majority did not serve) with those of bugs 124 and 125. Neither was traced, so they may only have shifted.
+The other two were traced later, on that commit. Seed 88639 (a node kept 373 bytes of entries) is bug 126 too: the map went through 659 versions, giving a seat to a node that had been given up on.
+In 211514 (a group with a connected majority did not serve), one voter had gone back to before its copy and another was fenced, so the third campaigned in vain. That is the state of [bug 125](../bugs/125-empty-voter-in-a-data-group.md),
+but its fix also shifts the seed, so the pass proves nothing.
 The seeds with disasters stopped at 9000003165, which is [bug 127](../bugs/127-recover-does-not-end.md).
