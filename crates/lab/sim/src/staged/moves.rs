@@ -260,6 +260,32 @@ fn a_stale_word_that_it_was_voted_out_does_not_silence_a_recalled_keeper_of_the_
     }
 }
 
+/// The next test gives the order in which that would lose a write. But there the stalled newcomer cannot
+/// store the old leader's new boot, and so holds back the acknowledgement that it would commit on.
+#[test]
+fn a_leader_in_joint_consensus_sends_no_entry_before_it_has_synced_it() {
+    for (mut simulation, cast) in (0..SEEDS).map(cast) {
+        let Cast { group, leader, leaver, laggard, newcomer } = cast;
+        // Without their side, the joint membership cannot be committed.
+        for node in [laggard, newcomer] {
+            simulation.stop_before(group, node, is_joint);
+        }
+        simulation.begin_move(cast);
+        simulation.await_step(leaver, group, is_joint);
+        simulation.run_for(10 * MILLISECOND);
+
+        let last = |it: &Simulation, node| it.replica(node, group).unwrap().summary().unwrap().last;
+        let before = last(&simulation, leaver);
+        simulation.machine(leader).stalled_until = simulation.event_queue.now() + 50 * MILLISECOND;
+        simulation.begin_write(group, leader);
+        simulation.run_for(40 * MILLISECOND);
+        assert_ne!(last(&simulation, leader), before, "the write was not proposed");
+        assert_eq!(last(&simulation, leaver), before, "it was sent before it was synced");
+        simulation.await_state("it is sent", |it| last(it, leaver) != before);
+        simulation.recover_unaided();
+    }
+}
+
 #[test]
 fn a_newcomer_that_leads_commits_nothing_that_it_could_still_lose() {
     for (mut simulation, cast) in (0..SEEDS).map(cast) {
