@@ -111,8 +111,8 @@ Those runs were of the first version. Since faults were combined, a seed costs a
 
 ## Planted bugs
 
-Each of the 28 is a patch in `crates/lab/sim/planted/`. The script tries 500 seeds, then the staged tests, and then all the seeds.
-A seed within the first 100 catches 16 of them, and a mark that overtakes the log's queue takes about 700.
+Each is a patch in `crates/lab/sim/planted/`. The script tries 500 seeds, then the staged tests, and then all the seeds. [The last full run](checks/release-checks.md#planted-bugs) had 40.
+Of the first 28, a seed within the first 100 catches 16, and a mark that overtakes the log's queue takes about 700.
 
 Eight are caught by staged tests: `ignore-own-log`, `excuse-two-members`, `mark-while-silent`, `ignore-voted-out`, `no-floor-without-vote`,
 `race-sync-while-joint`, `use-mark-of-old-fence` and `forget-boots`. The stagings of the second, third and fourth at first passed with

@@ -64,6 +64,14 @@ The 28 of that time had all been caught on b8d0a6e. On 4313edf the script first 
 `compaction_goes_on_around_a_file_with_a_bad_block` failed, because flushes waited for a merge that a damaged file ruled out. c2cbdb4 has since mended that.
 The bugs were then run without that check. The store's one bug was caught by `the_kernel_fails_a_sync`, and not by the failing test.
 
+On 0b2396f all 40 were run, with `SEEDS=2000`, in two halves on a crowded machine. Nothing failed without a planted bug. **38 were caught:** 20 by a seed below 1,000, 17 by a staged test, and the store's as before.
+Two were missed, because another defence now stands in front of each. Each has a new staged test, which fails with the bug and passes without it.
+
+| Missed | Why | Now caught by |
+|---|---|---|
+| `hear-destroyed-disks` | By reading, the survivor tells a destroyed disk of its fate with every heartbeat, so the disk stops before its map is fetched. The new test loses that word for a while. | `a_destroyed_disk_that_has_not_heard_of_its_fate_passes_no_map_on` |
+| `race-sync-while-joint` | In its staging a stalled leader now holds back the deciding acknowledgement, until it has stored another member's new boot. The new test demands the rule itself. | `a_leader_in_joint_consensus_sends_no_entry_before_it_has_synced_it` |
+
 ## Chaos
 
 Each run is `quillmark chaos --seed N --duration 30m`, as root. A *throttled* disk was held to 40 MiB and 1,000 operations a second.
