@@ -88,12 +88,14 @@ pub(crate) fn run(arguments: Arguments) -> ! {
 
 fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
     let _flushed_on_return = crate::logging::start(flags.log_json, data.join(AUDIT_LOG));
+    let memory = flags.memory.unwrap_or_else(quillmark_node::default_memory);
+    crate::allocator::keep_within(memory)?;
     quillmark_node::run(Settings {
         cluster: ClusterFile::load(cluster)?,
         id,
         data,
         workers: flags.workers.into(),
-        memory: flags.memory.unwrap_or_else(quillmark_node::default_memory),
+        memory,
         spool_bytes: flags.spool_size.map(|size| size.as_u64()),
         hot_bytes_per_second: u64::from(flags.hot_bandwidth) * 1_000_000,
         repair_after: flags.repair_after,

@@ -1,11 +1,12 @@
 //! One caller takes neither a node's memory nor every other caller's place.
 
-use crate::harness::{Cluster, Filling, UNTHROTTLED, account_in, request};
-use futures::stream;
+use crate::harness::{Cluster, Filling, UNTHROTTLED, account_in, request, until};
+use futures::{StreamExt, future::join_all, stream};
 use quillmark_proto::{
-    GetStatusRequest, Op, ReadGroupsRequest, WantedGroup, ledger_client::LedgerClient,
+    GetStatusRequest, Op, ReadGroupsRequest, RequestBatch, WantedGroup, ledger_client::LedgerClient,
 };
-use std::fs;
+use std::{cell::Cell, fs, time::Duration};
+use tokio::time::timeout;
 use tonic::transport::{Channel, Endpoint};
 
 const MEMORY: &str = "--memory=512MiB";
@@ -17,11 +18,15 @@ fn deaf(cluster: &Cluster, node: u32) -> Channel {
 }
 
 fn assert_within_memory(cluster: &Cluster) {
+    assert_within(cluster, 512);
+}
+
+fn assert_within(cluster: &Cluster, mebibytes: u64) {
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.nodes.pid(1).unwrap()));
     let status = status.unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     let kibibytes: u64 = peak.trim().trim_end_matches(" kB").parse().unwrap();
-    assert!(kibibytes >> 10 <= 512, "the node has used {} MiB", kibibytes >> 10);
+    assert!(kibibytes >> 10 <= mebibytes, "the node has used {} MiB", kibibytes >> 10);
 }
 
 /// Sends a call, and returns what holds it open once the node has begun to answer.
@@ -73,6 +78,38 @@ async fn a_caller_that_leaves_reads_of_groups_unread_stays_within_memory_and_sto
     }
     cluster.shell(&format!("backup {}", cluster.path("backups").display())).await.succeeds();
     assert_within_memory(&cluster);
+}
+
+#[tokio::test]
+async fn the_smallest_node_stays_within_memory_beside_writers_and_replies_that_are_not_read() {
+    let cluster = Cluster::start_with(3, &["--memory=256MiB", UNTHROTTLED]).await;
+    let account = account_in(cluster.group_led_by(1), "photos");
+    cluster.client.put(account.clone(), "photo", vec![7; 64 << 10]).await.unwrap();
+    let (written, value) = (Cell::new(0), (0..60_000).map(|_| rand::random()).collect::<Vec<u8>>());
+    let write = async |writer: u32| {
+        for key in (0..50).cycle() {
+            let puts = [0, 1, 2, 3].map(|part| Op::put(format!("{key}-{part}"), value.clone()));
+            let outcome = cluster.client.execute(format!("writer-{writer}"), puts).await;
+            written.set(written.get() + u32::from(outcome.is_ok()));
+        }
+    };
+    let leave_unread = async {
+        until("the store's share is full", async || written.get() >= 400).await;
+        let mut open = Vec::new();
+        for _ in 0..400 {
+            let requests = vec![request(&account, vec![Op::get("photo"); 15]); 8];
+            let batches = stream::iter([RequestBatch { requests }]).chain(stream::pending());
+            let mut ledger = LedgerClient::new(deaf(&cluster, 1));
+            open.push(timeout(Duration::from_secs(1), ledger.pipeline(batches)).await);
+            assert_within(&cluster, 256);
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..24).map(write)) => {}
+        () = leave_unread => {}
+    }
+    cluster.client.get(account, "photo").await.unwrap();
+    assert_within(&cluster, 256);
 }
 
 #[tokio::test]

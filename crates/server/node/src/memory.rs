@@ -16,64 +16,108 @@ const GROUP_READ_BYTES: u64 = 512 << 10;
 const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
 /// Every node holds the whole map, in which moves can make each group a span of its own.
 const SPAN_BYTES: u64 = 128;
+/// What the replicas and the map must leave, for the least shares that work.
+const MIN_SPARE: u64 = 192 * MIB;
+/// The program, its threads' stacks and the log's buffers.
+const PROGRAM_BYTES: u64 = 48 * MIB;
 
-/// The most that each part of a node may hold. What they leave is for the program itself, and for
-/// the allocator's slack.
+/// The most that each part of a node may hold. Even all at once they leave room for the program
+/// itself, and for the allocator's slack.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Shares {
-    /// What is left once the replicas and the map are paid for.
-    spare: u64,
+    entries: u64,
+    indexes: u64,
+    calls: u64,
+    unsent: u64,
+    connections: u64,
+    frozen: u64,
+    group_reads: u64,
+    requests: u64,
+    interrupted: u64,
+    store: u64,
 }
 
 impl Shares {
-    pub(crate) fn new(memory: u64, replicas: u64) -> Shares {
-        Shares { spare: memory.saturating_sub(replicas * REPLICA_BYTES).max(MIN_MEMORY / 2) }
-    }
-
-    pub(crate) fn beside_map(self, groups: u64) -> Shares {
-        Shares::new(self.spare.saturating_sub(groups.saturating_mul(SPAN_BYTES)), 0)
+    /// The store gets what the others leave. Where that would be under a fifth, they all shrink alike.
+    pub(crate) fn new(memory: u64, replicas: u64, groups: u64) -> Shares {
+        let spare = memory.saturating_sub(fixed_bytes(replicas, groups)).max(MIN_SPARE);
+        let (limits, port) = (Limits::default(), Options::default());
+        let part = (32 * MIB + spare / 32).min(spare / 8);
+        let wanted = [
+            (spare / 8).min(limits.entry_bytes as u64),
+            (spare / 8).min(64 * MIB + spare / 16),
+            part.min(port.call_bytes),
+            part.min(port.unsent_bytes),
+            part.min(port.connections as u64 * CONNECTION_BYTES),
+            (part / 2).min(port.frozen_bytes),
+            (part / 2).min(port.group_reads as u64 * GROUP_READ_BYTES),
+            (spare / 32).min(port.credits.node_bytes),
+            spare / 32,
+        ];
+        let (usable, sum) = (spare - PROGRAM_BYTES - spare / 32, wanted.iter().sum::<u64>());
+        let store = usable.saturating_sub(sum).max(spare / 5);
+        let fit = |bytes| (u128::from(bytes) * u128::from(usable - store) / u128::from(sum)) as u64;
+        let [
+            entries,
+            indexes,
+            calls,
+            unsent,
+            connections,
+            frozen,
+            group_reads,
+            requests,
+            interrupted,
+        ] = wanted.map(fit);
+        Shares {
+            entries,
+            indexes,
+            calls,
+            unsent,
+            connections,
+            frozen,
+            group_reads,
+            requests,
+            interrupted,
+            store,
+        }
     }
 
     /// For log entries, and for the indexes of outcomes.
     pub(crate) fn entries(self) -> Limits {
         let most = Limits::default();
-        let entry_bytes = most.entry_bytes.min((self.spare / 8) as usize);
+        let (entry_bytes, index_bytes) = (self.entries as usize, self.indexes as usize);
         let retained_bytes = entry_bytes / 4 * 3;
         let group_log_bytes = most.group_log_bytes.min(retained_bytes / 2);
-        let index_bytes = (self.spare / 8).min(64 * MIB + self.spare / 16) as usize;
         Limits { entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
     }
 
-    /// For calls, unsent replies, connections, and reads of whole groups: a like part for each.
+    /// For admitted requests, calls, unsent replies, connections, and reads of whole groups.
     pub(crate) fn client_port(self) -> Options {
-        let most = Options::default();
-        let part = (32 * MIB + self.spare / 32).min(self.spare / 8).max(32 * MIB);
         Options {
-            credits: self.requests(),
-            call_bytes: most.call_bytes.min(part),
-            unsent_bytes: most.unsent_bytes.min(part),
-            connections: most.connections.min((part / CONNECTION_BYTES) as usize),
-            frozen_bytes: most.frozen_bytes.min(part / 2),
-            group_reads: most.group_reads.min((part / 2 / GROUP_READ_BYTES) as usize),
-            ..most
+            credits: Credits { node_bytes: self.requests, ..Credits::default() },
+            call_bytes: self.calls,
+            unsent_bytes: self.unsent,
+            connections: (self.connections / CONNECTION_BYTES) as usize,
+            frozen_bytes: self.frozen,
+            group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
+            ..Options::default()
         }
-    }
-
-    /// For requests that have been admitted.
-    fn requests(self) -> Credits {
-        let most = Credits::default();
-        Credits { node_bytes: most.node_bytes.min(self.spare / 32), ..most }
     }
 
     /// For snapshots that broke off, and wait to be resumed.
     pub(crate) fn interrupted_snapshots(self) -> usize {
-        (self.spare / 32) as usize
+        self.interrupted as usize
     }
 
-    /// For the store's buffers and cache. A small node needs a larger part for everything else.
+    /// For the store's buffers and cache.
     pub(crate) fn store(self) -> u64 {
-        (self.spare.saturating_sub(400 * MIB) / 4 * 3).max(self.spare / 4)
+        self.store
     }
+}
+
+/// What the replicas and the map take, whatever the load.
+fn fixed_bytes(replicas: u64, groups: u64) -> u64 {
+    replicas.saturating_mul(REPLICA_BYTES).saturating_add(groups.saturating_mul(SPAN_BYTES))
 }
 
 /// Three quarters of the machine's memory or of the control group's limit, whichever is less. The
@@ -82,16 +126,18 @@ pub fn default_memory() -> u64 {
     (available(Path::new("/")).unwrap_or(0) / 4 * 3).max(MIN_MEMORY)
 }
 
-/// Why a node with so many replicas cannot run in `memory`, if it cannot.
-pub(crate) fn check(memory: u64, replicas: u64) -> Result<(), String> {
-    let (given, least) = (memory / MIB, (replicas * REPLICA_BYTES).div_ceil(MIB));
+/// Why a node with so many replicas, of so many groups, cannot run in `memory`, if it cannot.
+pub(crate) fn check(memory: u64, replicas: u64, groups: u64) -> Result<(), String> {
+    let (given, least) =
+        (memory / MIB, fixed_bytes(replicas, groups).div_ceil(MIB) + MIN_SPARE / MIB);
     match available(Path::new("/")) {
         Some(most) if memory > most.max(MAX_UNBACKED_MEMORY) => {
             Err(format!("--memory is {given} MiB, and this machine has only {} MiB", most / MIB))
         }
-        _ if given < least => {
-            Err(format!("--memory is {given} MiB, and {replicas} replicas alone need {least} MiB"))
-        }
+        _ if given < least => Err(format!(
+            "--memory is {given} MiB, and a node with {replicas} replicas and a map of {groups} \
+             groups needs {least} MiB"
+        )),
         _ => Ok(()),
     }
 }
@@ -149,26 +195,40 @@ mod tests {
 
     #[test]
     fn memory_that_cannot_work_is_refused() {
-        assert!(check(MIN_MEMORY, 1_000).is_ok() && check(16 << 30, 240_000).is_ok());
-        assert!(check(MIN_MEMORY, 240_000).is_err() && check(1_000 << 40, 1_000).is_err());
+        assert!(check(MIN_MEMORY, 1_000, 1_000).is_ok());
+        assert!(check(16 << 30, 240_000, 4_800_000).is_ok());
+        assert!(check(MIN_MEMORY, 240_000, 240_000).is_err());
+        assert!(check(1_000 << 40, 1_000, 1_000).is_err());
     }
 
     #[test]
-    fn the_shares_leave_room_for_a_map_in_which_every_group_has_moved() {
-        let (memory, groups, replicas) = (2048 * MIB, 4_800_000, 240_000);
-        let shares = Shares::new(memory, replicas).beside_map(groups);
-        let Limits { entry_bytes, index_bytes, .. } = shares.entries();
-        let shared = (entry_bytes + index_bytes) as u64 + shares.requests().node_bytes;
-        let map = groups * size_of::<quillmark_placement::Span>() as u64;
-        assert!(map + replicas * REPLICA_BYTES + shared + shares.store() < memory);
+    fn memory_that_holds_the_replicas_but_not_the_map_is_refused() {
+        assert!(check(1024 * MIB, 240_000, 400_000).is_ok());
+        assert!(check(1024 * MIB, 240_000, 4_800_000).is_err());
+    }
+
+    /// As the parts are told it.
+    fn sum_of(shares: Shares) -> u64 {
+        let (limits, port) = (shares.entries(), shares.client_port());
+        let store = quillmark_store::Options::fitting(1, shares.store(), Path::new("/"));
+        let counted = limits.entry_bytes + limits.index_bytes + shares.interrupted_snapshots();
+        (counted + store.cache_bytes + store.buffer_bytes) as u64
+            + (port.credits.node_bytes + port.call_bytes + port.unsent_bytes + port.frozen_bytes)
+            + port.connections as u64 * CONNECTION_BYTES
+            + port.group_reads as u64 * GROUP_READ_BYTES
     }
 
     #[test]
-    fn the_shares_leave_some_memory_over() {
-        for memory in [MIN_MEMORY, 1024 * MIB, 8192 * MIB, 1 << 40] {
-            let shares = Shares::new(memory, 0);
-            let entries = shares.entries().entry_bytes as u64;
-            assert!(entries + shares.requests().node_bytes + shares.store() < memory / 5 * 4);
+    fn all_shares_at_once_fit_whatever_memory_is_accepted() {
+        let sizes = (256..2048).chain((1..=256).map(|gib| gib << 10)).map(|mib| mib * MIB);
+        for (replicas, groups) in [(1, 1), (20_000, 20_000), (240_000, 4_800_000)] {
+            // In which every group has moved.
+            let map = groups * size_of::<quillmark_placement::Span>() as u64;
+            for memory in sizes.clone().filter(|&it| check(it, replicas, groups).is_ok()) {
+                let shared = sum_of(Shares::new(memory, replicas, groups));
+                let used = PROGRAM_BYTES + map + replicas * REPLICA_BYTES + shared;
+                assert!(used < memory, "{} MiB of {}", used / MIB, memory / MIB);
+            }
         }
     }
 }

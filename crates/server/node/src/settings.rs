@@ -46,6 +46,6 @@ impl Settings {
 
     /// How its memory is divided, if it holds that many.
     pub(crate) fn shares(&self) -> Shares {
-        Shares::new(self.memory, self.replicas()).beside_map(self.cluster.groups)
+        Shares::new(self.memory, self.replicas(), self.cluster.groups)
     }
 }

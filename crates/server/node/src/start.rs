@@ -52,7 +52,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     {
         return Err(Error::Insecure(exposed.clone()));
     }
-    crate::memory::check(settings.memory, settings.replicas()).map_err(Error::Memory)?;
+    crate::memory::check(settings.memory, settings.replicas(), settings.cluster.groups)
+        .map_err(Error::Memory)?;
     let descriptors = Descriptors::claim();
     descriptors.check_cluster(settings.cluster.nodes.len()).map_err(Error::Limit)?;
     let telemetry = Arc::new(Telemetry::new());
