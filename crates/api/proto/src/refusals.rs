@@ -6,6 +6,8 @@ use tonic::{Code, Status, metadata::MetadataValue};
 /// The trailer that marks a gRPC error as a refusal, and names its reason.
 pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
 
+const SUPERSEDED: &str = "its group has seen the restore epoch ";
+
 impl Refusal {
     /// A refusal that needs no hint.
     pub fn new(reason: Reason, message: impl Into<String>) -> Refusal {
@@ -26,6 +28,16 @@ impl Refusal {
     /// Asks the client to come back later. It has no message, so that overload allocates nothing.
     pub fn busy(retry_after_micros: u32) -> Refusal {
         Refusal { retry_after_micros, ..Refusal::new(Reason::Busy, "") }
+    }
+
+    /// For a write whose restore epoch is below `greatest`, which its group has seen.
+    pub fn superseded(greatest: u64) -> Refusal {
+        Refusal::new(Reason::Expired, format!("{SUPERSEDED}{greatest}"))
+    }
+
+    /// The reverse of [`Refusal::superseded`].
+    pub fn superseding_epoch(&self) -> Option<u64> {
+        self.message.strip_prefix(SUPERSEDED)?.parse().ok()
     }
 
     /// For a write that `node`, a member of its group, has no room for.

@@ -136,3 +136,15 @@ async fn a_bookmark_that_was_made_too_late_does_not_let_a_restore_into_a_live_cl
     cluster.shell(&format!("restore --no-wait {path}")).await.fails_with("is not empty");
     assert_eq!(export(&cluster).await, expected);
 }
+
+#[tokio::test]
+async fn a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out() {
+    let (directory, cluster) = (scratch(), Cluster::start(3).await);
+    cluster.client.put("shop", "owed", "30").await.unwrap();
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    let write = Request { restore_epoch: u64::MAX, ..request("shop", [Op::delete("k")]) };
+    assert_eq!(cluster.client.request(write).await.refusal(), None);
+    let restore = cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await;
+    restore.fails_with(&format!("restore_epoch {}, which no restore gave it", u64::MAX));
+}

@@ -201,14 +201,15 @@ impl<'a> Ledger<'a> {
     ) -> Result<Reply, Oversized> {
         let is_superseded = (1..self.summary.restore_epoch).contains(&request.restore_epoch);
         self.summary.restore_epoch = self.summary.restore_epoch.max(request.restore_epoch);
-        let expired = || Ok(Refusal::new(Reason::Expired, "").into());
+        let greatest = self.summary.restore_epoch;
+        let superseded = || Ok(Refusal::superseded(greatest).into());
         let Some(write) = Identity::of(request) else {
-            return if is_superseded { expired() } else { self.run(request, u32::MAX) };
+            return if is_superseded { superseded() } else { self.run(request, u32::MAX) };
         };
         match self.summary.outcomes.recall(&write, index, &self.overlay) {
             Recall::Seen(reply) => Ok(reply),
-            Recall::Forgotten => expired(),
-            Recall::New if is_superseded => expired(),
+            Recall::Forgotten => Ok(Refusal::new(Reason::Expired, "").into()),
+            Recall::New if is_superseded => superseded(),
             Recall::Reused => Ok(Refusal::new(Reason::Invalid, REUSED_ID).into()),
             Recall::New => {
                 let reply = self.run(request, allowance)?;

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use quillmark_client::{Committed, Error, Op};
 use quillmark_proto::{
-    Request, RequestBatch,
+    Refusal, Reply, Request, RequestBatch,
     limits::{DEADLINE_AHEAD_MICROS, OPERATIONS},
     refusal::Reason,
     unix_micros,
@@ -46,6 +46,16 @@ const CLOCK_MARGIN_MICROS: u64 = 5_000_000;
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const CLAIM_ATTEMPTS: u32 = 8;
+/// Each retry raises the epoch, so a group that is no further ahead than this is simply overtaken.
+const MAX_EPOCHS_AHEAD: u64 = 16;
+
+/// A group refuses every epoch that this restore can reach.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "its group has had a write with the restore_epoch {0}, which no restore gave it, \
+     so start again with a new cluster"
+)]
+pub(crate) struct Outbid(u64);
 
 /// What a command may give its writes.
 #[derive(Default, Clone, Copy)]
@@ -95,10 +105,14 @@ impl<'a> Claim<'a> {
 
     /// Runs a write of the backup's keys under the lease, until it is done or aborted.
     pub(crate) async fn write(&self, account: &Bytes, ops: &[Op]) -> Result<Result<(), Error>> {
-        let began = Instant::now();
+        let (began, mut greatest) = (Instant::now(), 0);
         loop {
+            // No epoch that this command, or one before it, has used is above the present one.
             let lease = self.lease().await?;
-            let outcome = execute_by(self.reader, account.clone(), ops.to_vec(), lease).await;
+            ensure!(greatest <= lease.epoch + MAX_EPOCHS_AHEAD, Outbid(greatest));
+            let reply = send(self.reader, account.clone(), ops.to_vec(), lease).await;
+            greatest = reply.refusal().and_then(Refusal::superseding_epoch).unwrap_or(0);
+            let outcome = Committed::try_from(reply).map(drop);
             if outcome == Err(Error::OutcomeUnknown) {
                 self.strays_end.fetch_max(lease.deadline, Relaxed);
             }
@@ -212,7 +226,7 @@ async fn become_owner(reader: &Reader, backup: &str, owner: &Bytes) -> Result<Bo
         let mut ops = vec![unchanged(OWNER.into()), unchanged(found.name.clone())];
         ops.push(Op::put(OWNER, owner.clone()));
         ops.extend((!found.is_resumed()).then(|| Op::put(found.name.clone(), UNCHECKED)));
-        outcome = execute_by(reader, ACCOUNT.into(), ops, lease).await;
+        outcome = Committed::try_from(send(reader, ACCOUNT.into(), ops, lease).await).map(drop);
         if let Err(Error::Invalid(_) | Error::Denied(_)) = outcome {
             break;
         }
@@ -221,15 +235,15 @@ async fn become_owner(reader: &Reader, backup: &str, owner: &Bytes) -> Result<Bo
     bail!("something else is writing to the cluster")
 }
 
-async fn execute_by(
+async fn send(
     reader: &Reader,
     account: Bytes,
     ops: Vec<Op>,
     Lease { deadline: deadline_unix_micros, epoch: restore_epoch }: Lease,
-) -> Result<(), Error> {
+) -> Reply {
     let request =
         Request { account, ops, deadline_unix_micros, restore_epoch, ..Request::default() };
-    Committed::try_from(reader.client.request(request).await).map(drop)
+    reader.client.request(request).await
 }
 
 /// Whether that node's own clock has passed the deadline, or `None` if it does not answer.

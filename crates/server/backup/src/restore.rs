@@ -2,8 +2,12 @@
 //! and paces the work as it would any other.
 
 use crate::{
-    Reader, Tally, Verified, block::Record, claim::Claim, contents::Contents,
-    repository::heir_name, succession::record_heir,
+    Reader, Tally, Verified,
+    block::Record,
+    claim::{Claim, Outbid},
+    contents::Contents,
+    repository::heir_name,
+    succession::record_heir,
 };
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
@@ -54,7 +58,7 @@ pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Res
         Err(_) if claim.is_lost().await => {
             bail!("another command has taken this restore over, so this one has stopped")
         }
-        Err(error) if error.is::<Disturbed>() => Err(error),
+        Err(error) if error.is::<Disturbed>() || error.is::<Outbid>() => Err(error),
         Err(error) => {
             Err(error.context("the restore is unfinished; the same command goes on from there"))
         }
