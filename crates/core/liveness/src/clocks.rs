@@ -3,7 +3,7 @@
 //! Every wall clock is described by its *origin*: what it showed when this node's monotonic clock
 //! began. So what is known of the others holds whatever this node's own wall clock does.
 
-use quillmark_model::Moment;
+use quillmark_model::{Moment, STEP_PROBATION};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -77,6 +77,8 @@ pub struct TimeOfDay {
     agreed: Option<i64>,
     /// Whether its own clock is not among those.
     is_overruled: bool,
+    /// The origin as it was before any step ahead that is still on probation.
+    steady: Option<i64>,
     is_doubtful: bool,
     trouble: Option<ClockTrouble>,
 }
@@ -102,6 +104,17 @@ impl TimeOfDay {
             }
             _ => own,
         }
+    }
+
+    /// The time that goes into entries, by which groups forget outcomes, given that of [`Self::unix_micros`].
+    ///
+    /// It follows a step ahead only after [`STEP_PROBATION`]. So a shorter jump makes no group forget a
+    /// deadline that is yet to come. Any time is safe there, and an earlier one only keeps outcomes longer.
+    pub fn steady_unix_micros(self, now: Moment, unix_micros: u64) -> u64 {
+        let steady = self.steady.map(|origin| now.0.saturating_add_signed(origin));
+        steady
+            .filter(|it| unix_micros.saturating_sub(*it) > TOLERANCE_MICROS)
+            .unwrap_or(unix_micros)
     }
 
     /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.
@@ -140,6 +153,8 @@ pub(crate) struct Clocks {
     last_agreed: Option<i64>,
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
+    /// Since when the time has been ahead of `verdict.steady`.
+    ahead_since: Option<Moment>,
     pub(crate) verdict: TimeOfDay,
 }
 
@@ -186,6 +201,7 @@ impl Clocks {
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
+        self.steady();
         self.note(match agreed {
             Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
             Some(_) => is_overruled.then_some(ClockTrouble::Behind),
@@ -206,6 +222,19 @@ impl Clocks {
         let has_kept = |&one: &i64| self.last_agreed.is_some_and(|last| agree(one, last));
         let of_majority = [own, all[all.len() / 2]].into_iter().find(has_majority);
         of_majority.or_else(|| [own].iter().chain(all).copied().find(has_kept))
+    }
+
+    /// A time that no other clock has ever borne out is not worth keeping to.
+    fn steady(&mut self) {
+        let time = self.verdict.unix_micros(self.now, self.unix_micros);
+        let is_ahead = self.verdict.steady_unix_micros(self.now, time) < time;
+        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(self.now));
+        self.ahead_since.take_if(|since| self.now - *since >= STEP_PROBATION);
+        if self.ahead_since.is_none() && self.last_agreed.is_some() {
+            let new = origin(time, self.now);
+            let is_same = |old: &i64| old.abs_diff(new) <= STEP_MICROS as u64;
+            self.verdict.steady = self.verdict.steady.filter(is_same).or(Some(new));
+        }
     }
 
     fn note(&mut self, trouble: Option<ClockTrouble>) {

@@ -130,6 +130,26 @@ fn clocks_that_jump_together_are_followed_without_an_alarm() {
 }
 
 #[test]
+fn the_time_of_entries_follows_a_step_ahead_only_once_it_has_lasted() {
+    let steady_error = |nodes: &Nodes| {
+        let ((moment, wall), time) = (nodes.clocks(0), nodes.nodes[0].monitor.time_of_day());
+        let steady = time.steady_unix_micros(moment, time.unix_micros(moment, wall));
+        (steady as i64 - (EPOCH + nodes.now) as i64) / SECOND as i64
+    };
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    for (error, seconds) in [(300, 59), (0, 1), (500, 59)] {
+        nodes.nodes.iter_mut().for_each(|it| it.error = error);
+        assert_eq!(steady_error(&nodes), 0);
+        nodes.run_checking(seconds * SECOND, |it| assert_eq!(steady_error(it), 0));
+    }
+    nodes.run(2 * SECOND);
+    assert_eq!(steady_error(&nodes), 500);
+    nodes.nodes.iter_mut().for_each(|it| it.error = 0);
+    nodes.run(3 * SECOND);
+    assert_eq!(steady_error(&nodes), 0);
+}
+
+#[test]
 fn no_delay_or_pause_makes_a_right_clock_look_wrong() {
     let mut nodes = Nodes::new(&[0, 0, 0]);
     let is_right = |it: &Nodes| {

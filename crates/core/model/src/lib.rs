@@ -29,5 +29,5 @@ pub use message::{Body, Envelope, Urgency};
 pub use position::Position;
 pub use protocol::{MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion};
 pub use stamp::Stamp;
-pub use time::Moment;
+pub use time::{Moment, STEP_PROBATION};
 pub use world::{Bootstrap, Presence, Willingness, World};

@@ -5,6 +5,9 @@ use std::{
     time::Duration,
 };
 
+/// How long a step ahead of the time of day must last before groups forget outcomes by it.
+pub const STEP_PROBATION: Duration = Duration::from_secs(60);
+
 /// Microseconds on a node's monotonic clock. Moments of different nodes do not compare.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);

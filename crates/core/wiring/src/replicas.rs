@@ -21,8 +21,18 @@ pub fn take_turn<I: Io>(
     let view = io.view().expect("no replica has a turn before there is a map");
     let (now, budget) = (io.now(), io.budget());
     let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
+    let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
     let is_withdrawn = |it: &_| matches!(it, Waiter::Client(ticket) if I::is_withdrawn(ticket));
-    let mut turn = Turn { group, now, unix_micros, world: &*view, budget, is_withdrawn, effects };
+    let mut turn = Turn {
+        group,
+        now,
+        unix_micros,
+        steady_unix_micros,
+        world: &*view,
+        budget,
+        is_withdrawn,
+        effects,
+    };
     replica.turn(inputs.drain(..), &mut turn)
 }
 

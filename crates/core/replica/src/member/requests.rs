@@ -143,7 +143,7 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            self.propose(writes, consensus, turn.unix_micros);
+            self.propose(writes, consensus, turn.steady_unix_micros);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);
             }

@@ -33,7 +33,7 @@ impl<T> Member<T> {
             resume =
                 self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
         }
-        self.prolong_vigil(turn.now);
+        self.prolong_vigil(turn);
         self.requests.release_reads(&mut self.consensus, turn);
 
         let urgency = self.lasting.pace.urgency(turn.now);

@@ -308,6 +308,7 @@ impl Group {
             group: GROUP,
             now,
             unix_micros: now.0,
+            steady_unix_micros: now.0,
             world,
             budget,
             is_withdrawn: self.is_withdrawn,

@@ -131,14 +131,12 @@ fn a_node_that_starts_with_a_wrong_clock_and_finds_no_majority_runs_nothing_late
     }
 }
 
-/// Bug 107.
-#[test]
-#[should_panic(expected = "the jump has returned")]
-fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
-    let mut simulation = Simulation::calm(0, 3, 1);
+/// All clocks are 300 s ahead for so many seconds, and the true time then passes what they showed.
+fn jump_and_return(seed: u64, seconds: Micros) {
+    let mut simulation = Simulation::calm(seed, 3, 1);
     let showed = simulation.event_queue.now() + 300 * SECOND;
     simulation.set_all_clocks(300 * SECOND as i64);
-    for _ in 0..10 {
+    for _ in 0..seconds {
         simulation.run_for(SECOND);
         simulation.demand_writes(0);
     }
@@ -146,5 +144,20 @@ fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
     simulation.run_for(70 * SECOND);
     simulation.demand_writes(0);
     simulation.run_for(showed + 4 * SECOND - simulation.event_queue.now());
-    assert!(simulation.takes_write(0, 0, SECOND), "the jump has returned");
+    for _ in 0..seconds {
+        assert!(simulation.takes_write(0, 0, SECOND), "the jump has returned");
+        simulation.run_for(SECOND);
+    }
+}
+
+#[test]
+fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
+    (0..SEEDS).for_each(|seed| [10, 50].into_iter().for_each(|it| jump_and_return(seed, it)));
+}
+
+/// Bug 107.
+#[test]
+#[should_panic(expected = "the jump has returned")]
+fn they_do_so_even_if_the_clocks_showed_it_for_over_a_minute() {
+    jump_and_return(0, 90);
 }
