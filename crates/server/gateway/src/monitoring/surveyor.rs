@@ -24,10 +24,9 @@ const CENSUS_REST_FACTOR: u32 = 9;
 const MAX_CENSUS_REST: Duration = Duration::from_secs(1);
 const SURVEY_REST: Duration = Duration::from_millis(100);
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// A survey begins no further look after this long, and so none if a node hangs.
-const LAST_LOOK_BY: Duration = Duration::from_secs(2);
-/// Allows for a survey that is under way, and then a fresh one.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(7);
+/// Allows for a survey that is under way, and then a fresh one, each of four slow looks. A node
+/// that hangs is given up on sooner, when it fails to answer a ping.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(25);
 /// How many nodes are tried before this one surveys for itself.
 const MAX_DELEGATES: usize = 3;
 
@@ -100,15 +99,18 @@ impl<B: Backend> Surveyor<B> {
     }
 
     async fn ask_everyone(&self) -> Option<ClusterHealth> {
-        let began = Instant::now();
+        let mut began = Instant::now();
         let mut survey = self.look().await?;
         loop {
+            // Slow looks miss the most groups, so only a node that hangs is a reason to stop.
+            let has_hung = began.elapsed() >= CENSUS_TIMEOUT && !survey.unreachable().is_empty();
             let add_up = move || (survey.needs_another_look(), survey.health(), survey);
             let (is_in_doubt, health, earlier) = spawn_blocking(add_up).await.ok()?;
-            if !is_in_doubt || began.elapsed() >= LAST_LOOK_BY {
+            if !is_in_doubt || has_hung {
                 return Some(health);
             }
             sleep(SURVEY_REST).await;
+            began = Instant::now();
             survey = self.look().await?.or(&earlier);
         }
     }

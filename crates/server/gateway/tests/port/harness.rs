@@ -40,10 +40,15 @@ pub(crate) struct FakeNode {
     pub(crate) spans: Mutex<Vec<quillmark_proto::Span>>,
     /// What it says of its replicas, in turn. The last stands. With any, it is its cluster's only member.
     pub(crate) censuses: Mutex<VecDeque<Census>>,
+    /// How long each submission holds up the gateway's thread.
+    pub(crate) submit_time: Mutex<Duration>,
+    /// How long the next census takes.
+    pub(crate) census_time: Mutex<Duration>,
 }
 
 impl Backend for FakeNode {
     fn submit(&self, batch: Vec<Admitted>) {
+        std::thread::sleep(*self.submit_time.lock());
         for Admitted { group, request, ticket } in batch {
             assert_eq!(group, group_of(&request.account, GROUPS));
             _ = self.submitted.send((request, ticket));
@@ -87,6 +92,7 @@ impl Backend for FakeNode {
     }
 
     fn census(&self) -> Census {
+        std::thread::sleep(std::mem::take(&mut self.census_time.lock()));
         let mut censuses = self.censuses.lock();
         if censuses.len() > 1 { censuses.pop_front() } else { censuses.front().cloned() }
             .unwrap_or_default()
@@ -156,6 +162,8 @@ impl Port {
             spans: Mutex::default(),
             reads: Mutex::default(),
             censuses: Mutex::default(),
+            submit_time: Mutex::default(),
+            census_time: Mutex::default(),
             ready: true.into(),
         };
         let (node, telemetry) = (Arc::new(node), Arc::new(Telemetry::new()));

@@ -12,6 +12,7 @@ use quillmark_proto::{
     *,
 };
 use quillmark_tls::{Authority, Identity, Role};
+use std::time::Duration;
 use std::{path::Path, sync::atomic::Ordering::Relaxed};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -51,6 +52,15 @@ async fn health_follows_the_node() {
 
 #[tokio::test]
 async fn a_group_that_one_look_misses_does_not_fail_the_probe() {
+    probe_after_a_look_that_misses(Duration::ZERO).await;
+}
+
+#[tokio::test]
+async fn a_group_that_a_slow_look_misses_does_not_fail_the_probe() {
+    probe_after_a_look_that_misses(Duration::from_millis(2_200)).await;
+}
+
+async fn probe_after_a_look_that_misses(look_time: Duration) {
     use quillmark_model::{Condition::Leaderless, METADATA_GROUP, ReplicaId};
     // The one node bears itself out.
     let census_from = |first: u64| {
@@ -62,6 +72,7 @@ async fn a_group_that_one_look_misses_does_not_fail_the_probe() {
     for (second, code) in [(whole, 200), (missed.clone(), 503)] {
         let port = Port::open().await;
         port.node.censuses.lock().extend([missed.clone(), second]);
+        *port.node.census_time.lock() = look_time;
         assert_eq!(get(&port, "/healthz").await.0, code);
     }
 }
@@ -141,7 +152,7 @@ pub(crate) async fn secure_port_with(certificates: &Path, node: u32, options: Op
 }
 
 pub(crate) fn dial(port: &Port, tls: Credentials) -> Channel {
-    let timeout = std::time::Duration::from_secs(60);
+    let timeout = Duration::from_secs(60);
     endpoint(&port.address.to_string(), Some(&tls), timeout).unwrap().connect_lazy()
 }
 
@@ -199,7 +210,7 @@ async fn silent_strangers_give_way_to_a_client() {
     let certificates = tempfile::tempdir().unwrap();
     quillmark_tls::generate(certificates.path(), [1]).unwrap();
     let tls = Some(Identity::load(certificates.path(), Role::Node(1)).unwrap());
-    let stall_timeout = std::time::Duration::from_secs(3_600);
+    let stall_timeout = Duration::from_secs(3_600);
     let port =
         Port::with(Options { tls, connections: 8, stall_timeout, ..Options::default() }).await;
     let mut early = ClusterClient::new(dial_as(&port, certificates.path(), Role::Client));
