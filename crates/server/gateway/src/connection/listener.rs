@@ -2,10 +2,11 @@
 
 use crate::{
     Options,
-    connection::PIPELINE_PATH,
+    connection::backlog::Backlog,
     connection::caller::Caller,
     connection::roll_call::RollCall,
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
+    connection::{EXECUTE_PATH, PIPELINE_PATH},
     shared::{Shared, pool::Pool},
 };
 use axum::Router;
@@ -187,7 +188,7 @@ impl Server {
         }
         let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
         let stream = caller.roll_call.attend(stream, descriptor);
-        let used = AtomicBool::new(false);
+        let (used, backlog) = (AtomicBool::new(false), Backlog::new(memory.clone()));
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);
             let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
@@ -198,7 +199,15 @@ impl Server {
             } else {
                 seat.go_home(CALL_STAY);
             }
-            self.routes.clone().oneshot(request)
+            let wait = (request.uri().path() == EXECUTE_PATH).then(|| backlog.join());
+            let routes = self.routes.clone();
+            async move {
+                if let Some(wait) = wait {
+                    let waited = wait.await;
+                    request.extensions_mut().insert(waited);
+                }
+                routes.oneshot(request).await
+            }
         });
         // Neither protocol's own timeouts run until the first bytes have told the two apart.
         let never_used = async {

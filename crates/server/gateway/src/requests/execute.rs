@@ -2,7 +2,7 @@
 
 use crate::{
     Backend,
-    connection::caller::Caller,
+    connection::{backlog::Waited, caller::Caller},
     peers::FORWARDED_HEADER,
     replies::{queue::SMALL_REPLY_BYTES, ticket::Destination},
     requests::deadline::CallDeadline,
@@ -58,6 +58,10 @@ pub(crate) async fn run<B: Backend>(
         ingress::check(&outline, caller, deadline, now).map_err(|why| ledger.shared.refuse(why))?;
 
     let allowed = Duration::from_micros(request.deadline_unix_micros - now.unix_micros);
+    if call.extensions().get::<Waited>().is_some_and(|waited| waited.is_too_long(allowed)) {
+        let message = "this connection's calls come faster than the node can take them".into();
+        return Err(ledger.shared.refuse(Refusal { message, ..Refusal::busy(100_000) }));
+    }
     let is_exact =
         outline.deadline_unix_micros != 0 || matches!(deadline, CallDeadline::Absolute(_));
     if outline.writes && !is_exact && timeout(allowed, caller.roll_call.take()).await.is_err() {

@@ -197,3 +197,37 @@ async fn a_node_that_holds_no_replica_tries_each_holder_when_its_guess_is_dead()
     };
     ended.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn calls_that_come_faster_than_their_thread_works_are_busy_and_hold_up_no_other_caller() {
+    const FLOOD: u64 = 1_000;
+    let mut port = Port::open().await;
+    let [heavy, light] = [port.channel(), port.channel()];
+    for channel in [&heavy, &light] {
+        let call = execute(channel.clone(), patient());
+        port.take().await.1.reply(done());
+        call.await.unwrap().unwrap();
+    }
+    // Serving them all would take longer than they have.
+    *port.node.submit_time.lock() = Duration::from_millis(25);
+    let deadline_unix_micros = unix_micros() + 20_000_000;
+    let call = |tag| execute(heavy.clone(), Request { deadline_unix_micros, ..write(tag, tag) });
+    let flood: Vec<_> = (0..FLOOD).map(call).collect();
+    port.take().await.1.reply(done());
+
+    let light = execute(light, Request { tag: FLOOD, ..patient() });
+    let serve = tokio::spawn(async move {
+        while let Some((_, ticket)) = port.submitted.recv().await {
+            ticket.reply(done());
+        }
+        drop(port);
+    });
+    soon(light).await.unwrap().unwrap();
+    assert!(unix_micros() < deadline_unix_micros, "it has waited for the whole flood");
+    let mut refusals = Vec::new();
+    for call in flood {
+        refusals.extend(soon(call).await.unwrap().err().map(|why| refusal::<()>(Err(why))));
+    }
+    assert!(!refusals.is_empty() && refusals.iter().all(|&it| it == Some(Busy)), "{refusals:?}");
+    serve.abort();
+}
