@@ -1,6 +1,6 @@
 # 107. After all clocks have jumped ahead, writes are refused when the true time gets there
 
-**Status:** open.
+**Status:** fixed for jumps of under a minute. For longer ones it is open, and no complete fix is possible.
 
 ## How it showed
 
@@ -12,7 +12,13 @@ The writes that were made during the jump have deadlines that come round again, 
 
 ## Fix
 
-No fix can be complete. Suppose that a group of at most B bits never runs a write twice, whatever the clocks do, and runs every new write that comes in time while the clocks are right.
+**Short jumps.** A group forgets by the time in its entries, which its leader chooses. That time now follows a step ahead only once the step has lasted for 60 s by the monotonic clock (`liveness/clocks.rs`).
+Until then it goes on from where it was. So after a shorter jump the outcomes are still there when their deadlines come round, and are forgotten only then. Deadlines are judged as before.
+The ledger is unchanged, and is safe whatever time an entry has, so no write can run twice by this. No format changes.
+
+It does not help a group that is led, during the jump, by a node that started during it.
+
+**Long jumps.** No fix can be complete. Suppose that a group of at most B bits never runs a write twice, whatever the clocks do, and runs every new write that comes in time while the clocks are right.
 
 1. Let all clocks be a year ahead from the cluster's first start. Nothing inside differs from a cluster whose clocks are right, so the group must take writes. Take n > B possible writes,
    each with its own id, and with deadlines spread over as long a time as it takes. Clients send some subset of them.
@@ -23,19 +29,18 @@ Nothing here depends on a step ahead, so watching for one with a monotonic clock
 A filter of bounded size only makes the refusals rarer, and refuses nearly everything once n is far beyond B. The way out is for an id to name something that the group has issued, such as a session, and the API lets clients choose ids freely.
 So one demand must give way, and it is the one that costs only time.
 
-This does not show that short jumps cannot be eased. A group could keep the outcomes from after a step ahead, up to some bound, which would pass the test below. That would change what every replica
-stores and when it forgets, for a fault that needs most nodes and the clients to be wrong alike, and it was not tried.
-
 Since the fix of [bug 54](54-wrong-clock.md) a jump of a minority of the nodes' clocks is overruled, so it takes most of them and the clients'.
 
 ## Test
 
-`writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed`, which is expected to fail.
+`writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed` used to be an expected failure, and now passes with jumps of 10 and 50 s. Also `the_time_of_entries_follows_a_step_ahead_only_once_it_has_lasted`.
+`they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` is expected to fail.
 
 ## Cost
 
-None.
+After a step ahead of over a second, right or wrong, outcomes are kept for up to a minute longer, and each group that is written meanwhile gets one more sweep. If the clocks come back, they are kept until the group is written after their deadlines.
+They count towards the memory for indexes, so a hot group on a small node may answer `BUSY` sooner.
 
 ## Review
 
-The first argument held in substance, but claimed too much: it did not rule out a bounded cure for short jumps. It was replaced by the one above. The bug loses no data, and a write that it refuses has no effect.
+This was before short jumps were fixed. The first argument held in substance, but claimed too much: it did not rule out a bounded cure for short jumps. It was replaced by the one above. The bug loses no data, and a write that it refuses has no effect.

@@ -20,7 +20,7 @@ Every census is still taken after the question was asked. `status` does not ask 
 ## Test
 
 `a_handover_that_spoils_two_looks_is_no_outage`, `a_group_that_one_look_misses_does_not_fail_the_probe`.
-Beside those 95 calls, on the same cluster, none of 79 failed with the fix. `/healthz` still failed twice in 31, where one look can use up its 2 s. The alert waits for a minute.
+Beside those 95 calls, on the same cluster, none of 79 failed with the fix. `/healthz` still failed twice in 31, where one look can use up its 2 s. That is [bug 135](135-slow-look.md).
 
 ## Cost
 

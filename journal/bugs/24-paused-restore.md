@@ -57,4 +57,4 @@ Their second reader found no fault. On four real nodes a smaller epoch was refus
 every copy by a snapshot, and the digests were equal. A read raises no epoch, so only an admin's write can. A backup of a group with an epoch of 2^40 carried none: it was restored three times into one new cluster, which was emptied in between.
 The summaries of 7c70588 have another version, and are never taken to hold an epoch. That, and that every replica takes the epoch from the entry alone, was checked by reading.
 
-One limit remains. An admin, or anyone on a plain port, who writes with a huge epoch by hand keeps restores out of that group for good. The command then goes on retrying, and does not say why. A new cluster is the way out.
+One limit remains. An admin, or anyone on a plain port, who writes with a huge epoch by hand keeps restores out of that group for good. The command [now says so](134-epoch-by-hand.md). A new cluster is the way out.

@@ -36,7 +36,7 @@ A small node takes less at once. With 1 GiB it has 64 MiB for calls, which is ab
 The old limits are all reached at about 8 GiB. A connection that is closed leaves its open writes with unknown outcomes. Each batch, in or out, takes one more short lock twice; the effect on latency was not measured.
 
 Not counted: the two copies that are being made, the part of one copy that exceeds five eighths of their share, and bytes that have been read from a socket and whose call has yet to be polled.
-The shares were not taken from the store's, so with every share of a node full at once, those of writers included, their sum can pass `--memory`: [bug 118](118-every-share-at-once.md).
+The shares were not taken from the store's, so with every share of a node full at once, those of writers included, their sum could pass `--memory`: [bug 118](118-every-share-at-once.md).
 
 ## Review
 

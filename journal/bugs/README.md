@@ -111,7 +111,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
 | 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
 | 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
-| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | open; no complete fix is possible |
+| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | fixed for jumps of under a minute; no complete fix is possible |
 | 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
 | 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
 | 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
@@ -122,7 +122,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 115 | [A node that started with a wrong clock kept it, if it found no majority or its links were slow](115-wrong-clock-is-believed-at-a-start.md) | fixed |
 | 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed |
 | 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
-| 118 | [Writers and readers together take a small node past `--memory`](118-every-share-at-once.md) | open |
+| 118 | [Writers and readers together took a small node past `--memory`](118-every-share-at-once.md) | fixed |
 | 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | open |
 | 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
 | 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
@@ -134,3 +134,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | fixed |
 | 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | fixed |
 | 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed |
+| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed |
+| 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed |
+| 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed |

@@ -799,3 +799,13 @@ in 10 rounds of 10, after its three looks, and rightly, since groups were betwee
 | The checksums that were restored in `scrub.rs` and `spread.rs`. e4c8dbb | Stricter than at first. All four comparisons are with a checksum from before the repair, and the ids are checked too. Their groups are written without request ids, so they cannot fail by chance. |
 | The steps that the tests of bugs 114 and 125 share. d6d42f6 | The same. Only the start of the cluster has moved out of them. |
 | A second pause no longer shortens the first, and bugs 127 to 129 are staged. a20a4f2 | As strict, from the diff. No draw and no oracle's demand has changed, and nothing else ends a pause early. The three old tests demanded only that a bug showed. |
+
+## The limits of memory, and short jumps of the clocks
+
+These changes have had no second reader.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed` is no longer expected to fail. | No. [Bug 107](../bugs/107-jump-returns.md) is fixed for such a jump. | Stricter. It has more seeds, a jump of 50 s too, and a write for each second of the jump. One of 90 s is the new expected failure. |
+| `the_shares_leave_some_memory_over` and `the_shares_leave_room_for_a_map_in_which_every_group_has_moved` gave way to `all_shares_at_once_fit_whatever_memory_is_accepted`. | They left out the client port's shares, and so missed [bug 118](../bugs/118-every-share-at-once.md). | It sums every share, with the map and the program, at 2,048 sizes. |
+| The script `every_share_at_once.py` gave way to `the_smallest_node_stays_within_memory_beside_writers_and_replies_that_are_not_read`. | No. That bug is fixed. | It has the same writers and limit, but 400 deaf connections in place of 900, and only pipelines on them. It fails before the fix, and the script passed three times after it. |

@@ -8,10 +8,10 @@ This is what became of each.
 | A node that changes its address before it has joined may never be reached. | True in the simulator, in 3 of about 400 seeds that let it: the others' files listed its first address, and the map recorded no move. It costs only that node's service. A file outranks the map for a node that never moved, so that a link can go through a proxy, and the two cases look alike. It was not tried on real nodes. [The manual](../../docs/operations.md#changing-a-nodes-address) now says to correct those files. |
 | With over 2,000 spans, data that was set aside is deleted between two batches of the rebuild. | It was real, and was mended with [bug 45](../bugs/45-set-aside-fills-the-disk.md). `a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_that` and `a_disk_has_not_replaced_another_between_two_batches_of_its_rebuild` fail if only moving spans are looked at. |
 | A learner reports only its commit index to `recover`, which can pass over its last entry. | Real, and fixed with [bug 6](../bugs/06-stale-copy-revived.md). `a_learner_that_alone_holds_the_last_write_is_not_passed_over` fails when the planted bug `pass-over-learner` puts it back. |
-| Overload can get silence in place of `BUSY`, on two cores or in a flood of `Execute`. | Not settled. Twelve connections kept 1,000 calls each open for 10 s, with deadlines of 1 s, against a node on two cores. Every call was answered, and no connection was lost. Since [bug 68](../bugs/68-reader-exhausts-memory.md) was fixed, 2.6% of 459,000 answers came over 0.1 s late, where 65% of 80,000 had. That is one run of each, on a machine with fourteen times more work than cores, so it cannot show whose delay that was. A flood of `Pipeline` on two cores was not run again. |
+| Overload can get silence in place of `BUSY`, on two cores or in a flood of `Execute`. | Real for `Execute`: [bug 133](../bugs/133-flood-of-calls.md). On two cores, a flood of `Pipeline` at thirteen times what was served had every request answered, 99% of them within 0.1 s of their deadline or before it. |
 | The fixes made quiet writes of tens of kB get `BUSY` in a flood. | No bug. Those groups are hot for a moment, and as many such writes expired before. See [the comparison](promises/second-fixes.md#large-writes-in-a-flood). |
 | With 400,000 groups, `status` can fail over a few that are moving. | Real: [bug 113](../bugs/113-moves-pass-for-an-outage.md). |
-| A clock's jump lets a repeated `Move` run again, and returns as an outage. | Both real: [bug 104](../bugs/104-repeated-command-after-a-jump.md), and [bug 107](../bugs/107-jump-returns.md), which is open. |
+| A clock's jump lets a repeated `Move` run again, and returns as an outage. | Both real: [bug 104](../bugs/104-repeated-command-after-a-jump.md), and [bug 107](../bugs/107-jump-returns.md), which is open for long jumps. |
 | A wrong clock lets a paused restore write after another has finished. | Real, and fixed with [bug 54](../bugs/54-wrong-clock.md). `a_paused_restore_puts_nothing_back_though_a_leaders_clock_has_gone_back` failed before. [Epochs](../bugs/24-paused-restore.md) have since closed it for any clocks. |
 | Groups without a majority make sound groups refuse. | Real: [bug 105](../bugs/105-stranded-entries.md). |
 | Sleeping groups' entries exceed the budget. | Real: [bug 106](../bugs/106-sleeping-groups-keep-entries.md). |
@@ -21,7 +21,7 @@ This is what became of each.
 | Nobody notices the death of a node without replicas. | Real: [bug 110](../bugs/110-empty-node-dies-unnoticed.md). |
 | `cluster retire` waits for ever while the rebalancer is paused. | Real: [bug 111](../bugs/111-retire-while-paused.md). |
 | One large `Move` silences heartbeats. | Not by itself. Applying and comparing an edit of 100,000 scattered groups took 62 ms of processor time, and 191 ms on a map of 4.8 million spans. Suspicion begins at 500. But one edit could hold 512 such commands. It now takes no further one beyond 20,000 groups: `large_moves_that_are_asked_for_together_are_not_made_in_one_edit`. No running cluster was timed. |
-| A large map escapes `--memory`. | Real by measurement, though no node was driven past its limit: 4.8 million spans took 530 MB, which no share allowed for. Each node now sets 128 bytes aside for each of the cluster's groups, at the expense of its caches: `the_shares_leave_room_for_a_map_in_which_every_group_has_moved`. The second copy that it holds while it reads or fetches a whole map is not counted. A second reader ran that test, which passes. The check of `--memory` at the start does not count the map. |
+| A large map escapes `--memory`. | Real by measurement, though no node was driven past its limit: 4.8 million spans took 530 MB, which no share allowed for. Each node now sets 128 bytes aside for each of the cluster's groups, at the expense of its caches: `all_shares_at_once_fit_whatever_memory_is_accepted`. The second copy that it holds while it reads or fetches a whole map is not counted. Since [bug 118](../bugs/118-every-share-at-once.md), the check of `--memory` at the start counts the map too. |
 | The name of a backup's new location is not synced. | It was real, and was mended with [bug 21](../bugs/21-resume-beside-the-original.md): `the_name_of_a_new_location_is_synced`. |
 | A listing's token can go backwards. | [Bug 99](../bugs/99-listing-goes-back.md). |
 | A backup during `cluster recover` may be wrong. | No bug was found. It waits for the revival, and holds what the revived groups hold. A later one is not misled by a version that the group has reached twice: `backups_before_during_and_after_a_revival_each_restore_what_the_cluster_then_held`. |
@@ -49,3 +49,6 @@ This is what became of each.
 | On a crowded machine, the nodes of several tests never began to listen. | Most likely slow syncs. A new node made 807 in a row before it listened or logged, nearly all for its first log files. With 80 ms added to each, a test failed in just that way. Those files are now synced 2 MiB at a time, and that test passed in 10 s: `a_new_node_listens_after_few_syncs`. A full disk, a port in use or a refused `--memory` would have ended the node, which the tests report as such. |
 | A data group with a voter that has no copy stays stopped after it loses another disk. | It was real, and is [bug 125](../bugs/125-empty-voter-in-a-data-group.md). |
 | Four tests of backups once timed out on a crowded machine. | Not explained, and not seen again. The 47 tests of backups and restores ran five times at a load of 400 to 600 on 32 cores, and none timed out. In one run three that keep a command stopped found it killed by SIGHUP. The shell that had started the run in the background had just exited, and a stopped `sleep` dies in the same way. Start such a run with `setsid`. |
+| A node that is listed by hand under the id of one that is down looks like its new disk. | It does, and that is no bug: a replacement at a new address is started in just that way. It was staged on three and on five real nodes. The stranger's disk was provisional, and `status` said so. When the true node came back, it took its place again, and the stranger ended with a message. Thirty counters were added to at each stage, and were exact, also after another node was killed. |
+| `/healthz` still fails now and then during moves. | Real: [bug 135](../bugs/135-slow-look.md). |
+| A huge `restore_epoch` that is written by hand blocks restores in silence. | Real: [bug 134](../bugs/134-epoch-by-hand.md). |

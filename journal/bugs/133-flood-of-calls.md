@@ -1,0 +1,39 @@
+# 133. In a flood of `Execute`, calls got neither `BUSY` nor an answer in time
+
+**Status:** fixed, for as many calls as a node can refuse.
+
+**Found by** a flood against real processes, after the review of 7c70588 had named the suspicion.
+
+## How it showed
+
+Three nodes had two cores each, on a crowded machine. Eight connections kept 1,000 calls each open against one of them for 8 s, with deadlines of 1 s. Beside them, a light caller made one call at a time.
+
+| | Before, two runs | After, one run |
+|---|---|---|
+| Answers | 126,000 and 68,000 | 146,000 |
+| Of those, over 0.1 s late | 7,000 and 18,700 | 0 |
+| The slowest | 6.7 and 5.8 s | 0.9 s |
+| Served | 2,900 and 1,000, most of them late or nearly so | 1,600 |
+| The light caller's calls that were served | 4 of 6, and 9 of 10 | All 129 |
+| Its slowest | 5.2 and 4.0 s | 0.26 s |
+
+A flood of `Pipeline` had no such fault. Of a million requests none went unanswered, and the slowest answer took 1.2 s.
+
+## Cause
+
+Each call is a task, and a gateway's thread runs its tasks in turn. With thousands waiting to be refused, one round took about 0.4 s. A refusal needs one round, but a call that has been let in needs many, and so does its timeout.
+
+## Fix
+
+Only 16 of a connection's new calls join each round (`gateway/connection/backlog.rs`). So rounds stay short, and connections take turns. A call that has waited there for a quarter of its time gets `BUSY`.
+
+## Test
+
+`calls_that_come_faster_than_their_thread_works_are_busy_and_hold_up_no_other_caller` fails without that limit.
+
+## Cost
+
+A call takes a semaphore's permit, which was not timed. One that waits counts as 2 KiB of [the memory for open calls](68-reader-exhausts-memory.md). A caller that sends again at once after `BUSY` is refused nearly everything.
+
+No node can answer calls faster than it can refuse them, which here was about 18,000 a second. With 24,000 open, most were told `EXPIRED`, up to 1.2 s late, while the light caller was still served in time.
+With 64,000 open, the waiting calls outgrew their share of 2 GiB, and 232 connections were closed, where 11 had been. Before, every answer to that flood was late.
