@@ -13,7 +13,7 @@ Three nodes had two cores each, on a crowded machine. Eight connections kept 1,0
 | Answers | 126,000 and 68,000 | 146,000 |
 | Of those, over 0.1 s late | 7,000 and 18,700 | 0 |
 | The slowest | 6.7 and 5.8 s | 0.9 s |
-| Served | 2,900 and 1,000, most of them late or nearly so | 1,600 |
+| Served | 2,900 and 1,000, over half of them late | 1,600 |
 | The light caller's calls that were served | 4 of 6, and 9 of 10 | All 129 |
 | Its slowest | 5.2 and 4.0 s | 0.26 s |
 
@@ -36,4 +36,4 @@ Only 16 of a connection's new calls join each round (`gateway/connection/backlog
 A call takes a semaphore's permit, which was not timed. One that waits counts as 2 KiB of [the memory for open calls](68-reader-exhausts-memory.md). A caller that sends again at once after `BUSY` is refused nearly everything.
 
 No node can answer calls faster than it can refuse them, which here was about 18,000 a second. With 24,000 open, most were told `EXPIRED`, up to 1.2 s late, while the light caller was still served in time.
-With 64,000 open, the waiting calls outgrew their share of 2 GiB, and 232 connections were closed, where 11 had been. Before, every answer to that flood was late.
+With 64,000 open, the waiting calls outgrew the share of a node with 2 GiB, and 232 connections were closed, where 11 had been. Before, every answer to that flood was late.

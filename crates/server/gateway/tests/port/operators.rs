@@ -12,8 +12,7 @@ use quillmark_proto::{
     *,
 };
 use quillmark_tls::{Authority, Identity, Role};
-use std::time::Duration;
-use std::{path::Path, sync::atomic::Ordering::Relaxed};
+use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
