@@ -208,9 +208,9 @@ mod tests {
     }
 
     /// As the parts are told it.
-    fn sum_of(shares: Shares) -> u64 {
+    fn sum_of(shares: Shares, disk: &Path) -> u64 {
         let (limits, port) = (shares.entries(), shares.client_port());
-        let store = quillmark_store::Options::fitting(1, shares.store(), Path::new("/"));
+        let store = quillmark_store::Options::fitting(1, shares.store(), disk);
         let counted = limits.entry_bytes + limits.index_bytes + shares.interrupted_snapshots();
         (counted + store.cache_bytes + store.buffer_bytes) as u64
             + (port.credits.node_bytes + port.call_bytes + port.unsent_bytes + port.frozen_bytes)
@@ -220,12 +220,13 @@ mod tests {
 
     #[test]
     fn all_shares_at_once_fit_whatever_memory_is_accepted() {
+        let disk = tempfile::tempdir().unwrap();
         let sizes = (256..2048).chain((1..=256).map(|gib| gib << 10)).map(|mib| mib * MIB);
         for (replicas, groups) in [(1, 1), (20_000, 20_000), (240_000, 4_800_000)] {
             // In which every group has moved.
             let map = groups * size_of::<quillmark_placement::Span>() as u64;
             for memory in sizes.clone().filter(|&it| check(it, replicas, groups).is_ok()) {
-                let shared = sum_of(Shares::new(memory, replicas, groups));
+                let shared = sum_of(Shares::new(memory, replicas, groups), disk.path());
                 let used = PROGRAM_BYTES + map + replicas * REPLICA_BYTES + shared;
                 assert!(used < memory, "{} MiB of {}", used / MIB, memory / MIB);
             }
