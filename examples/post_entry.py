@@ -57,11 +57,13 @@ def post(ledger, account, entry, amount):
 
 def execute(ledger, request, deadline):
     """Sends the same request until it is answered, or can no longer be."""
-    in_doubt, refusal, pause = False, "EXPIRED", 0.01
+    in_doubt, refusal, pause, patience = False, "EXPIRED", 0.01, ATTEMPT_SECONDS
     while time.time() < deadline:
         try:
-            return ledger.Execute(request, timeout=ATTEMPT_SECONDS)
+            return ledger.Execute(request, timeout=patience)
         except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                patience *= 2  # The node may only be slow.
             # Only this trailer says that a copy had no effect. Any other error leaves that open.
             trailers = dict(error.trailing_metadata() or ())
             refusal = trailers.get("quillmark-refusal", "OUTCOME_UNKNOWN")

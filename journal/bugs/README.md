@@ -137,3 +137,11 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed |
 | 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed |
 | 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed |
+| 136 | [`keep-copy` on a laggard condemned the only copies that held the writes](136-laggard-is-kept.md) | fixed |
+| 137 | [After a node took another's old address, moves never ended and damage went unnoticed](137-comparisons-go-to-an-old-address.md) | fixed |
+| 138 | [A cluster that was restored and abandoned could take a series of backups back](138-abandoned-heir.md) | fixed |
+| 139 | [After a restore, repeating the example's transfer reported a credit that was missing](139-repeat-skips-the-credit.md) | fixed |
+| 140 | [A write with the default deadline ran 15 s late, behind replies that its client had not read](140-late-behind-unread-replies.md) | fixed |
+| 141 | [Tens of thousands of recent commands stalled every node's heartbeats](141-many-commands-stall-heartbeats.md) | fixed |
+| 142 | [Under overload the Python client gave unknown outcomes, and never `Busy`](142-python-collapses-behind-a-window.md) | fixed |
+| 143 | [Where a commit took a second, writes ran and were never acknowledged](143-slow-commits-are-never-acknowledged.md) | fixed |

@@ -31,6 +31,10 @@ def name_of(transfer: str, payer: str) -> str:
     return name if len(ENTRY + name) <= KEY_BYTES else hashlib.sha256(name.encode()).hexdigest()
 
 
+def entry_of(payer: str, payee: str, amount: int) -> str:
+    return json.dumps({"from": payer, "to": payee, "amount": amount}, separators=(",", ":"))
+
+
 def leg(name: str, entry: str, delta: int, floor: int | None = None) -> list[Op]:
     key = ENTRY + name
     return [ops.expect(key, None), ops.put(key, entry), ops.add("balance", delta, floor)]
@@ -50,8 +54,7 @@ def debit(client: Client, transfer: str, payer: str, payee: str, amount: int) ->
         raise Impossible("it needs two accounts and a positive amount")
     if "\0" in payer + payee:
         raise Impossible("no command line could name that account, to mend it after a restore")
-    name = name_of(transfer, payer)
-    entry = json.dumps({"from": payer, "to": payee, "amount": amount}, separators=(",", ":"))
+    name, entry = name_of(transfer, payer), entry_of(payer, payee, amount)
 
     # Rehearses the credit, with a last operation that always aborts it.
     credit = leg(name, entry, amount)
@@ -101,7 +104,13 @@ def main(client: Client, arguments: list[str]) -> bool:
             if "--crash" in flags:
                 os._exit(9)
             stuck = finish(client, payer)
-            is_done = name_of(transfer, payer) not in stuck
+            name, entry = name_of(transfer, payer), entry_of(payer, payee, int(amount))
+            # That nothing is noted as owed proves nothing: a restore may have lost the credit since.
+            try:
+                run_once(client, payee, entry, leg(name, entry, int(amount)))
+                is_done = True
+            except Error as error:
+                stuck[name], is_done = error, False
         case ["resume", payer]:
             stuck = finish(client, payer)
             is_done = not stuck

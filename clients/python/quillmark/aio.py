@@ -11,13 +11,13 @@ import grpc
 
 from . import errors, ops
 from . import quillmark_pb2 as wire
+from .attempt import Attempt, Call
 from .discovery import Discovery
-from .link import Attempt, Link
+from .link import Link
 from .node import Node
 from .ops import Committed, Data, Op
 from .routing import Map
 
-ATTEMPT_SECONDS = 1.0
 REFRESH_SECONDS = 2.0
 # A failover takes no longer. A leader that is missed for so long may be one that others can reach.
 RELAY_AFTER_SECONDS = 0.5
@@ -89,20 +89,18 @@ class AsyncClient:
         if request.ByteSize() > MAX_REQUEST_BYTES:
             raise errors.Invalid("a request may take 256 KiB at most")
 
-        end = time.monotonic() + timeout
+        call = Call(timeout)
         may_have_run, was_busy, tries = False, False, 0
-        while not self._is_closed and (left := end - time.monotonic()) > 0:
+        while not (call.answer or self._is_closed) and (left := call.end - time.monotonic()) > 0:
             try:
-                reply, was_sent = await self._attempt(request, min(left, ATTEMPT_SECONDS))
+                reply, was_sent = await self._attempt(request, call)
             except errors.OtherCluster as error:
                 if may_have_run:
                     raise errors.OutcomeUnknown(f"the write may have run, and {error}") from None
                 raise
             refusal = reply.refusal if reply else wire.Refusal()
-            if reply and reply.HasField("done"):
-                return Committed.of(reply)
-            if reply and reply.HasField("aborted"):
-                raise _aborted(reply)
+            if call.answer:
+                break
             is_unknown = refusal.reason == refusal.OUTCOME_UNKNOWN or not reply and was_sent
             may_have_run |= is_write and is_unknown
             is_lost = not reply or refusal.reason == refusal.NOT_LEADER
@@ -112,16 +110,22 @@ class AsyncClient:
                 raise errors.Invalid(refusal.message)
             if refusal.reason == refusal.DENIED and not may_have_run:
                 raise errors.Denied(refusal.message)
+            if call.was_held and not may_have_run and time.monotonic() > call.last_chance:
+                break
             backoff = random.uniform(0, min(0.001 * 2**tries, 0.1)) if tries else 0
             await asyncio.sleep(min(max(backoff, refusal.retry_after_micros / 1e6), left))
             tries = min(tries + 1, 10)
+        if call.answer:
+            if call.answer.HasField("aborted"):
+                raise _aborted(call.answer)
+            return Committed.of(call.answer)
         if may_have_run:
             why = "the client was closed" if self._is_closed else f"no answer in {timeout} s"
             raise errors.OutcomeUnknown(f"{why}: the write may have run")
         if self._is_closed:
             raise errors.Closed("the client is closed")
-        if was_busy:
-            raise errors.Busy(f"the group or its node was busy for {timeout} s")
+        if was_busy or call.was_held:
+            raise errors.Busy(f"the group or its node was too busy to answer in {timeout} s")
         raise errors.NotRun(f"the group's leader was not reached in {timeout} s")
 
     async def get(self, account: Data, key: Data) -> bytes | None:
@@ -135,7 +139,7 @@ class AsyncClient:
         committed = await self.execute(account, [ops.add(key, delta, floor)])
         return int(committed.results[0].value or 0)
 
-    async def _attempt(self, request: wire.Request, wait: float) -> tuple[wire.Reply | None, bool]:
+    async def _attempt(self, request: wire.Request, call: Call) -> tuple[wire.Reply | None, bool]:
         """Sends one copy. Returns its reply, if one came, and whether a node may have read it."""
         if self._map is None:
             raise errors.NotRun("call connect() first")
@@ -148,15 +152,17 @@ class AsyncClient:
                 raise errors.OtherCluster("only another cluster answers at this client's addresses")
             if not all(map(self._is_out_of_reach, candidates)):
                 return None, False
-            return await self._relay(group, request, self._map.addresses, wait)
-        attempt, end = Attempt(group, request), time.monotonic() + wait
-        self._links[node].send(attempt)
-        reply = await attempt.wait(wait)
+            return await self._relay(group, request, self._map.addresses, call)
+        attempt, link = Attempt(group, request, call), self._links[node]
+        link.send(attempt)
+        reply = await attempt.wait(call.patience, lambda: link.replied_at)
+        if not reply and attempt.is_held and link.is_trusted:
+            return None, False
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
             self._map.redirect(group, candidates[0], node, reply.refusal.leader if reply else 0)
             self._suspect_stale()
             if reply and reply.refusal.leader and self._is_out_of_reach(reply.refusal.leader):
-                return await self._relay(group, request, candidates, end - time.monotonic())
+                return await self._relay(group, request, candidates, call)
         return reply, attempt.was_sent
 
     def _has_busy_node(self, request: wire.Request) -> bool:
@@ -166,15 +172,15 @@ class AsyncClient:
         return any(node in self._links and self._links[node].is_busy for node in nodes)
 
     async def _relay(
-        self, group: int, request: wire.Request, nodes: Collection[int], wait: float
+        self, group: int, request: wire.Request, nodes: Collection[int], call: Call
     ) -> tuple[wire.Reply | None, bool]:
         """Sends one copy by way of any of the nodes, since not all may reach the leader either."""
         node = self._first_usable(random.sample([*nodes], len(nodes)))
-        if node is None or wait <= 0:
+        if node is None or call.answer or call.end <= time.monotonic():
             return None, False
-        attempt = Attempt(group, request)
+        attempt = Attempt(group, request, call)
         self._links[node].relay(attempt)
-        return await attempt.wait(wait), attempt.was_sent
+        return await attempt.wait(call.patience), attempt.was_sent
 
     def _first_usable(self, nodes: Iterable[int]) -> int | None:
         for node in nodes:

@@ -8,6 +8,7 @@ from collections import Counter, deque
 import grpc
 
 from . import quillmark_pb2 as wire
+from .attempt import Attempt
 from .node import REFUSAL_TRAILER, Node
 
 BATCH_BYTES = 256 << 10
@@ -22,28 +23,6 @@ RECONNECT_SECONDS = 0.1
 MAX_RELAYS = 128
 
 
-class Attempt:
-    """One copy of a request. Its `reply` is `None` if the stream broke."""
-
-    def __init__(self, group: int, request: wire.Request):
-        self.group, self.request, self.was_sent = group, request, False
-        self.reply: asyncio.Future[wire.Reply | None] = asyncio.get_running_loop().create_future()
-
-    def finish(self, reply: wire.Reply | None) -> None:
-        if not self.reply.done():
-            self.reply.set_result(reply)
-
-    def refuse_as_busy(self) -> None:
-        busy = wire.Refusal(reason=wire.Refusal.BUSY, retry_after_micros=50_000)
-        self.finish(wire.Reply(refusal=busy))
-
-    async def wait(self, seconds: float) -> wire.Reply | None:
-        try:
-            return await asyncio.wait_for(self.reply, seconds)
-        except TimeoutError:
-            return None
-
-
 class Link:
     """A link that is not trusted should get no requests. It probes its node until it is, or ends."""
 
@@ -51,6 +30,7 @@ class Link:
         self.node, self.is_trusted = node, is_trusted
         self.is_busy = is_busy  # Whether the node had no room for the latest stream.
         self.retry_at: float | None = None  # Once it has ended.
+        self.replied_at = 0.0
         self._tags = itertools.count(1)
         self._ready: deque[Attempt] = deque()
         self._held: dict[int, deque[Attempt]] = {}
@@ -104,6 +84,8 @@ class Link:
         self._count += 1
         self._held.setdefault(attempt.group, deque()).append(attempt)
         self._release(attempt.group)
+        if attempt.group in self._held:
+            attempt.is_held = attempt.call.was_held = True
 
     def _release(self, group: int) -> None:
         window, until = self._windows.get(group, (MAX_REQUESTS, 0.0))
@@ -113,6 +95,10 @@ class Link:
         held = self._held.get(group)
         while held and self._in_flight[group] < window:
             attempt = held.popleft()
+            if attempt.is_held:
+                attempt.is_held, attempt.began = False, time.monotonic()
+                if attempt.began > attempt.call.last_chance:
+                    attempt.refuse_as_busy()
             if attempt.reply.done():
                 self._count -= 1
             else:
@@ -204,7 +190,7 @@ class Link:
     async def _read(self, call: grpc.aio.StreamStreamCall) -> None:
         async for batch in call:
             self._hear()
-            self.is_busy = False
+            self.is_busy, self.replied_at = False, time.monotonic()
             for window in batch.windows:
                 self._windows[window.group] = (window.requests, time.monotonic() + WINDOW_SECONDS)
             for reply in batch.replies:

@@ -80,6 +80,8 @@ impl Dispute<'_> {
         let survey = async || self.survey(kept, None).await?.context("a voter has no copy to show");
         let mut others = persist(survey).await?;
         others.remove(0);
+        let furthest = others.iter().filter(|it| !it.is_condemned).map(|it| it.index).max();
+        persist(async || self.check_reached(furthest.unwrap_or(0)).await).await?;
         let stakes = format!(
             "The other copies of group {group} will be replaced by the one on node {node}. Whatever \
              only they hold is lost. The group serves nothing until one of them has been replaced."
@@ -205,6 +207,18 @@ impl Dispute<'_> {
         ensure!(
             (now.replica, now.copy) == (kept.replica, kept.copy),
             "{copy} has been replaced meanwhile"
+        );
+        Ok(())
+    }
+
+    async fn check_reached(&self, index: u64) -> Result<()> {
+        let reached = self.examine_kept(None).await?.index;
+        ensure!(
+            reached >= index,
+            "the copy of group {} on node {} lacks acknowledged writes, as it has applied entry \
+             {reached} and another {index}: wait until it has caught up, or keep another",
+            self.group,
+            self.keeper
         );
         Ok(())
     }

@@ -1,7 +1,7 @@
-//! Clients that stay connected while addresses pass to other nodes, or to another cluster.
+//! Clients and nodes that stay connected while addresses pass to other nodes, or to another cluster.
 
 use crate::{
-    harness::{Cluster, QUILLMARK, TIMEOUT, quillmark, run, scratch, until},
+    harness::{Cluster, Filling, Move, QUILLMARK, TIMEOUT, quillmark, run, scratch, until},
     python_client::{PythonClient, accounts},
 };
 use futures::future::join_all;
@@ -163,4 +163,33 @@ async fn a_client_follows_a_node_whose_old_address_another_has_taken() {
     for mut client in clients {
         client.await_outcome("after", "done").await;
     }
+}
+
+#[tokio::test]
+async fn a_leader_compares_copies_with_a_node_whose_old_address_another_has_taken() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(&cluster, group, 1).await;
+    let [1, moving, first] = cluster.client.map().nodes_of(group)[..] else { panic!("1 leads") };
+    let [second, taker] =
+        (2..=5).filter(|it| ![moving, first].contains(it)).collect::<Vec<_>>()[..]
+    else {
+        unreachable!()
+    };
+    // The leader connects to the follower that stays, to compare their copies.
+    Move::new(&[group], first, second).finish(&cluster).await;
+
+    let old_address = cluster.address(moving);
+    cluster.nodes.relocate(moving).await.unwrap();
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.nodes.terminate(taker, TIMEOUT).await.unwrap();
+    let mut file = cluster.nodes.file().clone();
+    file.nodes[taker as usize - 1].client = old_address;
+    let _moved = start(&file, taker, &cluster.path(""));
+    cluster.shell("cluster wait").await.succeeds();
+
+    // A second move must be compared with the copy that leaves.
+    cluster.shell(&format!("move {group} --from {moving} --to {first}")).await.succeeds();
+    filling.verify(&cluster).await;
 }

@@ -98,3 +98,24 @@ async fn a_bookmark_that_comes_and_goes_during_a_backup_does_not_spoil_it() {
     cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
     assert_eq!(export(&cluster).await, expected);
 }
+
+#[tokio::test]
+async fn a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back() {
+    let (first, directory) = (Cluster::start(3).await, scratch());
+    let path = directory.path().display();
+    let (backup, restore) = (format!("backup {path}"), format!("restore --no-wait {path}"));
+    populate(&first).await;
+    let id = id_in(&first.shell(&backup).await.succeeds()).to_owned();
+    let drill = replace(first, 3, GROUPS).await;
+    drill.shell(&restore).await.succeeds();
+    let real = Cluster::start(3).await;
+    real.shell(&restore).await.succeeds();
+    real.shell(&backup).await.succeeds();
+    drill.shell(&backup).await.fails_with("has been replaced since");
+    real.shell(&backup).await.succeeds();
+
+    // A cluster that goes back to an earlier backup on purpose is an heir all the same.
+    let rolled_back = replace(drill, 3, GROUPS).await;
+    rolled_back.shell(&format!("{restore} --id {id}")).await.succeeds();
+    rolled_back.shell(&backup).await.succeeds();
+}

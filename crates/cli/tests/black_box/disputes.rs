@@ -4,7 +4,7 @@ use crate::{
     harness::{Cluster, Filling, Move, account_in, until},
     scrub::{Spread, alter, await_all_alike, cluster_with_flipped_bit, digests, holders, total},
 };
-use quillmark_proto::{CondemnRequest, ExamineCopyRequest, condemn_request::Step};
+use quillmark_proto::{CondemnRequest, CopyName, ExamineCopyRequest, condemn_request::Step};
 use std::{process::Command, time::Duration};
 
 const FLAGS: [&str; 2] = ["--scrub-every=0s", "--allow-fault-injection"];
@@ -140,5 +140,31 @@ async fn keep_copy_succeeds_though_the_move_that_it_releases_removes_the_kept_co
     asking.await.unwrap();
     signal("CONT").unwrap();
     assert!(command.wait().await.unwrap().success());
+    filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes() {
+    let flags = [FLAGS[0], FLAGS[1], "--spool-size=0"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    let group = cluster.group_led_by(1);
+    Filling::write_without_ids(&cluster, group, 1).await;
+    let copies = await_all_alike(&cluster, &[1, 2, 3], group).await;
+    // The dispute keeps node 2 from its snapshot.
+    alter(&cluster, 1, group).await;
+    cluster.kill(2).await;
+    let filling = Filling::write_without_ids(&cluster, group, 4).await;
+    cluster.restart(2).await;
+    until("there is a dispute", async || total(&cluster, "scrub_disputed_total").await > 0).await;
+
+    let keep =
+        async |node| cluster.shell(&format!("cluster keep-copy {group} --node {node} --yes")).await;
+    keep(2).await.fails_with("lacks acknowledged writes");
+    // Nor do the nodes rely on the command to see that.
+    let kept = Some(CopyName { replica: copies[1].replica, copy: copies[1].copy });
+    let request = CondemnRequest { group, replica: copies[2].replica, kept, ..<_>::default() };
+    let refusal = cluster.connect(3).await.admin().condemn(request).await.unwrap_err();
+    assert!(refusal.message().contains("no other voter shows"), "{refusal}");
+    keep(3).await.succeeds();
     filling.verify(&cluster).await;
 }

@@ -236,3 +236,15 @@ async fn an_idle_client_outlives_every_address_that_it_first_knew() {
     input.write_all(b"\n").await.unwrap();
     hear("done").await;
 }
+
+#[tokio::test]
+async fn calls_that_queue_behind_a_window_are_done_or_busy() {
+    run(&mut python("clients/python/tests/queue_behind_a_window.py")).await.succeeds();
+}
+
+#[tokio::test]
+async fn a_write_is_acknowledged_though_each_commit_takes_over_a_second() {
+    let cluster = Cluster::start_with(3, &["--inject-fsync-delay=1100ms"]).await;
+    let mut client = PythonClient::start(&cluster.nodes.client_addresses(), 30);
+    assert_eq!(client.put(&accounts()[..1], "k").await, ["done"]);
+}

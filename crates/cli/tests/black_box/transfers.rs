@@ -86,3 +86,18 @@ async fn the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_los
     cluster.client.put("whole", "sent/9", r#"{"to": "bob", "amount": 1}"#).await.unwrap();
     mend().await.fails_with("lone leg");
 }
+
+#[tokio::test]
+async fn a_repeated_transfer_makes_the_credit_that_a_restore_has_lost() {
+    let cluster = Cluster::start(3).await;
+    set_balance(&cluster, "alice", "100").await;
+    let send = ["send", "1", "alice", "bob", "30"];
+    transfer(&cluster, &send).await.succeeds();
+    // As if the payee's group had been cut before the transfer, and the payer's after it.
+    let keys = cluster.client.scan("bob", "", "", 100).await.unwrap().entries;
+    cluster.client.execute("bob", keys.into_iter().map(|it| Op::delete(it.key))).await.unwrap();
+    for _ in 0..2 {
+        transfer(&cluster, &send).await.succeeds();
+        assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
+    }
+}

@@ -7,7 +7,7 @@ use crate::{
 };
 use quillmark_model::{Assignment, GroupId, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// So many commands are remembered whatever the time, in case the clock has jumped.
 const MIN_RECENT_COMMANDS: usize = 1024;
@@ -137,24 +137,27 @@ impl Map {
         for (assignment, pins) in &delta.placements {
             next.validate_placement(assignment, pins)?;
         }
-        for &(id, recent) in &delta.commands {
-            next.remember_command(id, recent);
-        }
+        next.remember_commands(&delta.commands);
         Ok(next)
     }
 
-    /// Records a command, and forgets those that are both old and not among the newest.
-    pub(crate) fn remember_command(&mut self, id: CommandId, recent: RecentCommand) {
-        let mut shared = std::mem::take(&mut self.recent_commands);
-        let commands = Arc::make_mut(&mut shared);
-        if let Some(surplus) = commands.len().checked_sub(MIN_RECENT_COMMANDS) {
-            let mut versions: Vec<_> = commands.values().map(|earlier| earlier.version).collect();
-            let kept_from = *versions.select_nth_unstable(surplus).1;
-            commands.retain(|id, it| {
-                it.version >= kept_from || !it.is_old(recent.time) || self.is_open_reservation(id)
-            });
-        }
-        commands.insert(id, recent);
-        self.recent_commands = shared;
+    /// Records the commands of one edit, and forgets those that are both old and not among the newest.
+    fn remember_commands(&mut self, new: &[(CommandId, RecentCommand)]) {
+        let Some((&(id, last), earlier)) = new.split_last() else { return };
+        Arc::make_mut(&mut self.recent_commands).extend(earlier.iter().copied());
+        let forgotten = self.forgettable_commands(last.time);
+        let commands = Arc::make_mut(&mut self.recent_commands);
+        forgotten.iter().for_each(|id| _ = commands.remove(id));
+        commands.insert(id, last);
+    }
+
+    /// Those that a new command displaces, at the time `now`. It looks at all, so call it once an edit.
+    pub(crate) fn forgettable_commands(&self, now: Duration) -> Vec<CommandId> {
+        let commands = &self.recent_commands;
+        let Some(surplus) = commands.len().checked_sub(MIN_RECENT_COMMANDS) else { return vec![] };
+        let mut versions: Vec<_> = commands.values().map(|earlier| earlier.version).collect();
+        let kept_from = *versions.select_nth_unstable(surplus).1;
+        let old = commands.iter().filter(|(_, it)| it.version < kept_from && it.is_old(now));
+        old.map(|(id, _)| *id).filter(|id| !self.is_open_reservation(id)).collect()
     }
 }

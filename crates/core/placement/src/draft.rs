@@ -5,7 +5,7 @@ use crate::{
     map::RecentCommand, tally::Tallies,
 };
 use quillmark_model::{Assignment, MapVersion, NodeId, ReplicaId, Replicas};
-use std::sync::Arc;
+use std::{cell::OnceCell, collections::BTreeMap, ops::RangeInclusive, rc::Rc, sync::Arc};
 
 const MAX_RECENT_COMMANDS: usize = 1 << 16;
 
@@ -17,28 +17,50 @@ pub(crate) struct Draft<'a> {
     base: &'a Map,
     /// Passed from each move that lets the planner choose to the next, if nothing comes between.
     pub(crate) tallies: Option<Tallies>,
+    /// Those that this version obeys. They are kept apart from the map's, which are too many to copy
+    /// along with each draft.
+    commands: BTreeMap<CommandId, RecentCommand>,
+    /// How many of the map's commands are still remembered after this version, at most.
+    kept_commands: Rc<OnceCell<usize>>,
 }
 
 impl<'a> Draft<'a> {
     pub(crate) fn new(base: &'a Map, conditions: &'a Conditions) -> Draft<'a> {
         let map = Map { version: base.version + 1, ..base.clone() };
-        Draft { map, conditions, base, tallies: None }
+        let (commands, kept_commands) = Default::default();
+        Draft { map, conditions, base, tallies: None, commands, kept_commands }
     }
 
-    pub(crate) fn into_delta(self) -> Option<Delta> {
+    pub(crate) fn into_delta(mut self) -> Option<Delta> {
+        if !self.commands.is_empty() {
+            Arc::make_mut(&mut self.map.recent_commands).extend(self.commands);
+        }
         Delta::between(self.base, &self.map)
     }
 
     /// The version that obeyed the command with this id, if that was lately.
     pub(crate) fn recorded_at(&self, id: Option<CommandId>) -> Option<MapVersion> {
-        Some(self.map.recent_commands.get(&id?)?.version)
+        let id = id?;
+        Some(self.commands.get(&id).or_else(|| self.map.recent_commands.get(&id))?.version)
+    }
+
+    /// The ids within `range` of the commands that were obeyed lately.
+    pub(crate) fn recorded_within(
+        &self,
+        range: RangeInclusive<CommandId>,
+    ) -> impl Iterator<Item = &CommandId> {
+        let earlier = self.map.recent_commands.range(range.clone());
+        earlier.chain(self.commands.range(range)).map(|(id, _)| id)
     }
 
     pub(crate) fn remember(&mut self, id: Option<CommandId>) -> Result<(), Refused> {
         let Some(id) = id else { return Ok(()) };
         let recent = RecentCommand { version: self.map.version, time: self.conditions.now };
-        self.map.remember_command(id, recent);
-        if self.map.recent_commands.len() > MAX_RECENT_COMMANDS {
+        self.commands.insert(id, recent);
+        let kept = self.kept_commands.get_or_init(|| {
+            self.base.recent_commands.len() - self.base.forgettable_commands(recent.time).len()
+        });
+        if kept + self.commands.len() > MAX_RECENT_COMMANDS {
             return Err(Refused::TooManyCommands);
         }
         Ok(())

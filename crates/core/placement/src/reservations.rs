@@ -28,15 +28,15 @@ impl Map {
 impl Draft<'_> {
     /// Repeating it for the same `holder` changes nothing.
     pub(crate) fn reserve(&mut self, node: NodeId, holder: Holder) -> Result<(), Refused> {
-        let (own, commands) = (name(node, holder), &self.map.recent_commands);
-        if commands.contains_key(&own) {
+        let own = name(node, holder);
+        if self.recorded_at(Some(own)).is_some() {
             return Ok(());
         }
-        let mut others = commands.range(name(node, [0; 6])..=name(node, [u8::MAX; 6]));
-        if self.map.node(node).is_some() || others.next().is_some() {
+        let of = |first, last| self.recorded_within(name(first, [0; 6])..=name(last, [u8::MAX; 6]));
+        if self.map.node(node).is_some() || of(node, node).next().is_some() {
             return Err(Refused::IdTaken(node));
         }
-        let open = commands.keys().filter(|id| self.map.is_open_reservation(id)).count();
+        let open = of(0, NodeId::MAX).filter(|id| self.map.is_open_reservation(id)).count();
         if !(1..NODE_ID_LIMIT).contains(&node) || open >= MAX_RESERVATIONS {
             return Err(Refused::Inadmissible);
         }

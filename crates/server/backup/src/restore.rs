@@ -7,7 +7,7 @@ use crate::{
     claim::{Claim, Outbid},
     contents::Contents,
     repository::heir_name,
-    succession::record_heir,
+    succession::{latest_complete, record_heir},
 };
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
@@ -100,11 +100,13 @@ async fn load(
     }
     // Before the bookmark goes, since until then an interrupted command is run again.
     let map = reader.client.map();
-    let recorded = record_heir(&backup.repository, &backup.id, map.cluster()).await;
+    let latest = latest_complete(&backup.repository).await.ok().flatten();
+    let latest = latest.as_ref().unwrap_or(&backup.id);
+    let recorded = record_heir(&backup.repository, latest, map.cluster()).await;
     claim.release().await?;
     // The ledger matters more, and the location may well be read-only from here.
     Ok(recorded.err().map(|error| {
-        let path = backup.repository.path_of(&heir_name(&backup.id, map.cluster()));
+        let path = backup.repository.path_of(&heir_name(latest, map.cluster()));
         format!(
             "Backups of this cluster to that location will be refused until you make the empty \
              file {path}, which this command could not: {error:#}"

@@ -2,7 +2,8 @@
 //!
 //! A series belongs to the cluster of its latest complete backup. It passes to an *heir*: a cluster
 //! into which one of its backups has been restored. The cluster holds nothing but the backup's keys,
-//! so the record of that is an empty file in the backup's folder.
+//! so the record of that is an empty file, in the folder of the backup that was the latest by then.
+//! It lapses once another cluster has completed a later one.
 
 use crate::{
     Repository,
@@ -20,7 +21,17 @@ pub(crate) struct Candidate<'a> {
     pub(crate) is_empty: bool,
 }
 
-/// Notes that all of `backup` is in the cluster of that name.
+/// The latest complete backup, in whose folder a new heir is recorded.
+pub(crate) async fn latest_complete(repository: &Repository) -> Result<Option<String>> {
+    for backup in repository.backups().await?.into_iter().rev() {
+        if repository.has(&manifest_name(&backup)).await? {
+            return Ok(Some(backup));
+        }
+    }
+    Ok(None)
+}
+
+/// Notes that the cluster of that name may carry the series on from `backup`.
 pub(crate) async fn record_heir(repository: &Repository, backup: &str, name: &str) -> Result<()> {
     repository.put_new(&heir_name(backup, name), Vec::new()).await?;
     repository.sync(&format!("{backup}/heirs")).await
@@ -49,7 +60,7 @@ async fn obstacle(repository: &Repository, cluster: &Candidate<'_>) -> Result<Op
     let (mut complete, mut unfinished) = (None, None);
     for backup in repository.backups().await?.into_iter().rev() {
         if repository.has(&heir_name(&backup, cluster.name)).await? {
-            return Ok(None);
+            return Ok(complete);
         }
         let is_own = match repository.read::<BackupPlan>(&plan_name(&backup)).await {
             Ok(Some((plan, _))) => Some(plan.cluster == cluster.id),

@@ -238,3 +238,35 @@ fn a_reserved_id_outlasts_any_number_of_later_commands() {
     assert_eq!(cluster.run(reserve(4, 2)), Err(Refused::IdTaken(4)));
     cluster.run(reserve(4, 1)).unwrap();
 }
+
+#[test]
+fn an_edit_goes_through_the_remembered_commands_once_however_many_it_adds() {
+    let pauses = |numbers: std::ops::Range<u128>| {
+        let pause = |number: u128| Command::Change {
+            change: Change::PauseRebalancer(false),
+            id: Some(number.to_be_bytes()),
+        };
+        numbers.map(pause).collect::<Vec<_>>()
+    };
+    let mut cluster = Cluster::new(3, 6, 0);
+    for first in (0..65_000).step_by(500) {
+        cluster.run_all(&pauses(first..first + 500));
+    }
+    // The quickest of several tries, so that a crowded machine does not matter.
+    let time = |commands: &[Command]| {
+        let once = |_| {
+            let (mut map, began) = (cluster.map.clone(), std::time::Instant::now());
+            let (delta, _) = quillmark_placement::plan(&map, commands, &cluster.conditions);
+            map.apply(&delta.unwrap()).unwrap();
+            began.elapsed()
+        };
+        (0..10).map(once).min().unwrap()
+    };
+    let (one, many) = (time(&pauses(65_000..65_001)), time(&pauses(65_000..65_500)));
+    assert!(many < one * 50, "{many:?} against {one:?}");
+
+    let answers = cluster.run_all(&pauses(65_000..65_537));
+    assert_eq!(answers.iter().position(Result::is_err), Some(536));
+    cluster.conditions.now += std::time::Duration::from_secs(3601);
+    assert!(cluster.run_all(&pauses(70_000..70_500)).iter().all(Result::is_ok));
+}

@@ -17,7 +17,7 @@ use prost::Message;
 use std::{future::poll_fn, task::Poll};
 use tonic::Status;
 
-const PREFIX_BYTES: usize = 5;
+pub(crate) const PREFIX_BYTES: usize = 5;
 
 /// The messages of one call, as they arrive.
 pub(crate) struct Messages {
@@ -68,6 +68,11 @@ impl Messages {
     /// The most that HTTP/2 may have received for this call, and still holds.
     pub(crate) fn backlog(&self) -> usize {
         self.connection.received().saturating_sub(self.accounted_for) as usize
+    }
+
+    /// The most that has been received and not read, if the stream has this `window`.
+    pub(crate) fn unread(&self, window: usize) -> usize {
+        self.rest.len() + self.backlog().min(window)
     }
 
     /// Whatever has not been read.

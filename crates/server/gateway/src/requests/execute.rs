@@ -31,8 +31,6 @@ use tonic::{Response, Status};
 
 /// An attempt may run this far past the deadline, so that its own, more exact answer can arrive.
 const GRACE: Duration = Duration::from_millis(100);
-/// A request that is safe to repeat gives up on another node after this long: it may be paused.
-const TIMEOUT: Duration = Duration::from_millis(750);
 /// A failover takes no longer. After this, the leader may be one that only other nodes can reach.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
 /// More than a group has members, even while it moves.
@@ -111,7 +109,9 @@ impl<B: Backend> Call<'_, B> {
 
     /// Asks no node twice, and stops at the first that may have run the request.
     async fn relay(&self) -> Reply {
-        let repeatable = RedirectPolicy::new(&self.request).repeatable;
+        // Its sender tries again, but cannot say how long earlier copies went unanswered.
+        let patience = RedirectPolicy::new(&self.request).patience();
+        let patience = patience.map(|least| least.max(self.time_left() / 2));
         let (mut reply, mut tried) = (self.try_here().await, vec![0]);
         while let Some(refusal) = reply.refusal() {
             if refusal.reason() == Reason::OutcomeUnknown {
@@ -124,7 +124,7 @@ impl<B: Backend> Call<'_, B> {
             let Some(node) = nodes.find(|node| may_go_on && !tried.contains(node)) else { break };
             tried.push(node);
             reply = match self.ledger.backend.client_address(node) {
-                Some(address) => self.try_at(node, address, repeatable, FORWARDED_HEADER).await,
+                Some(address) => self.try_at(node, address, patience, FORWARDED_HEADER).await,
                 None => Refusal::not_leader(0).into(),
             };
         }
@@ -154,12 +154,12 @@ impl<B: Backend> Call<'_, B> {
             };
             last = node;
             let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
+            let (began, patience) = (Instant::now(), redirect_policy.patience());
             reply = match address {
-                Some(address) => {
-                    self.try_at(node, address, redirect_policy.repeatable, header).await
-                }
+                Some(address) => self.try_at(node, address, patience, header).await,
                 None => self.try_here().await,
             };
+            redirect_policy.took(began.elapsed());
         }
     }
 
@@ -196,14 +196,14 @@ impl<B: Backend> Call<'_, B> {
         &self,
         node: u32,
         address: String,
-        repeatable: bool,
+        patience: Option<Duration>,
         header: &'static str,
     ) -> Reply {
         let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
             return Refusal::not_leader(0).into();
         };
         let time = self.time_left() + GRACE;
-        let time = if repeatable { time.min(TIMEOUT) } else { time };
+        let time = patience.map_or(time, |patience| time.min(patience));
         self.ledger.shared.tally.forwarded.add(1);
         let deadline_unix_micros = self.outline.deadline_unix_micros;
         let as_it_came = Request { deadline_unix_micros, ..self.request.clone() };

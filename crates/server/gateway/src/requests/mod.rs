@@ -8,4 +8,5 @@ pub(crate) mod pipeline;
 pub(crate) mod redirect_policy;
 mod routes;
 pub(crate) mod service;
+mod stalls;
 pub(crate) mod wire;

@@ -3,7 +3,7 @@
 use crate::{
     Backend,
     admission::Refused,
-    calls::messages::Messages,
+    calls::messages::{Messages, PREFIX_BYTES},
     connection::caller::Caller,
     connection::seat::{HEAVY_STAY, Seat},
     replies::queue::ReplyQueue,
@@ -12,6 +12,7 @@ use crate::{
     requests::ingress::{self, Now, expired, invalid},
     requests::outline::Outline,
     requests::service::LedgerService,
+    requests::stalls::Stalls,
     requests::wire,
     shared::claim::Claim,
 };
@@ -68,6 +69,7 @@ pub(crate) fn open<B: Backend>(
         replies: replies.clone(),
         ledger,
         work: 0,
+        stalls: Stalls::default(),
         refusals: Vec::new(),
         batch: claim.another(),
         backlog: claim.another(),
@@ -92,6 +94,7 @@ struct Reader<B> {
     deadline: CallDeadline,
     /// Since it last let others run.
     work: usize,
+    stalls: Stalls,
     /// Gathered for a slice, so that a flood does not wake the sender for each one.
     refusals: Vec<Answer>,
     /// The memory of the batch being read, and of what HTTP/2 holds behind it.
@@ -126,7 +129,9 @@ impl<B: Backend> Reader<B> {
         while let Some(batch) = self.next_batch(&mut batches).await? {
             self.arrived = Instant::now();
             let now = self.ledger.backend.unix_micros();
-            self.deadline = of_call.or_default(self.caller.roll_call.last_arrival(now));
+            let arrival = self.caller.roll_call.last_arrival(now);
+            let stalled = self.stalls.take(PREFIX_BYTES + batch.len());
+            self.deadline = of_call.or_default(stalled.map_or(arrival, |it| it.min(arrival)));
             let_cancellation_be_seen().await;
             self.is_oversized = batch.len() > BATCH_BYTES;
             self.work += REQUEST_OVERHEAD_BYTES;
@@ -134,7 +139,7 @@ impl<B: Backend> Reader<B> {
             loop {
                 self.take_slice(&mut rest)?;
                 if self.work >= SLICE_BYTES {
-                    self.rest(batches.backlog()).await;
+                    self.rest(&mut batches).await;
                 }
                 if rest.is_empty() {
                     break;
@@ -158,6 +163,7 @@ impl<B: Backend> Reader<B> {
             let next = next.as_mut().poll(cx);
             if next.is_pending() {
                 self.backlog.set(0);
+                self.stalls.clear();
                 // Waiting lets others run too, but is no reason to overlook a full queue.
                 self.work = if self.replies.is_full() { self.work } else { 0 };
             }
@@ -236,14 +242,16 @@ impl<B: Backend> Reader<B> {
         }
     }
 
-    async fn rest(&mut self, backlog: usize) {
+    async fn rest(&mut self, batches: &mut Messages) {
         let window = self.ledger.shared.stream_window;
         self.work = 0;
-        self.backlog.set(backlog.min(window));
+        self.backlog.set(batches.backlog().min(window));
         tokio::task::yield_now().await;
         while self.replies.is_full() {
             self.backlog.set(window);
+            let since = self.ledger.backend.unix_micros();
             self.replies.drained().await;
+            self.stalls.note(since, batches.unread(window));
             // This wait was the client's doing, and must not pass for the node's own delay.
             self.arrived = Instant::now();
         }

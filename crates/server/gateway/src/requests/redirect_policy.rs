@@ -6,6 +6,8 @@ use std::time::Duration;
 /// Hints are usually right, so the first few are followed at once.
 const PROMPT_ATTEMPTS: u32 = 2;
 const MAX_PAUSE: Duration = Duration::from_millis(50);
+/// A request that is safe to repeat first gives up on another node after this long: it may be paused.
+const FIRST_PATIENCE: Duration = Duration::from_millis(750);
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Step {
@@ -19,17 +21,32 @@ pub(crate) enum Step {
 
 pub(crate) struct RedirectPolicy {
     /// Whether a second copy is harmless.
-    pub(crate) repeatable: bool,
+    repeatable: bool,
     writes: bool,
     /// Whether some copy may have written. After that, no refusal is the truth about the call.
     in_doubt: bool,
     attempts: u32,
+    /// It doubles whenever a copy goes unanswered, since the leader may only be slow.
+    patience: Duration,
 }
 
 impl RedirectPolicy {
     pub(crate) fn new(request: &Request) -> RedirectPolicy {
         let repeatable = !request.writes() || !request.request_id.is_empty();
-        RedirectPolicy { repeatable, writes: request.writes(), in_doubt: false, attempts: 0 }
+        let (writes, patience) = (request.writes(), FIRST_PATIENCE);
+        RedirectPolicy { repeatable, writes, in_doubt: false, attempts: 0, patience }
+    }
+
+    /// How long to wait for another node's answer, if not until the deadline.
+    pub(crate) fn patience(&self) -> Option<Duration> {
+        self.repeatable.then_some(self.patience)
+    }
+
+    /// Notes that an attempt has taken this long.
+    pub(crate) fn took(&mut self, time: Duration) {
+        if time >= self.patience {
+            self.patience *= 2;
+        }
     }
 
     /// What to do after an attempt that ended in `reply`, with `time_left` until the deadline.

@@ -231,3 +231,22 @@ async fn calls_that_come_faster_than_their_thread_works_are_busy_and_hold_up_no_
     assert!(!refusals.is_empty() && refusals.iter().all(|&it| it == Some(Busy)), "{refusals:?}");
     serve.abort();
 }
+
+#[tokio::test]
+async fn a_write_with_an_id_is_answered_by_a_leader_that_takes_a_second_over_each_copy() {
+    let [mut first, mut second, _] = cluster().await;
+    let deadline_unix_micros = unix_micros() + 30_000_000;
+    let call = execute(first.channel(), Request { deadline_unix_micros, ..with_id() });
+    let serve = async {
+        loop {
+            redirect(&mut first, 2).await;
+            let (_, ticket) = second.take().await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            ticket.reply(done());
+        }
+    };
+    tokio::select! {
+        answer = call => assert_eq!(refusal(answer.unwrap()), None),
+        () = serve => {}
+    }
+}

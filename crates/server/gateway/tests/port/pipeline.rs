@@ -216,3 +216,32 @@ async fn stopping_still_delivers_the_replies_that_are_owed() {
     assert_eq!(pipeline.verdict().await, (1, None));
     assert_eq!(pipeline.next().await.unwrap_err().code(), Code::Unavailable);
 }
+
+#[tokio::test]
+async fn a_default_deadline_runs_while_its_request_waits_behind_unread_replies() {
+    const READS: u64 = 40;
+    let mut port = Port::open().await;
+    let mut pipeline = port.pipeline().await;
+    pipeline.send((0..READS).map(|tag| Request { ops: vec![Op::get("k")], ..write(tag, tag) }));
+    for _ in 0..READS {
+        port.take().await.1.reply(done_with(1_000_000));
+    }
+    // The reader stops within these, and the write waits behind them.
+    pipeline.send((0..1_000).map(|_| Request::default()));
+    pipeline.send([write(READS, "late")]);
+    until(|| port.counter(r#"refusals_total{reason="invalid"}"#) > 0).await;
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    assert!(port.submitted.is_empty());
+
+    let verdict = async {
+        loop {
+            if let (READS, verdict) = pipeline.verdict().await {
+                return verdict;
+            }
+        }
+    };
+    tokio::select! {
+        verdict = verdict => assert_eq!(verdict, Some(Expired)),
+        _ = port.take() => panic!("it was run"),
+    }
+}

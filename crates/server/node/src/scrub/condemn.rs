@@ -17,11 +17,18 @@ use std::{
     sync::{Arc, Weak},
     time::Duration,
 };
-use tokio::{sync::oneshot, task::block_in_place, time::sleep};
+use tokio::{
+    sync::oneshot,
+    task::block_in_place,
+    time::{Instant, sleep},
+};
 use tonic::Status;
 
 /// How long a doubt lasts that no verdict follows.
 const DOUBT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a follower of a busy group may take to come as far as this copy had.
+const LAG_TIMEOUT: Duration = Duration::from_secs(2);
+const LAG_POLL: Duration = Duration::from_millis(20);
 
 /// The copies that may be about to be condemned. They are sent to no other replica.
 #[derive(Default)]
@@ -59,6 +66,9 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     let CondemnRequest { group, replica, copy, kept, step } = request;
     let step = Step::try_from(step).map_err(|_| Status::invalid_argument("no such step"))?;
     digest::check_group(&node, group)?;
+    if step != Step::Reinstate && ReplicaId(replica).node() != node.settings.id {
+        return Err(Status::unavailable("that replica is another node's"));
+    }
     let view = node.view.load_full().ok_or_else(|| Status::unavailable("it has no map yet"))?;
     let applied = block_in_place(|| node.state.applied(group))
         .filter(|it| view.own_replica(group) == Some(it.replica));
@@ -70,7 +80,10 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     let Some(applied) = applied.filter(is_meant) else { return Ok(()) };
 
     let doubt = node.scrubber.doubts.raise(group, applied.copy);
-    if !has_replacement(&node, group, &applied, kept).await {
+    // A copy that lags can neither lead nor, once the others are condemned, get a snapshot.
+    let is_condemned = node.state.is_condemned(group, applied.copy);
+    let index = if kept.is_some() && !is_condemned { applied.position.index } else { 0 };
+    if !has_replacement(&node, group, &applied, kept, index).await {
         return Err(refusal(group, "no other voter shows a sound copy to replace this one with"));
     }
     if step == Step::Doubt {
@@ -123,18 +136,28 @@ fn can_do_without<'a>(index: u64, others: impl Iterator<Item = &'a Digest>) -> b
     others.filter(|it| is_voters_sound_copy(it) && !it.is_doubted && it.index >= index).count() >= 2
 }
 
+/// Whether another voter has a sound copy, which is `kept` if that is given, and reaches `index`.
 async fn has_replacement(
     node: &Node,
     group: GroupId,
     own: &Applied,
     kept: Option<CopyName>,
+    index: u64,
 ) -> bool {
     let mut others = others(node, group, own);
     others.retain(|id| kept.is_none_or(|kept| kept.replica == id.0));
-    let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
-    described.iter().flatten().any(|it| {
+    let is_fit = |it: &&Digest| {
         is_voters_sound_copy(it) && !it.is_doubted && kept.is_none_or(|kept| kept.copy == it.copy)
-    })
+    };
+    let until = Instant::now() + LAG_TIMEOUT;
+    loop {
+        let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
+        match described.iter().flatten().filter(is_fit).map(|it| it.index).max() {
+            Some(reached) if reached >= index => return true,
+            Some(_) if Instant::now() < until => sleep(LAG_POLL).await,
+            _ => return false,
+        }
+    }
 }
 
 /// The way out for a group whose last sound copy was lost before it could replace the others.
@@ -144,7 +167,8 @@ async fn reinstate(node: &Node, group: GroupId, own: &Applied) -> Result<(), Sta
     }
     let others = others(node, group, own);
     let read = others.iter().map(|&id| compare::read(node, group, id, 0, Pace::Awaited));
-    if let Some(sound) = join_all(read).await.iter().flatten().find(|it| is_voters_sound_copy(it)) {
+    let can_replace = |it: &&Digest| is_voters_sound_copy(it) && it.index >= own.position.index;
+    if let Some(sound) = join_all(read).await.iter().flatten().find(can_replace) {
         let holder = ReplicaId(sound.replica).node();
         return Err(refusal(group, &format!("node {holder} has a copy that is not condemned")));
     }

@@ -18,10 +18,16 @@ const PRESENCE_POLL: Duration = Duration::from_millis(250);
 const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Peers(Mutex<FxHashMap<NodeId, (Generation, NodeConnection)>>);
+pub(super) struct Peers(Mutex<FxHashMap<NodeId, (Terms, NodeConnection)>>);
 
-/// Of the certificates with which a connection was made. Later ones may revoke its node.
-type Generation = Option<u64>;
+/// A connection is used only while these stay as they were when it was made.
+#[derive(PartialEq)]
+struct Terms {
+    /// Of the certificates. Later ones may revoke its node.
+    generation: Option<u64>,
+    /// Another node may take it over, and would then answer.
+    address: String,
+}
 
 /// Makes a call to the node of `replica`, and waits for as long as that is heard.
 pub(crate) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
@@ -82,17 +88,18 @@ pub(super) async fn describe(node: &Node, group: GroupId, replica: ReplicaId) ->
 async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
     let connections = &node.scrubber.peers.0;
     let generation = node.identity.as_ref().map(Identity::generation);
-    if let Some((_, connection)) = connections.lock().get(&id).filter(|it| it.0 == generation) {
+    let terms = Terms { generation, address: node.client_address(id)? };
+    if let Some((_, connection)) = connections.lock().get(&id).filter(|it| it.0 == terms) {
         return Some(connection.clone());
     }
     let tls = node.identity.as_ref().map(Identity::credentials);
-    let opened = NodeConnection::open(&node.client_address(id)?, tls.as_ref()).await.ok()?;
+    let opened = NodeConnection::open(&terms.address, tls.as_ref()).await.ok()?;
     let opened = opened.only_in(&node.cluster_name());
     let mut connections = connections.lock();
     if connections.len() >= MAX_CONNECTIONS {
         connections.clear();
     }
-    connections.insert(id, (generation, opened.clone()));
+    connections.insert(id, (terms, opened.clone()));
     Some(opened)
 }
 

@@ -1,0 +1,67 @@
+"""A call, and the copies of its request."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from . import quillmark_pb2 as wire
+
+ATTEMPT_SECONDS = 1.0
+
+
+class Call:
+    """What the copies of one request share. The answer to any of them is the answer to all."""
+
+    def __init__(self, timeout: float = math.inf):
+        self.end = time.monotonic() + timeout
+        # A copy that left its queue after this would only put the outcome in doubt.
+        self.last_chance = self.end - min(timeout / 4, ATTEMPT_SECONDS)
+        # It doubles whenever a copy goes unanswered, since the leader may only be slow.
+        self.patience = ATTEMPT_SECONDS
+        self.was_held = False
+        self.answer: wire.Reply | None = None
+        self.latest: Attempt | None = None
+
+
+class Attempt:
+    """One copy of a request. Its `reply` is `None` if the stream broke."""
+
+    def __init__(self, group: int, request: wire.Request, call: Call | None = None):
+        self.group, self.request, self.call = group, request, call or Call()
+        self.call.latest = self
+        self.was_sent = False
+        self.is_held = False  # Behind its group's window.
+        self.began = time.monotonic()  # Or when it was let through that window.
+        self.reply: asyncio.Future[wire.Reply | None] = asyncio.get_running_loop().create_future()
+
+    def finish(self, reply: wire.Reply | None) -> None:
+        waiting: Attempt | None = self
+        if reply and reply.WhichOneof("outcome") in ("done", "aborted"):
+            self.call.answer, waiting = reply, self.call.latest
+        if waiting and not waiting.reply.done():
+            waiting.reply.set_result(reply)
+
+    def refuse_as_busy(self) -> None:
+        busy = wire.Refusal(reason=wire.Refusal.BUSY, retry_after_micros=50_000)
+        self.finish(wire.Reply(refusal=busy))
+
+    async def wait(
+        self, seconds: float, moved_at: Callable[[], float] = lambda: 0.0
+    ) -> wire.Reply | None:
+        """While it is held, the seconds count from when its queue last moved."""
+        try:
+            if self.reply.done():
+                await asyncio.sleep(0)  # Or a loop of refused copies would let nothing else run.
+            while not self.reply.done():
+                since = max(self.began, moved_at()) if self.is_held else self.began
+                left = min(since + seconds, self.call.end) - time.monotonic()
+                if left > 0:
+                    await asyncio.wait([self.reply], timeout=left)
+                    continue
+                if self.was_sent:
+                    self.call.patience *= 2
+                return None
+            return self.reply.result()
+        finally:
+            self.reply.cancel()

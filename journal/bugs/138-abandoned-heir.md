@@ -1,0 +1,26 @@
+# 138. A cluster that was restored and abandoned could take a series of backups back
+
+**Status:** fixed.
+
+**Found by:** a tester of the operator's tools, on real processes.
+
+## How it showed
+
+A backup was restored into B, as a drill, and then into C, which took writes and was backed up. A backup of B was then accepted. From there on `restore` gave B's stale ledger, and C's backups were refused.
+
+## Cause
+
+The file that marks a restored cluster, from [bug 20's fix](20-backup-of-a-replacement.md), counted however many backups of other clusters came after it.
+
+## Fix
+
+`restore` leaves that file beside the series' latest complete backup, whichever it restored. It lapses once another cluster has completed a later one (`succession.rs`).
+
+## Test
+
+`a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back`.
+
+## Cost
+
+If the old cluster completes a backup after the restore, the new one's is refused. So is the first backup of a cluster that an earlier build restored from an older backup. The refusal names the file to make.
+Of two restored clusters, the first that is backed up gets the series, and the other is refused.
