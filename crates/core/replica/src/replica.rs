@@ -200,7 +200,12 @@ impl<T> Replica<T> {
                 self.handle(Input::Message(envelope), turn);
             }
             (Input::Message(envelope), Occupant::Awake(member)) if envelope.to == member.id() => {
-                member.receive(envelope, turn);
+                // A candidate asks for votes only once its own is durable, and must not win sooner.
+                let is_vote =
+                    matches!(envelope.body, Body::Vote { pre_vote: false, granted: true, .. });
+                if !is_vote || self.writes.are_only_barriers() {
+                    member.receive(envelope, turn);
+                }
             }
             (Input::Snapshot(snapshot), Occupant::Awake(member)) => {
                 member.restore(*snapshot, &mut self.writes, turn)
