@@ -31,6 +31,7 @@ mod ledger;
 mod listing;
 mod membership;
 mod monitoring;
+mod mounts;
 mod moves;
 mod partitions;
 mod python;

@@ -17,7 +17,7 @@ use quillmark_model::DiskId;
 use quillmark_priority::Priority;
 use quillmark_replica::{Budget, Limits};
 use quillmark_scheduler::{Config, Pool};
-use quillmark_store::{Descriptors, OpenError, Recovered, Store};
+use quillmark_store::{Anchor, Descriptors, OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Transport;
@@ -205,12 +205,15 @@ fn open_store(
     settings: &Settings,
     telemetry: &Arc<Telemetry>,
 ) -> Result<(Store, Recovered), Error> {
+    let refused = |cause| Error::Store { path: settings.data.clone(), cause };
+    // Or a disk that is mounted meanwhile would be set aside for the damage of another.
+    let data = &*Anchor::create(&settings.data).map_err(|error| refused(error.into()))?;
     let open = || {
         let Settings { id, sync_delay, delete_delay, .. } = *settings;
-        let fit = quillmark_store::Options::fitting(id, settings.shares().store(), &settings.data);
+        let fit = quillmark_store::Options::fitting(id, settings.shares().store(), data);
         let spool_bytes = settings.spool_bytes.unwrap_or(fit.spool_bytes);
         let options = quillmark_store::Options { sync_delay, delete_delay, spool_bytes, ..fit };
-        Store::open(&settings.data, options, telemetry.clone())
+        Store::open(data, options, telemetry.clone())
     };
     let opened = match open() {
         Err(OpenError::Damaged(damage)) => {
@@ -218,11 +221,11 @@ fn open_store(
                 damage,
                 "the data directory is damaged: setting it aside, to be rebuilt from peers; check the disk"
             );
-            quillmark_store::set_aside(&settings.data).and_then(|()| open())
+            quillmark_store::set_aside(data).and_then(|()| open())
         }
         opened => opened,
     };
-    opened.map_err(|cause| Error::Store { path: settings.data.clone(), cause })
+    opened.map_err(refused)
 }
 
 fn listen(address: &str) -> Result<TcpListener, Error> {

@@ -1,7 +1,8 @@
 //! Starting over: moving a store out of the way, and deleting it once nothing needs it.
 
 use crate::{
-    OpenError,
+    Anchor, OpenError,
+    anchor::with_names,
     files::{names, remove_slowly, sync_directory},
     ownership::{CONTENTS, IDENTITY, STATE, find_foreign, lock, read_identity},
     room::size_of_tree,
@@ -17,13 +18,13 @@ const SET_ASIDE: &str = "set-aside-";
 /// The decision is durable on return. If the store is still open, or the process dies half way,
 /// the next open does the moving.
 pub fn set_aside(directory: impl AsRef<Path>) -> Result<(), OpenError> {
-    let directory = directory.as_ref();
+    let directory = &*Anchor::open(directory.as_ref())?;
     if read_identity(&directory.join(IDENTITY))?.is_none() {
         return Err(io::Error::other("it holds no store").into());
     }
     for name in CONTENTS {
         if let Some(found) = find_foreign(directory, name)? {
-            return Err(OpenError::Entangled { found });
+            return Err(OpenError::Entangled { found: with_names(found.display()).into() });
         }
     }
     fs::create_dir_all(directory.join(SETTING_ASIDE))?;
@@ -70,7 +71,7 @@ pub(crate) fn delete(
     for name in names(directory)?.iter().filter(|name| number(name).is_some()) {
         let path = directory.join(name);
         if !holds_only_a_store(&path)? {
-            tracing::warn!(path = %path.display(), "keeping this, since it holds other files too");
+            tracing::warn!(path = %with_names(path.display()), "keeping this, since it holds other files too");
             continue;
         }
         // The identity goes last, so that a deletion that is cut short can be taken up again.

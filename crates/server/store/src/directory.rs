@@ -12,7 +12,7 @@
 //! anything is changed, so a part that is not mounted, or is another store's, never passes for damage.
 
 use crate::{
-    OpenError, Options, aside,
+    Anchor, OpenError, Options, aside,
     files::{names, sync_directory},
     ownership::{
         IDENTITY, LOG, MARKER, NEW_IDENTITY, SPOOL, STATE, find_foreign, lock, read_identity,
@@ -20,11 +20,12 @@ use crate::{
 };
 use quillmark_model::NodeId;
 use std::{
-    fs::{self, DirBuilder, File, Permissions},
+    fs::{self, File, Permissions},
     io::{self, Write},
     num::NonZeroU64,
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
-    path::{Path, PathBuf},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    sync::Arc,
 };
 
 /// The node keeps this file beside its store, and it outlasts the store.
@@ -40,7 +41,7 @@ pub(crate) type StoreId = u64;
 
 /// A locked data directory.
 pub(crate) struct Directory {
-    path: PathBuf,
+    pub(crate) anchors: Arc<Anchors>,
     pub(crate) store: StoreId,
     pub(crate) lanes: u64,
     /// Whether the log and the state store have yet to be made.
@@ -50,9 +51,17 @@ pub(crate) struct Directory {
     _lock: File,
 }
 
+/// Each part may be a mount point or a link, and so has its own. Whoever uses their paths holds them.
+pub(crate) struct Anchors {
+    root: Anchor,
+    state: Anchor,
+    lanes: Vec<Anchor>,
+}
+
 impl Directory {
     pub(crate) fn open(path: &Path, options: &Options) -> Result<Directory, OpenError> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let root = Anchor::create(path)?;
+        let path = &*root;
         let lock = lock(path)?.ok_or(OpenError::InUse)?;
         aside::finish(path)?;
         let identity = read_identity(&path.join(IDENTITY))?;
@@ -60,42 +69,51 @@ impl Directory {
         let is_earlier = identity.as_deref().is_some_and(is_earlier);
         let (store, lanes) = match identity {
             None => (begin(path, options)?, options.log_lanes),
-            Some(text) => identify(path, &text, options.node)?,
+            Some(text) => identify(&text, options.node)?,
         };
+        let anchored = parts(store, lanes).map(|(part, marker)| anchor_part(path, part, &marker));
+        let mut anchored = anchored.collect::<Result<Vec<_>, _>>()?;
+        let state = anchored.pop().expect("the state store comes last");
+        // With fewer lanes than it has, the log would be read with commits left out.
+        if path.join(LOG).join(lanes.to_string()).try_exists()? {
+            return Err(OpenError::damaged(format_args!("log/ should hold {lanes} lanes")));
+        }
         if let Err(error) = close_to_others(path) {
             tracing::warn!(%error, "cannot close the data directory to other users");
         }
-        Ok(Directory { path: path.to_owned(), store, lanes, is_new, is_earlier, _lock: lock })
+        let anchors = Arc::new(Anchors { root, state, lanes: anchored });
+        Ok(Directory { anchors, store, lanes, is_new, is_earlier, _lock: lock })
     }
 
     /// Marks a new store as complete. From now on a missing part is damage.
     pub(crate) fn complete(&self) -> io::Result<()> {
-        sync_directory(&self.path)?;
-        fs::rename(self.path.join(NEW_IDENTITY), self.path.join(IDENTITY))?;
-        sync_directory(&self.path)?;
-        sync_directory(&self.path.join(".."))
+        let path = self.path();
+        sync_directory(path)?;
+        fs::rename(path.join(NEW_IDENTITY), path.join(IDENTITY))?;
+        sync_directory(path)?;
+        sync_directory(&path.join(".."))
     }
 
     /// Makes the earlier release refuse the store. It must come before any record is written, and
     /// after every check, so that a store which is refused here can still be opened there.
     pub(crate) fn upgrade(&self, node: NodeId) -> io::Result<()> {
         if self.is_earlier {
-            write_draft(&self.path, node, self.store, self.lanes)?;
+            write_draft(self.path(), node, self.store, self.lanes)?;
             self.complete()?;
         }
         Ok(())
     }
 
     pub(crate) fn path(&self) -> &Path {
-        &self.path
+        &self.anchors.root
     }
 
-    pub(crate) fn log(&self) -> PathBuf {
-        self.path.join(LOG)
+    pub(crate) fn lane(&self, number: u64) -> &Path {
+        &self.anchors.lanes[number as usize]
     }
 
-    pub(crate) fn state(&self) -> PathBuf {
-        self.path.join(STATE)
+    pub(crate) fn state(&self) -> &Path {
+        &self.anchors.state
     }
 }
 
@@ -167,7 +185,7 @@ fn parts(store: StoreId, lanes: u64) -> impl Iterator<Item = (String, String)> {
 }
 
 /// The store, and how many lanes its log has.
-fn identify(path: &Path, text: &str, node: NodeId) -> Result<(StoreId, u64), OpenError> {
+fn identify(text: &str, node: NodeId) -> Result<(StoreId, u64), OpenError> {
     // First, or a damaged digit would pass for another format or node. Older files have none.
     if let Some((fields, checksum)) = text.split_once(CHECKSUM)
         && checksum.trim_end().parse() != Ok(crc32fast::hash(fields.as_bytes()))
@@ -182,17 +200,16 @@ fn identify(path: &Path, text: &str, node: NodeId) -> Result<(StoreId, u64), Ope
     if owner != node {
         return Err(OpenError::OtherNode { owner });
     }
-    let (store, lanes) = (field(text, "store ")?, field::<NonZeroU64>(text, "lanes ")?.get());
-    for (part, marker) in parts(store, lanes) {
-        if !path.join(&part).join(marker).try_exists()? {
-            return Err(OpenError::Incomplete { part });
-        }
+    Ok((field(text, "store ")?, field::<NonZeroU64>(text, "lanes ")?.get()))
+}
+
+/// The marker is looked for behind the anchor, so that what is checked is what will be used.
+fn anchor_part(path: &Path, part: String, marker: &str) -> Result<Anchor, OpenError> {
+    match Anchor::open(&path.join(&part)) {
+        Ok(anchor) if anchor.join(marker).try_exists()? => Ok(anchor),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+        _ => Err(OpenError::Incomplete { part }),
     }
-    // With fewer lanes than it has, the log would be read with commits left out.
-    if path.join(LOG).join(lanes.to_string()).try_exists()? {
-        return Err(OpenError::damaged(format_args!("log/ should hold {lanes} lanes")));
-    }
-    Ok((store, lanes))
 }
 
 fn field<T: std::str::FromStr>(text: &str, label: &str) -> Result<T, OpenError> {

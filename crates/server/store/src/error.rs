@@ -1,5 +1,6 @@
 //! What can go wrong: a refusal at start-up, or the end of the process after it.
 
+use crate::anchor::with_names;
 use quillmark_model::NodeId;
 use std::{
     fmt::Display,
@@ -59,7 +60,7 @@ pub enum OpenError {
 
 impl OpenError {
     pub(crate) fn damaged(how: impl Display) -> OpenError {
-        OpenError::Damaged(how.to_string())
+        OpenError::Damaged(with_names(how))
     }
 }
 
@@ -73,7 +74,7 @@ impl From<rocksdb::Error> for OpenError {
         if lacks_file || is_corrupt {
             return OpenError::damaged(format_args!("state store: {error}"));
         }
-        OpenError::Io(io::Error::other(error))
+        OpenError::Io(io::Error::other(with_names(error)))
     }
 }
 
@@ -102,12 +103,13 @@ pub struct BadChunk;
 
 /// Part of a copy cannot be read, or fails its checksum.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
+#[error("{}", with_names(.0))]
 pub struct Unreadable(pub(crate) rocksdb::Error);
 
 /// Stops the process. After a failed sync the kernel may have dropped the dirty pages, so trying
 /// again could acknowledge data that is gone.
 pub(crate) fn fatal(action: &str, error: impl Display) -> ! {
+    let error = with_names(error);
     // Standard error may be on the very disk that failed.
     let _ = writeln!(
         io::stderr(),

@@ -12,6 +12,7 @@
 //!
 //! Apart from both, the [`Spool`] keeps committed entries for members that lag.
 
+mod anchor;
 mod aside;
 mod checkpoint;
 mod descriptors;
@@ -28,6 +29,7 @@ mod spool;
 mod state;
 mod store;
 
+pub use anchor::Anchor;
 pub use aside::set_aside;
 pub use descriptors::Descriptors;
 pub use directory::AUDIT_LOG;

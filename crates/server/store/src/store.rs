@@ -51,7 +51,7 @@ impl Store {
         telemetry: Arc<Telemetry>,
     ) -> Result<(Store, Recovered), OpenError> {
         let directory = Directory::open(directory.as_ref(), &options)?;
-        cut_torn_end(&directory.state(), || {
+        cut_torn_end(directory.state(), || {
             let stream = Stream::open(&directory, &options)?;
             Ok(stream.read(stream.last())?.flushed)
         })?;

@@ -4,7 +4,10 @@
 //! After a crash the stream therefore ends at its first gap.
 
 use super::{Commit, disk::Faults, lane::Lane, spares::Spares};
-use crate::{OpenError, Options, directory::Directory};
+use crate::{
+    OpenError, Options,
+    directory::{Anchors, Directory},
+};
 use bytes::Bytes;
 use std::{
     ops::RangeInclusive,
@@ -17,19 +20,21 @@ const READ_AHEAD: usize = 64;
 pub(crate) struct Stream {
     lanes: Vec<Lane>,
     pub(super) faults: Arc<Faults>,
+    /// Last, so that it outlives the lanes.
+    _anchors: Arc<Anchors>,
 }
 
 impl Stream {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
         let faults = Arc::new(Faults::default());
         let open_lane = |number: u64| {
-            let path = directory.log().join(number.to_string());
+            let path = directory.lane(number);
             let id = directory.store.wrapping_add(number);
-            Lane::open(&path, id, directory.is_new, options.log_file_bytes, Arc::clone(&faults))
+            Lane::open(path, id, directory.is_new, options.log_file_bytes, Arc::clone(&faults))
         };
         let lanes = (0..directory.lanes).map(open_lane).collect::<Result<_, _>>()?;
         faults.set_delay(options.sync_delay);
-        Ok(Stream { lanes, faults })
+        Ok(Stream { lanes, faults, _anchors: Arc::clone(&directory.anchors) })
     }
 
     pub(super) fn lane_count(&self) -> usize {

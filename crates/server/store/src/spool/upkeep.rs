@@ -2,6 +2,7 @@
 
 use super::{Spool, chains::Chains, segments::Segments};
 use crate::{
+    anchor::with_names,
     files::{REQUEST_BYTES, remove_slowly},
     signal,
 };
@@ -108,7 +109,7 @@ impl Spool {
             deleted = std::fs::remove_file(&path);
         }
         if let Err(error) = deleted {
-            tracing::warn!(%error, path = %path.display(), "could not delete spooled entries");
+            tracing::warn!(%error, path = %with_names(path.display()), "could not delete spooled entries");
         }
         let mut segments = segments.lock();
         segments.deleted(id);

@@ -5,7 +5,7 @@
 //! that were replaced. None of this is stored: a restart finds it out again.
 
 use super::{State, compaction::File};
-use crate::OpenError;
+use crate::{OpenError, anchor::with_names};
 use parking_lot::Mutex;
 use quillmark_model::GroupId;
 use std::{
@@ -35,6 +35,7 @@ impl Damage {
         };
         self.read_errors.fetch_add(1, Relaxed);
         if self.unreadable.lock().insert(group) {
+            let error = with_names(error);
             tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
         }
         None
@@ -84,6 +85,7 @@ impl State {
 
     fn note_damaged(&self, name: String, error: &str) {
         if self.0.damage.files.lock().insert(name) {
+            let error = with_names(error);
             tracing::error!(error, "a file cannot be read: replace the disk");
         }
     }

@@ -50,7 +50,10 @@ pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 
 use crate::{
-    Descriptors, OpenError, Options, Room, directory::Directory, error::OrFatal, files,
+    Descriptors, OpenError, Options, Room,
+    directory::{Anchors, Directory},
+    error::OrFatal,
+    files,
     room::RoomWatch,
 };
 use appointments::Appointments;
@@ -118,6 +121,8 @@ struct Inner {
     condemnations: Condemnations,
     room: Arc<RoomWatch>,
     synced: AtomicU64,
+    /// Last, so that it outlives the database.
+    _anchors: Arc<Anchors>,
 }
 
 /// A group's current copy.
@@ -130,7 +135,7 @@ pub(crate) struct Current<A = Applied> {
 
 impl State {
     pub(crate) fn open(directory: &Directory, sizes: &Options) -> Result<State, OpenError> {
-        Descriptors::claim().check_tables(&directory.state())?;
+        Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
         let is_direct = files::allows_direct_io(directory.path());
         let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 4);
@@ -162,6 +167,7 @@ impl State {
             condemnations: Condemnations::default(),
             room: Arc::new(RoomWatch::new(directory.path(), sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),
+            _anchors: Arc::clone(&directory.anchors),
         }));
         state.check_files_are_whole()?;
         if directory.is_new {
@@ -171,7 +177,7 @@ impl State {
         if state.read(Key::Store)? != Some(directory.store) {
             return Err(OpenError::damaged("the state store comes from another disk"));
         }
-        ingest::remove_leftovers(&directory.state())?;
+        ingest::remove_leftovers(directory.state())?;
         state.resume_history()?;
         Ok(state)
     }

@@ -159,7 +159,7 @@ fn what_is_set_aside_is_kept_until_dropped() {
 }
 
 /// Every path under `directory`, with the contents of those that are files.
-fn tree(directory: impl AsRef<Path>) -> Vec<(PathBuf, Vec<u8>)> {
+pub(crate) fn tree(directory: impl AsRef<Path>) -> Vec<(PathBuf, Vec<u8>)> {
     let expand = |path: PathBuf| {
         let below = if path.is_dir() { tree(&path) } else { Vec::new() };
         below.into_iter().chain([(path.clone(), fs::read(path).unwrap_or_default())])
