@@ -1,10 +1,13 @@
 //! Where a node's log and its audit log go.
 
+use quillmark_node::{Console, last_words};
 use quillmark_tls::audit;
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     fs::File,
     io::{self, IsTerminal, Write, stderr},
     os::unix::fs::OpenOptionsExt,
+    panic::{self, PanicHookInfo},
     path::PathBuf,
     thread,
     time::Duration,
@@ -20,9 +23,13 @@ const FILTER: &str = "warn,quillmark=info,rustls=error,h2::proto::ping_pong=erro
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Audit events go to `audit_log`, from a thread of their own, until the guard is dropped.
-pub(crate) fn start(json: bool, audit_log: PathBuf) -> WorkerGuard {
+pub(crate) fn start(json: bool, audit_log: PathBuf) -> io::Result<WorkerGuard> {
     let filter = EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| FILTER.into());
-    let console = fmt::layer().with_writer(stderr).with_ansi(stderr().is_terminal());
+    let console = Console::start(|lines| {
+        tracing::warn!(lines, "lines of this log were dropped, since it was not being read");
+    })?;
+    panic::set_hook(Box::new(report_panic));
+    let console = fmt::layer().with_writer(console).with_ansi(stderr().is_terminal());
     let console = if json { console.json().boxed() } else { console.boxed() };
     let (file, guard) =
         tracing_appender::non_blocking(AuditFile { path: audit_log, lines: Vec::new() });
@@ -32,7 +39,17 @@ pub(crate) fn start(json: bool, audit_log: PathBuf) -> WorkerGuard {
         .with(console.with_filter(filter))
         .with(audit.with_filter(audited))
         .init();
-    guard
+    Ok(guard)
+}
+
+/// The usual hook would wait for standard error, and the process would run on without that thread.
+fn report_panic(panic: &PanicHookInfo<'_>) {
+    let (thread, backtrace) = (thread::current(), Backtrace::capture());
+    let mut text = format!("thread '{}' {panic}\n", thread.name().unwrap_or("<unnamed>"));
+    if backtrace.status() == BacktraceStatus::Captured {
+        text += &backtrace.to_string();
+    }
+    last_words(&text);
 }
 
 /// It is opened anew for each batch of lines, so it can be rotated by renaming it.
@@ -58,5 +75,40 @@ impl Write for AuditFile {
             thread::sleep(SYNC_INTERVAL);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{env, io::Read, process::Command};
+
+    /// Runs the calling test again in a process of its own, which logs `lines` and then panics.
+    fn victim(lines: u32) -> Command {
+        const VICTIM: &str = "QUILLMARK_TEST_VICTIM";
+        if env::var_os(VICTIM).is_some() {
+            let _guard = start(false, PathBuf::new()).unwrap();
+            (0..lines).for_each(|line| tracing::warn!(line, "a line that is to fill the queue"));
+            panic!("an invariant is broken");
+        }
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--exact", thread::current().name().unwrap()]).env(VICTIM, "1");
+        command.env("RUST_BACKTRACE", "0").env_remove("QUILLMARK_LOG");
+        command
+    }
+
+    #[test]
+    fn a_panic_is_written_after_the_lines_before_it() {
+        let log = String::from_utf8(victim(1).output().unwrap().stderr).unwrap();
+        let (before, after) = log.split_once("panicked at").expect(&log);
+        assert!(before.contains("line=0") && after.contains("an invariant is broken"), "{log}");
+    }
+
+    #[test]
+    fn neither_lines_nor_a_panic_wait_for_a_reader() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let output = victim(50_000).stderr(writer).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("1 failed"), "{output:?}");
+        reader.read_exact(&mut [0; 100]).unwrap();
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use quillmark_config::ClusterFile;
-use quillmark_node::{AUDIT_LOG, MIN_MEMORY, Settings};
+use quillmark_node::{AUDIT_LOG, MIN_MEMORY, Settings, last_words};
 use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
@@ -82,12 +82,13 @@ pub(crate) struct Flags {
 }
 
 pub(crate) fn run(arguments: Arguments) -> ! {
-    let outcome = serve(arguments).inspect_err(|error| eprintln!("error: {error:#}"));
+    let outcome = serve(arguments);
+    last_words(&outcome.as_ref().err().map_or(String::new(), |it| format!("error: {it:#}\n")));
     quillmark_node::exit_at_once(outcome.is_err().into())
 }
 
 fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
-    let _flushed_on_return = crate::logging::start(flags.log_json, data.join(AUDIT_LOG));
+    let _flushed_on_return = crate::logging::start(flags.log_json, data.join(AUDIT_LOG))?;
     let memory = flags.memory.unwrap_or_else(quillmark_node::default_memory);
     crate::allocator::keep_within(memory)?;
     quillmark_node::run(Settings {

@@ -46,6 +46,7 @@ mod scrub;
 mod security;
 mod shutdown;
 mod spread;
+mod stalled_log;
 mod stalled_store;
 mod startup;
 mod transfers;

@@ -27,6 +27,7 @@ mod stop;
 pub use error::Error;
 pub use memory::{MIN_MEMORY, default_memory};
 pub use quillmark_store::{AUDIT_LOG, exit_at_once};
+pub use quillmark_telemetry::{Console, last_words};
 pub use settings::Settings;
 pub use start::run;
 

@@ -2,11 +2,8 @@
 
 use crate::anchor::with_names;
 use quillmark_model::NodeId;
-use std::{
-    fmt::Display,
-    io::{self, Write},
-    path::PathBuf,
-};
+use quillmark_telemetry::last_words;
+use std::{fmt::Display, io, path::PathBuf};
 
 /// The exit code of a node whose disk has failed it (`EX_IOERR`).
 pub const FATAL_EXIT_CODE: i32 = 74;
@@ -110,13 +107,11 @@ pub struct Unreadable(pub(crate) rocksdb::Error);
 /// again could acknowledge data that is gone.
 pub(crate) fn fatal(action: &str, error: impl Display) -> ! {
     let error = with_names(error);
-    // Standard error may be on the very disk that failed.
-    let _ = writeln!(
-        io::stderr(),
+    last_words(&format!(
         "fatal: could not {action}: {error}. The node is stopping, and its peers carry on. If the \
          disk is full or was briefly away, put that right and start the node again. If its data is \
-         damaged, start the node on an empty directory, and its peers will rebuild it."
-    );
+         damaged, start the node on an empty directory, and its peers will rebuild it.\n"
+    ));
     exit_at_once(FATAL_EXIT_CODE)
 }
 

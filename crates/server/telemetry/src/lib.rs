@@ -1,11 +1,13 @@
 //! What a node measures about itself: the wait in each stage of a request's way, and named
-//! counters and gauges. Recording takes no lock and allocates nothing.
+//! counters and gauges. Recording takes no lock and allocates nothing. Its log goes by way of the [`Console`].
 
+mod console;
 mod histogram;
 mod metric;
 mod prometheus;
 mod stage;
 
+pub use console::{Console, last_words};
 pub use histogram::quantile_micros;
 pub use metric::{Counter, Gauge, Series};
 pub use stage::Stage;
