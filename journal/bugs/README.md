@@ -148,3 +148,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
 | 144 | [A node deleted files of a disk that was mounted over its directory](144-late-mount.md) | fixed |
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
+| 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |

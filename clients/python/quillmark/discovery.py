@@ -9,6 +9,7 @@ import grpc
 
 from . import errors
 from . import quillmark_pb2 as wire
+from .names import lookup_seconds
 from .node import CLUSTER_HEADER, Node, has_trailer
 from .routing import Map
 
@@ -45,9 +46,10 @@ class Discovery:
             await asyncio.sleep(LOOK_AROUND_SECONDS)
             addresses, cluster = self._addresses(known()), known().cluster
             for address in random.sample([*addresses], len(addresses)):
+                timeout = GREETING_SECONDS + lookup_seconds(address)
                 with suppress(grpc.RpcError, OSError):
-                    async with asyncio.timeout(2 * GREETING_SECONDS):
-                        page = await self._first_span(address, cluster, GREETING_SECONDS)
+                    async with asyncio.timeout(2 * timeout):
+                        page = await self._first_span(address, cluster, timeout)
                     self.latest = {node.client_address for node in page.nodes}
                     break
 

@@ -4,11 +4,13 @@ import asyncio
 import itertools
 import time
 from collections import Counter, deque
+from contextlib import suppress
 
 import grpc
 
 from . import quillmark_pb2 as wire
 from .attempt import Attempt
+from .names import lookup_seconds
 from .node import REFUSAL_TRAILER, Node
 
 BATCH_BYTES = 256 << 10
@@ -145,6 +147,7 @@ class Link:
     async def _watch(self) -> None:
         while True:
             if not self.is_trusted:
+                await self._await_lookup()
                 # The stream stays open meanwhile: if the node was only slow, its replies still count.
                 await self.node.probe(PROBE_SECONDS)
                 self._hear()
@@ -156,6 +159,12 @@ class Link:
             self._silent_ticks += 1
             if self._is_awaited() and self._silent_ticks >= SILENT_TICKS:
                 self._doubt()
+
+    async def _await_lookup(self) -> None:
+        """A failed probe ends the link, and the next one would begin its lookup afresh."""
+        if seconds := lookup_seconds(self.node.address):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._connected.wait(), seconds)
 
     def _is_awaited(self) -> bool:
         return bool(self._count or self._relays)

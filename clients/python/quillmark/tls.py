@@ -8,10 +8,13 @@ from pathlib import Path
 import grpc
 
 from .fingerprint import fingerprints
+from .names import lookup_seconds
 
 # Every node's certificate has this name, whatever its address.
 SERVER_NAME = "node.quillmark.internal"
 HANDSHAKE_SECONDS = 5.0
+# How long one of a name's addresses is tried alone.
+HEAD_START_SECONDS = 0.25
 
 
 def credentials(directory: str | Path, name: str = "client") -> grpc.ChannelCredentials:
@@ -44,9 +47,13 @@ class Unrevoked(grpc.ChannelCredentials):
     async def pinned_to(self, address: str) -> grpc.ChannelCredentials:
         host, _, port = address.rpartition(":")
         try:
-            async with asyncio.timeout(HANDSHAKE_SECONDS):
+            async with asyncio.timeout(HANDSHAKE_SECONDS + lookup_seconds(address)):
                 _, stream = await asyncio.open_connection(
-                    host.strip("[]"), int(port), ssl=self._context, server_hostname=SERVER_NAME
+                    host.strip("[]"),
+                    int(port),
+                    ssl=self._context,
+                    server_hostname=SERVER_NAME,
+                    happy_eyeballs_delay=HEAD_START_SECONDS,
                 )
             certificate = stream.get_extra_info("ssl_object").getpeercert(binary_form=True)
             stream.transport.abort()

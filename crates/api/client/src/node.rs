@@ -4,15 +4,12 @@ use crate::wire::Batch;
 use futures::Stream;
 use quillmark_proto::{
     ClusterName, Credentials, NamedChannel, ReplyBatch, accounts_client::AccountsClient,
-    admin_client::AdminClient, archive_client::ArchiveClient, cluster_client::ClusterClient,
+    admin_client::AdminClient, archive_client::ArchiveClient, cluster_client::ClusterClient, dial,
     ledger_client::LedgerClient,
 };
 use std::{error::Error, iter, time::Duration};
 use tonic::{
-    Status, Streaming,
-    client::Grpc,
-    codegen::http::uri::PathAndQuery,
-    transport::{Channel, Endpoint},
+    Status, Streaming, client::Grpc, codegen::http::uri::PathAndQuery, transport::Channel,
 };
 use tonic_prost::ProstCodec;
 
@@ -58,13 +55,14 @@ pub struct NodeConnection {
 }
 
 impl NodeConnection {
-    /// Connects to `address`, which is `host:port`.
+    /// Connects to `address`, which is `host:port`. Looking up a name may take as long as the resolver does.
     pub async fn open(
         address: &str,
         tls: Option<&Credentials>,
     ) -> Result<NodeConnection, ConnectError> {
-        let connect = async { endpoint(address, tls)?.connect().await };
-        match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
+        // Connecting finds the outcome again, and reports a failure.
+        let _ = dial::resolve(address).await;
+        match tokio::time::timeout(CONNECT_TIMEOUT, connect(address, tls)).await {
             Ok(Ok(channel)) => Ok(NodeConnection { channel, cluster: ClusterName::default() }),
             Ok(Err(error)) => Err(ConnectError::caused_by(address, &error)),
             Err(_) => Err(ConnectError::new(address, "timed out")),
@@ -118,13 +116,15 @@ impl NodeConnection {
     }
 }
 
-fn endpoint(address: &str, tls: Option<&Credentials>) -> Result<Endpoint, tonic::transport::Error> {
-    Ok(quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?
-        .tcp_nodelay(true)
-        .tcp_keepalive(Some(PROBE_INTERVAL))
-        .tcp_keepalive_interval(Some(PROBE_INTERVAL))
+async fn connect(
+    address: &str,
+    tls: Option<&Credentials>,
+) -> Result<Channel, tonic::transport::Error> {
+    quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?
         .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES))
+        .initial_connection_window_size(WINDOW_BYTES)
+        .connect_with_connector(dial::connector(CONNECT_TIMEOUT, Some(PROBE_INTERVAL)))
+        .await
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -136,7 +136,7 @@ mod tests {
     async fn a_silent_connection_is_probed() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let _channel = endpoint(&address.to_string(), None).unwrap().connect().await.unwrap();
+        let _channel = connect(&address.to_string(), None).await.unwrap();
         let port = format!(":{:04X}", address.port());
         // The columns are the remote address and the kernel's timer, where 2 stands for keepalive.
         let is_probed = |line: &str| {

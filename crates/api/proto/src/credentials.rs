@@ -29,15 +29,15 @@ impl From<ClientTlsConfig> for Credentials {
 
 /// The way to the client port at `address`, which is plain if there are no `credentials`.
 ///
-/// `timeout` bounds connecting, and then the handshake, whenever the channel connects. A node that
-/// died in either would otherwise hold it for ever.
+/// `timeout` bounds the handshake, whenever the channel connects. A node that died in it would
+/// otherwise hold it for ever. Connect it with a [`connector`](crate::dial::connector).
 pub fn endpoint(
     address: &str,
     credentials: Option<&Credentials>,
     timeout: Duration,
 ) -> Result<Endpoint, Error> {
     let scheme = if credentials.is_some() { "https" } else { "http" };
-    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?.connect_timeout(timeout);
+    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?;
     let Some(Credentials { settings, verifier }) = credentials.cloned() else {
         return Ok(endpoint);
     };

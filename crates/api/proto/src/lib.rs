@@ -7,6 +7,7 @@ mod generated {
 mod cluster_name;
 mod credentials;
 mod details;
+pub mod dial;
 pub mod limits;
 mod refusals;
 mod requests;

@@ -45,6 +45,7 @@ mod revival;
 mod scrub;
 mod security;
 mod shutdown;
+mod slow_names;
 mod spread;
 mod stalled_log;
 mod stalled_store;

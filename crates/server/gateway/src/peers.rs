@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use quillmark_proto::{
-    ClusterName, NamedChannel, Refusal, Reply, Request, admin_client::AdminClient,
+    ClusterName, NamedChannel, Refusal, Reply, Request, admin_client::AdminClient, dial,
     ledger_client::LedgerClient,
 };
 use quillmark_tls::Identity;
@@ -92,7 +92,7 @@ impl Peers {
         Ok(quillmark_proto::endpoint(address, credentials.as_ref(), CONNECTION_TIMEOUT)?
             .http2_keep_alive_interval(CONNECTION_TIMEOUT)
             .keep_alive_timeout(CONNECTION_TIMEOUT)
-            .connect_lazy())
+            .connect_with_connector_lazy(dial::connector(CONNECTION_TIMEOUT, None)))
     }
 }
 

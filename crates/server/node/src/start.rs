@@ -67,7 +67,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         "starting"
     );
 
-    let links = single_threaded("resolve")?;
+    let links = single_threaded("links")?;
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, links.handle().clone())?;
     let poller = links.handle().clone();

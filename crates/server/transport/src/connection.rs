@@ -10,12 +10,13 @@ use crate::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_model::NodeId;
+use quillmark_proto::dial;
 use quillmark_tls::{Role, audit, shake_hands};
 use socket2::SockRef;
 use std::{io, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     time::{MissedTickBehavior, interval, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -49,15 +50,16 @@ fn tune(socket: SockRef<'_>, purpose: Purpose, options: &Options) -> io::Result<
 }
 
 async fn connect(address: &str) -> io::Result<TcpStream> {
-    let addresses: Vec<_> = lookup_host(address).await?.collect();
-    let mut attempts = FuturesUnordered::from_iter([TcpStream::connect(&addresses[..])]);
+    // If it is slow, its answer serves a later dial.
+    let addresses = dial::resolve(address).await?;
+    let mut attempts = FuturesUnordered::from_iter([dial::connect(&addresses)]);
     let mut pace = interval(ATTEMPT_INTERVAL);
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     pace.reset();
     loop {
         tokio::select! {
             Some(outcome) = attempts.next() => return outcome,
-            _ = pace.tick() => attempts.push(TcpStream::connect(&addresses[..])),
+            _ = pace.tick() => attempts.push(dial::connect(&addresses)),
         }
     }
 }

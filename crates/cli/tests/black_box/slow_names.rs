@@ -1,0 +1,50 @@
+//! Host names whose lookups take longer than an attempt to connect may.
+
+use crate::{
+    harness::{Cluster, account_in, quillmark, run},
+    python::python,
+};
+use std::{fs, process::Stdio};
+use tokio::process::{Child, Command};
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/slow_names.c");
+
+/// A cluster that has only its ports and its directory, and new nodes that go by name in its place.
+async fn start() -> (Cluster, Vec<Child>) {
+    let mut cluster = Cluster::start(3).await;
+    cluster.nodes.kill_all().await.unwrap();
+    let (mut compile, library) = (Command::new("cc"), cluster.path("slow.so"));
+    run(compile.args(["-shared", "-fPIC", SOURCE, "-ldl", "-o"]).arg(&library)).await.succeeds();
+    let file = cluster.nodes.file().to_toml().replace("127.0.0.1", "localhost");
+    fs::write(cluster.path("named.toml"), file).unwrap();
+    let start = |id| {
+        let mut node = slow(&cluster, &format!("node --id {id}"));
+        node.arg("--data").arg(cluster.path(&format!("named-{id}")));
+        node.stderr(Stdio::null()).spawn().unwrap()
+    };
+    let nodes = (1..=3).map(start).collect();
+    for line in ["init --timeout 50s", "cluster wait --timeout 50s"] {
+        run(&mut slow(&cluster, line)).await.succeeds();
+    }
+    (cluster, nodes)
+}
+
+fn slow(cluster: &Cluster, line: &str) -> Command {
+    let mut command = quillmark(line);
+    command.arg("--cluster").arg(cluster.path("named.toml"));
+    command.env("LD_PRELOAD", cluster.path("slow.so"));
+    command
+}
+
+#[tokio::test]
+async fn nodes_commands_and_the_python_client_find_their_way() {
+    let (cluster, _nodes) = start().await;
+    run(&mut slow(&cluster, "put a key value --timeout 50s")).await.succeeds();
+
+    let accounts = Vec::from_iter((0..3).map(|group| account_in(group, "a")));
+    fs::write(cluster.path("orders"), format!("key {}\n", accounts.join(" "))).unwrap();
+    let mut client = python("clients/python/tests/obey.py");
+    client.args(["30", &cluster.address(1)]).stdin(fs::File::open(cluster.path("orders")).unwrap());
+    client.env("LD_PRELOAD", cluster.path("slow.so")).env("GRPC_DNS_RESOLVER", "native");
+    assert_eq!(run(&mut client).await.succeeds().matches("done").count(), 3);
+}

@@ -1,0 +1,34 @@
+# 146. Slow lookups of host names kept a node out for ever
+
+**Status:** fixed.
+
+**Found by** a tester of the core, on real processes.
+
+## How it showed
+
+`cluster.toml` had host names, and the first of two name servers was down, so each lookup succeeded after 5 s. A node that restarted was still shut out a minute later. Nothing was lost.
+
+## Cause
+
+The limit on a dial, 1.5 s, covered the lookup. Its answer was thrown away, and the next dial began another.
+
+The Rust client did the same with a limit of 2 s, and so did the commands, whatever their `--timeout`, and the scrubber. The Python client ended a link, and its lookup, when a probe took 1 s.
+A name's addresses were tried in turn, so a first one that dropped packets hid the rest from a link, and from the Rust client's search for a new map.
+
+## Fix
+
+Links, forwarding and the Rust client share one way to dial (`proto/dial/`). A lookup outlives the attempt that began it, and a name has one at a time. Its outcome stands for 1 s.
+If the next fails, or takes over 100 ms, the addresses that were last found are used. That is safe, since whoever answers must still be the right node of the right cluster.
+Each address has a start of 100 ms on the next.
+
+The Python client waits up to 15 s longer for a new connection to a name. It leaves a name's addresses to gRPC.
+
+## Test
+
+`nodes_commands_and_the_python_client_find_their_way` gives every lookup 3 s. It fails without the fix, and also with only the Python client left as it was.
+`a_name_stays_where_it_was_until_a_lookup_finds_it_elsewhere` and `addresses_that_are_silent_or_refuse_do_not_hide_one_that_accepts` test the dialing itself.
+
+## Cost
+
+A changed name is followed up to 1 s later. After a cut, the Python client may take up to 15 s longer to return to a node that it knows by name.
+A command's `--timeout` still covers its lookups, and so must be longer than they are. No format changed.
