@@ -30,7 +30,7 @@ The work of a step that is stopped is done again. Free space is looked at only e
 ## Review
 
 The floor does not keep a purge or a merge from ending. A step may always use half of what is free, a merge's inputs are at most a third of that, and a file of data is about a 256th of the reserve.
-That was settled by reading, and the reproduction of bug 47 emptied a full disk three times of three. One kind of file is far larger, and is never merged on a full disk, with or without the floor:
+That was settled by reading, and the reproduction of bug 47 emptied a full disk three times of three. One kind of file was far larger, and was never merged on a full disk, with or without the floor:
 see [bug 120](120-entries-of-a-surrendered-copy.md).
 
 The ignored test `a_disk_of_8_gib_takes_6_and_has_it_overwritten_twice` was run once, in memory, on a machine with five to ten times as many busy threads as cores. **It failed.** The first 6 GiB went in without a refusal.

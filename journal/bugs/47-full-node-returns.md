@@ -1,6 +1,6 @@
 # 47. A full node that had been away could never be emptied
 
-**Status:** fixed, but see [bug 120](120-entries-of-a-surrendered-copy.md).
+**Status:** fixed. Its fix led to bugs [120](120-entries-of-a-surrendered-copy.md) and [131](131-surrender-beside-an-unsynced-leader.md).
 
 ## How it showed
 
@@ -57,3 +57,10 @@ The later parts had a review of their own.
   With all killed and one wiped as well, the cluster waits for `cluster destroyed`, as it does without a surrender. That and `cluster recover` were not tried. The simulator has since been given surrenders (`three_hundred_seeds_lose_nothing_by_a_surrender`).
 - **In 4 of those 9 losses of the leader, the disk did not get its room back.** That is [bug 120](120-entries-of-a-surrendered-copy.md).
 - `snapshots_that_fill_a_disk_together_give_way_in_turn` is new. The reproduction held three times of three. An earlier failure of it, one in four, is still unexplained.
+
+Surrender was later tried with the operator's commands, on real nodes.
+
+- **One other disk destroyed.** The leader was killed and wiped just after the surrender, and declared destroyed. Every key was read rightly, the disk was emptied, and `cluster recover` found nothing to revive.
+  That is `a_leader_that_is_destroyed_just_after_a_surrender_costs_no_write_and_no_room`.
+- **Both destroyed,** once, by hand. `cluster recover` revived the other groups, named this one and failed, before and after a restart. `keep-copy --reinstate`, which it suggests, was refused, and a read got no answer.
+  So what is left of a surrendered copy is never served. That group needs a backup, as "Cost" says.

@@ -124,6 +124,8 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
 | 118 | [Writers and readers together took a small node past `--memory`](118-every-share-at-once.md) | fixed |
 | 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | open |
+| 118 | [Writers and readers together take a small node past `--memory`](118-every-share-at-once.md) | open |
+| 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | fixed |
 | 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
 | 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
 | 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed |
@@ -149,3 +151,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 144 | [A node deleted files of a disk that was mounted over its directory](144-late-mount.md) | fixed |
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
 | 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
+| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | open |
+| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | open |
+| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | open |
+| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |

@@ -809,3 +809,13 @@ These changes have had no second reader.
 | `writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed` is no longer expected to fail. | No. [Bug 107](../bugs/107-jump-returns.md) is fixed for such a jump. | Stricter. It has more seeds, a jump of 50 s too, and a write for each second of the jump. One of 90 s is the new expected failure. |
 | `the_shares_leave_some_memory_over` and `the_shares_leave_room_for_a_map_in_which_every_group_has_moved` gave way to `all_shares_at_once_fit_whatever_memory_is_accepted`. | They left out the client port's shares, and so missed [bug 118](../bugs/118-every-share-at-once.md). | It sums every share, with the map and the program, at 2,048 sizes. |
 | The script `every_share_at_once.py` gave way to `the_smallest_node_stays_within_memory_beside_writers_and_replies_that_are_not_read`. | No. That bug is fixed. | It has the same writers and limit, but 400 deaf connections in place of 900, and only pipelines on them. It fails before the fix, and the script passed three times after it. |
+## Surrender, and format 7
+
+None of these has had a second reader.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group` demands a surrender. The group grows to 272 MiB before the deletes, where it grew by 96. | Yes. It passed without one if a merge made room for all that the node had missed. | Stricter. That is now more than the disk. The other checks are the same. |
+| `a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced` is no longer expected to fail. It waits for the checkpoint by the size of all files, and for the room as long as other tests wait. It also runs with a restart. | It waited for the one large file that was [bug 120](../bugs/120-entries-of-a-surrendered-copy.md). | The same room must come back, with no further write. |
+| Two tests of upgrades expect format 7, and one of them starts from both 5 and 6. | No. | Yes. |
+| `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far` also gives the end of the log, for [bug 131](../bugs/131-surrender-beside-an-unsynced-leader.md). | No. | The same cases. |

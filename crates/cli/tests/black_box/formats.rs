@@ -20,6 +20,12 @@ async fn disks_of_format_6_can_still_be_read_and_written() {
     read_and_write("disks-6").await;
 }
 
+/// These are the disks of format 6, after a start and one more write.
+#[tokio::test]
+async fn disks_of_format_7_can_still_be_read_and_written() {
+    read_and_write("disks-7").await;
+}
+
 /// A sample is three nodes that were killed, with some writes in the state store and later ones
 /// only in the log. Its map has been edited, and one disk was filled by snapshots.
 async fn read_and_write(name: &str) {
@@ -38,7 +44,7 @@ async fn read_and_write(name: &str) {
     assert_eq!(cluster.shell("add alice balance 1").await.succeeds().trim(), "41");
     // Version 0.2 could not read that write, and must know so.
     let identity = fs::read_to_string(cluster.nodes.data_directory(1).join("identity")).unwrap();
-    assert!(identity.starts_with("quillmark 6\n"), "{identity}");
+    assert!(identity.starts_with("quillmark 7\n"), "{identity}");
 
     // The oldest map has no checksums, which is no damage.
     for line in ["cluster pause-rebalancer", "cluster resume-rebalancer"] {

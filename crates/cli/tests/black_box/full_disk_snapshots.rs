@@ -1,19 +1,19 @@
 //! Snapshots that do not fit on their disk.
 
 use crate::{
-    full_disk::{VALUE_BYTES, put, start, start_with, unmount},
-    harness::{Cluster, GROUPS, account_in, find, until},
+    full_disk::{VALUE_BYTES, start_with, unmount},
+    harness::{Cluster, GROUPS, account_in, until},
 };
 use futures::future::join_all;
 use nix::sys::statvfs::statvfs;
 use quillmark_client::Op;
-use quillmark_proto::{ExamineCopyRequest, replica_status::Role};
+use quillmark_proto::replica_status::Role;
 use std::{fs, ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 
-const KEYS_PER_MIB: usize = (1 << 20) / VALUE_BYTES;
+pub(crate) const KEYS_PER_MIB: usize = (1 << 20) / VALUE_BYTES;
 
-async fn write(cluster: &Cluster, account: &str, keys: Range<usize>) {
+pub(crate) async fn write(cluster: &Cluster, account: &str, keys: Range<usize>) {
     let write = async |key: &usize| {
         let mut value = vec![0; VALUE_BYTES];
         rand::fill(&mut value[..]);
@@ -26,53 +26,13 @@ async fn write(cluster: &Cluster, account: &str, keys: Range<usize>) {
     }
 }
 
-fn free_mib(cluster: &Cluster) -> u64 {
+pub(crate) fn free_mib(cluster: &Cluster) -> u64 {
     let disk = statvfs(&cluster.path("node-3")).unwrap();
     (disk.blocks_available() * disk.fragment_size()) >> 20
 }
 
-fn count_in_log(cluster: &Cluster, words: &str) -> usize {
+pub(crate) fn count_in_log(cluster: &Cluster, words: &str) -> usize {
     fs::read_to_string(cluster.nodes.log_path(3)).unwrap().matches(words).count()
-}
-
-#[tokio::test]
-async fn a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group() {
-    let Some(mut cluster) = start(256).await else { return };
-    let (account, mut keys) = (account_in(0, "filling"), 0);
-    while join_all((keys..keys + 8).map(|key| put(&cluster, &account, key))).await.contains(&true) {
-        keys += 8;
-    }
-    cluster.kill(3).await;
-    // More than its reserve.
-    let (kept, all) = (40 * KEYS_PER_MIB, keys + 96 * KEYS_PER_MIB);
-    write(&cluster, &account, keys..all).await;
-    cluster.nodes.restart(3).await.unwrap();
-    until("node 3 has used up its reserve", async || free_mib(&cluster) < 45).await;
-    assert_eq!(count_in_log(&cluster, "deleted to make room"), 0, "the snapshot would not fit");
-
-    for some in Vec::from_iter(kept..all).chunks(256) {
-        let deletes = || some.iter().map(|key| Op::delete(key.to_string()));
-        let is_done = async || cluster.client.execute(account.clone(), deletes()).await.is_ok();
-        until("deletes are taken", is_done).await;
-    }
-    // Now and then a merge gives it enough room to be emptied without a surrender.
-    let has_room =
-        async || count_in_log(&cluster, "deleted to make room") > 0 || free_mib(&cluster) > 128;
-    until("node 3 has made room", has_room).await;
-    until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
-    write(&cluster, &account, 0..1).await;
-    let checksum = async |node| {
-        let request = ExamineCopyRequest { group: 0, index: Some(0) };
-        let digest = cluster.connect(node).await.admin().examine_copy(request).await.ok()?;
-        let digest = digest.into_inner();
-        (!digest.checksum.is_empty()).then_some((digest.index, digest.checksum))
-    };
-    let compare = async || {
-        let (own, other) = (checksum(3).await?, checksum(1).await?);
-        (own.0 == other.0).then(|| own.1 == other.1)
-    };
-    assert!(find("both copies are at one index", compare).await);
-    unmount(&cluster);
 }
 
 #[tokio::test]

@@ -50,5 +50,6 @@ mod spread;
 mod stalled_log;
 mod stalled_store;
 mod startup;
+mod surrender;
 mod transfers;
 mod zones;

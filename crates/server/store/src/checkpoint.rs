@@ -1,16 +1,24 @@
 //! Folds the log into the state store, so that the log can be cut.
 
+mod apart;
+
 use crate::{
-    Options, Write,
+    OpenError, Options, Write,
     log::{Commit, Stream},
     signal::Signal,
-    state::{Key, State},
+    state::{Key, State, setting},
 };
+use apart::Apart;
 use bytes::Bytes;
-use quillmark_model::{GroupId, HardState, LogRecord, ReplicaId};
+use quillmark_model::{Entry, GroupId, HardState, LogRecord, ReplicaId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 /// Replaying a commit costs about as much as this many bytes, however small it is.
 const COMMIT_COST: usize = 1024;
@@ -22,6 +30,8 @@ const PRUNE_BYTES: usize = 8 << 10;
 const SWEEPS: u64 = 8;
 /// How long a checkpoint waits for a flush that would happen anyway.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a disk that is short of room looks for saved entries that have become needless.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A group's record in the checkpoint.
 ///
@@ -62,8 +72,13 @@ impl Backlog {
         Some(())
     }
 
-    fn take(&self) -> Option<Commits> {
-        let commits = mem::take(&mut *self.commits.wait(|commits| commits.bytes >= WAKE_BYTES)?);
+    /// Waits for enough to be worth waking for, but no longer than any `limit`.
+    fn take(&self, limit: Option<Duration>) -> Option<Commits> {
+        let is_enough = |commits: &Commits| commits.bytes >= WAKE_BYTES;
+        let commits = mem::take(&mut *match limit {
+            Some(limit) => self.commits.wait_for(limit, is_enough)?,
+            None => self.commits.wait(is_enough)?,
+        });
         self.commits.notify();
         Some(commits)
     }
@@ -79,6 +94,7 @@ struct Folded {
     growth: usize,
     /// Whether that pruning had to leave something that was not yet applied.
     has_leftovers: bool,
+    apart: Apart,
 }
 
 /// What the log adds to the last checkpoint.
@@ -90,6 +106,8 @@ pub(crate) struct Checkpointer {
     groups: FxHashMap<GroupId, Folded>,
     /// Of the saved records that have one, so that most need be neither read nor written again.
     ballots: FxHashMap<GroupId, Ballot>,
+    /// The groups whose saved entries are apart from their records.
+    large: BTreeSet<GroupId>,
     values: BTreeMap<String, Option<Bytes>>,
     /// The last commit folded in.
     index: u64,
@@ -98,23 +116,33 @@ pub(crate) struct Checkpointer {
 
 impl Checkpointer {
     pub(crate) fn new(state: State, stream: Arc<Stream>, options: &Options) -> Checkpointer {
-        let (groups, ballots, values) = Default::default();
+        let (groups, ballots, large, values) = Default::default();
         let interval = options.checkpoint_bytes;
-        Checkpointer { state, stream, interval, groups, ballots, values, index: 0, bytes: 0 }
+        Checkpointer { state, stream, interval, groups, ballots, large, values, index: 0, bytes: 0 }
     }
 
     /// Takes up a saved record, if later records must be folded into it rather than replace it.
-    pub(crate) fn resume(&mut self, group: GroupId, record: &LogRecord) {
+    /// It is first given back the `entries` that were saved apart, each with its index.
+    pub(crate) fn resume(
+        &mut self,
+        group: GroupId,
+        record: &mut LogRecord,
+        entries: Vec<(u64, Entry)>,
+    ) -> Result<(), OpenError> {
+        let apart = Apart::join(record, entries)?;
+        self.large.extend((!apart.is_empty()).then_some(group));
         self.ballots.extend(Ballot::of(record).map(|ballot| (group, ballot)));
         if !is_settled(record) {
-            self.groups.insert(group, Folded::new(record.clone(), 0));
+            self.groups.insert(group, Folded { apart, ..Folded::new(record.clone(), 0) });
         }
+        Ok(())
     }
 
     /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
     pub(crate) fn turn(&mut self, backlog: &Backlog) -> Option<()> {
         let sweeps_before = self.sweeps_due();
-        for (index, encoded) in backlog.take()?.encoded {
+        let limit = (!self.large.is_empty()).then_some(RELEASE_INTERVAL);
+        for (index, encoded) in backlog.take(limit)?.encoded {
             let commit = self.stream.decode(&encoded, index);
             self.fold(index, commit.expect("a commit decodes as it was encoded"));
         }
@@ -122,6 +150,8 @@ impl Checkpointer {
             self.save();
         } else if self.sweeps_due() > sweeps_before {
             self.sweep();
+        } else if self.state.room().is_short() {
+            self.release();
         }
         self.stream.purge();
         Some(())
@@ -135,6 +165,20 @@ impl Checkpointer {
     fn sweep(&mut self) {
         let large = self.groups.iter_mut().filter(|(_, folded)| folded.may_be_large());
         large.for_each(|(&group, folded)| folded.prune(group, &self.state));
+    }
+
+    /// Deletes the entries that were saved apart, of each group that no longer needs to. A full disk
+    /// takes few writes, so its next checkpoint may never come.
+    fn release(&mut self) {
+        for group in self.large.clone() {
+            let mut folded = self.groups.remove(&group).expect("a large record is not settled");
+            folded.prune(group, &self.state);
+            if apart::is_large(&folded.record) {
+                self.groups.insert(group, folded);
+            } else {
+                self.save_record(group, folded);
+            }
+        }
     }
 
     pub(crate) fn fold(&mut self, index: u64, commit: Commit) {
@@ -155,6 +199,7 @@ impl Checkpointer {
             self.groups.insert(group, Folded::new(record, cost));
             return;
         };
+        folded.apart.note(&record);
         folded.record.absorb(record);
         folded.growth += cost;
         if folded.growth >= PRUNE_BYTES {
@@ -170,24 +215,14 @@ impl Checkpointer {
     /// Pruning relies on applies that may not be durable yet. That is safe, because the state store
     /// makes writes durable in order, and these come later.
     fn save(&mut self) {
-        let (state, through) = (&self.state, self.index);
         // In order, so that each block of the state store is read once.
         let mut groups: Vec<_> = mem::take(&mut self.groups).into_iter().collect();
         groups.sort_unstable_by_key(|(group, _)| *group);
         for (group, mut folded) in groups {
-            folded.prune(group, state);
-            let ballot = Ballot::of(&folded.record);
-            let before = match ballot {
-                Some(ballot) => self.ballots.insert(group, ballot),
-                None => self.ballots.remove(&group),
-            };
-            if ballot.is_none() || ballot != before {
-                state.set(Key::Record(group), &Saved { through, record: folded.record.clone() });
-            }
-            if !is_settled(&folded.record) {
-                self.groups.insert(group, folded);
-            }
+            folded.prune(group, &self.state);
+            self.save_record(group, folded);
         }
+        let (state, through) = (&self.state, self.index);
         for (name, value) in mem::take(&mut self.values) {
             match value {
                 Some(value) => state.set(Key::Value(&name), &value),
@@ -199,11 +234,32 @@ impl Checkpointer {
         let stream = Arc::clone(&self.stream);
         state.after_flush(FLUSH_TIMEOUT, move || stream.cut_before(through));
     }
+
+    /// Saves a record that has been taken out of `groups`, and puts it back unless it is settled.
+    fn save_record(&mut self, group: GroupId, mut folded: Folded) {
+        let ballot = Ballot::of(&folded.record);
+        let before = match ballot {
+            Some(ballot) => self.ballots.insert(group, ballot),
+            None => self.ballots.remove(&group),
+        };
+        if ballot.is_none() || ballot != before {
+            let (record, mut changes) = folded.apart.split(group, &folded.record);
+            changes.push(setting(Key::Record(group), &Saved { through: self.index, record }));
+            self.state.set_together(group, changes);
+            match folded.apart.is_empty() {
+                true => self.large.remove(&group),
+                false => self.large.insert(group),
+            };
+        }
+        if !is_settled(&folded.record) {
+            self.groups.insert(group, folded);
+        }
+    }
 }
 
 impl Folded {
     fn new(record: LogRecord, growth: usize) -> Folded {
-        Folded { record, growth, has_leftovers: false }
+        Folded { record, growth, has_leftovers: false, apart: Apart::default() }
     }
 
     fn may_be_large(&self) -> bool {
@@ -251,59 +307,4 @@ impl Ballot {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::directory::Directory;
-    use quillmark_model::{Applied, CopyId, Data, Entry, EntryKind, Membership, Position, Tail};
-
-    const GROUP: GroupId = 7;
-    const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
-
-    fn append(checkpointer: &mut Checkpointer, index: u64, bytes: usize) {
-        let entry = Entry { term: 1, kind: EntryKind::Requests, data: vec![0; bytes].into() };
-        let tail = Tail {
-            replica: REPLICA,
-            hard_state: HardState { term: 1, vote: None, commit: index - 1 },
-            restore: None,
-            first_index: index,
-            entries: vec![entry],
-        };
-        let writes = vec![Write::Record(GROUP, LogRecord::Tail(tail))];
-        checkpointer.fold(index, Commit { writes, ..Commit::default() });
-    }
-
-    fn apply(state: &State, index: u64) {
-        let applied = Applied {
-            replica: REPLICA,
-            copy: CopyId::BOOTSTRAP,
-            position: Position { index, term: 1 },
-            membership: Membership::bootstrap([REPLICA].into_iter().collect()),
-            summary: Bytes::new(),
-        };
-        state.write(GROUP, &applied, &[]);
-    }
-
-    fn holds_entries_after_sweep(checkpointer: &mut Checkpointer) -> bool {
-        checkpointer.sweep();
-        !is_settled(&checkpointer.groups[&GROUP].record)
-    }
-
-    #[test]
-    fn a_sweep_comes_back_for_large_entries_that_were_applied_late() {
-        let (path, options) = (tempfile::tempdir().unwrap(), Options::new(1));
-        let directory = Directory::open(path.path(), &options).unwrap();
-        let state = State::open(&directory, &options).unwrap();
-        let stream = Arc::new(Stream::open(&directory, &options).unwrap());
-        let mut checkpointer = Checkpointer::new(state.clone(), stream, &options);
-
-        append(&mut checkpointer, 2, 100);
-        apply(&state, 2);
-        assert!(holds_entries_after_sweep(&mut checkpointer), "a small record is not worth a look");
-
-        // This prunes the record at once, when the new entry cannot have been applied.
-        append(&mut checkpointer, 3, PRUNE_BYTES);
-        assert!(holds_entries_after_sweep(&mut checkpointer));
-        apply(&state, 3);
-        assert!(!holds_entries_after_sweep(&mut checkpointer));
-    }
-}
+mod tests;

@@ -31,9 +31,9 @@ use std::{
 /// The node keeps this file beside its store, and it outlasts the store.
 pub const AUDIT_LOG: &str = "audit.jsonl";
 
-const FORMAT: u32 = 6;
-/// All its records can still be read. But its release cannot read those of this one.
-const EARLIER_FORMAT: u32 = 5;
+const FORMAT: u32 = 7;
+/// The records of all formats from this on can still be read. But their releases cannot read this one's.
+const EARLIEST_FORMAT: u32 = 5;
 const CHECKSUM: &str = "checksum ";
 
 /// Drawn at random for each store, and written into its log and its state store.
@@ -46,7 +46,7 @@ pub(crate) struct Directory {
     pub(crate) lanes: u64,
     /// Whether the log and the state store have yet to be made.
     pub(crate) is_new: bool,
-    /// Whether its identity has the earlier format.
+    /// Whether its identity has an earlier format.
     is_earlier: bool,
     _lock: File,
 }
@@ -94,7 +94,7 @@ impl Directory {
         sync_directory(&path.join(".."))
     }
 
-    /// Makes the earlier release refuse the store. It must come before any record is written, and
+    /// Makes earlier releases refuse the store. It must come before any record is written, and
     /// after every check, so that a store which is refused here can still be opened there.
     pub(crate) fn upgrade(&self, node: NodeId) -> io::Result<()> {
         if self.is_earlier {
@@ -175,7 +175,7 @@ fn write_draft(path: &Path, node: NodeId, store: StoreId, lanes: u64) -> io::Res
 }
 
 fn is_earlier(identity: &str) -> bool {
-    matches!(field(identity, "quillmark "), Ok(EARLIER_FORMAT))
+    matches!(field(identity, "quillmark "), Ok(EARLIEST_FORMAT..FORMAT))
 }
 
 /// The directories that make up a store, each with the name of its marker.
@@ -193,7 +193,7 @@ fn identify(text: &str, node: NodeId) -> Result<(StoreId, u64), OpenError> {
         return Err(OpenError::damaged("its identity file fails its checksum"));
     }
     match field(text, "quillmark ")? {
-        FORMAT | EARLIER_FORMAT => {}
+        EARLIEST_FORMAT..=FORMAT => {}
         found => return Err(OpenError::UnknownFormat { found }),
     }
     let owner = field(text, "node ")?;

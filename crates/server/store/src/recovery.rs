@@ -70,15 +70,23 @@ impl Recovery {
             self.synced = self.synced.max(current.synced);
             self.found.groups.entry(Key::group(key)).or_default().applied = Some(current.applied);
         })?;
-        state.read_all(Records::Logs, |key, Saved { through, record }| {
+        let (mut apart, mut outcome) = (FxHashMap::<_, Vec<_>>::default(), Ok(()));
+        state.read_all(Records::Entries, |key, entry| {
+            apart.entry(Key::group(key)).or_default().push((Key::index(key), entry));
+        })?;
+        state.read_all(Records::Logs, |key, Saved { through, mut record }| {
             let group = Key::group(key);
             self.synced = self.synced.max(through);
             if through > self.checkpoint {
                 self.ahead.insert(group, through);
             }
-            checkpointer.resume(group, &record);
+            if outcome.is_ok() {
+                let entries = apart.remove(&group).unwrap_or_default();
+                outcome = checkpointer.resume(group, &mut record, entries);
+            }
             self.found.groups.entry(group).or_default().record = Some(record);
         })?;
+        outcome?;
         state.read_all(Records::Values, |key, value| {
             self.found.values.insert(Key::name(key), value);
         })

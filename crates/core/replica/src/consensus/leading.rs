@@ -48,9 +48,10 @@ impl Consensus {
     }
 
     /// An append that is accepted by any follower whom the entries in memory can bring up to date.
+    /// It tells the commit index, since a condemned follower goes by that in what it refuses.
     pub(crate) fn probe_of_reach(&self) -> Body {
         let previous = self.raft.store().base;
-        Body::Append { previous, entries: Vec::new(), commit: 0, settled: 0 }
+        Body::Append { previous, entries: Vec::new(), commit: self.committed(), settled: 0 }
     }
 
     /// `follower` has forgotten what it acknowledged, and now ends at `last`.

@@ -30,8 +30,8 @@ impl<T> Member<T> {
         self.lasting.condemn(turn);
     }
 
-    /// Whether it takes no more entries. It must first have one of this term, or else its leader,
-    /// who may need its help, could not commit the earlier ones.
+    /// Whether it takes no more entries. Unless it is overtaken, it must first have one of this term,
+    /// or else its leader, who may need its help, could not commit the earlier ones.
     fn has_stopped(&self) -> bool {
         self.lasting.is_condemned && self.consensus.last().term == self.consensus.term()
     }
@@ -41,16 +41,29 @@ impl<T> Member<T> {
         self.has_stopped() && self.consensus.committed() == self.consensus.last_index()
     }
 
+    /// Whether a leader that has got as far as `commit` has a snapshot that covers this log already.
+    /// The entries between would only take room, and may be far more than a full disk has.
+    fn is_overtaken(&self, commit: u64) -> bool {
+        self.lasting.is_condemned && commit > self.consensus.last_index()
+    }
+
     /// Empties an append that this member will not take.
     pub(super) fn hold_back(&self, envelope: &mut Envelope, turn: &mut Turn<'_, T>) {
         let Envelope { from, term, .. } = *envelope;
         let Body::Append { previous, commit, settled, .. } = envelope.body else { return };
-        if !self.has_stopped() || term != self.consensus.term() {
+        let has_stopped = self.has_stopped() && term == self.consensus.term();
+        let is_overtaken =
+            !has_stopped && term >= self.consensus.term() && self.is_overtaken(commit);
+        if !has_stopped && !is_overtaken {
             return;
         }
-        envelope.body = if self.is_ready_for_snapshot() {
+        envelope.body = if is_overtaken || self.is_ready_for_snapshot() {
             let refusal = Body::AppendRejected { index: previous.index, hint: Position::default() };
             turn.send(self.id(), from, term, refusal, Urgency::Quiet);
+            // It lacks entries, so its leader will send again, and no timer need repeat this.
+            if is_overtaken {
+                turn.send(self.id(), from, term, Body::Behind { last: 0 }, Urgency::Quiet);
+            }
             Body::Notice { held: Position::default(), commit: 0, settled: 0 }
         } else {
             // Its last entry came from this very leader, so their logs agree up to there.

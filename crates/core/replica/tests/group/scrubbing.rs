@@ -9,7 +9,7 @@ use quillmark_model::{
 };
 use quillmark_proto::{Op, Request, refusal::Reason};
 use quillmark_replica::{Applier, Budget, Input, Limits, Outcome, Role, Snapshot, Task};
-use std::fmt::Debug;
+use std::{cell::Cell, fmt::Debug};
 
 /// Lets the group run, with its snapshots, and returns who sent one to whom.
 fn settle(group: &mut Group, is_up: impl Fn(NodeId) -> bool) -> Vec<(NodeId, NodeId)> {
@@ -126,6 +126,66 @@ fn a_condemned_member_is_repaired_while_the_third_is_away() {
         assert_eq!(settle(&mut group, |node| node != 3), [(3 - condemned, condemned)]);
         assert_eq!(contents(&mut group, 1), contents(&mut group, 2));
     }
+}
+
+/// Node 3 has missed three writes and is condemned, and then node 2 has taken over from node 1.
+fn condemned_laggard_of_a_new_leader() -> Group {
+    let mut group = written_once();
+    for _ in 0..3 {
+        group.write(1);
+        group.deliver(|it| it.to != id(3));
+    }
+    group.turn(3, Some(Input::Condemn(id(3))));
+    group.in_flight.clear();
+    group.boots[1] = None;
+    group.review();
+    group
+}
+
+#[test]
+fn a_condemned_member_takes_no_entries_that_a_new_leader_has_committed() {
+    let mut group = condemned_laggard_of_a_new_leader();
+    let last = group.floor_set_by(3).last;
+    for _ in 0..20 {
+        group.deliver(|it| it.from != id(1) && it.to != id(1));
+        group.wait(A_WHILE / 50);
+    }
+    assert_eq!(group.status(2).role, Role::Leader);
+    assert_eq!(group.floor_set_by(3).last, last);
+
+    // It has acknowledged nothing, so the leader alone can commit nothing.
+    group.replies.clear();
+    group.write(2);
+    group.deliver(|it| it.from != id(1) && it.to != id(1));
+    assert!(!group.versions().iter().any(Option::is_some));
+    assert_eq!(settle(&mut group, |node| node != 1), [(2, 3)]);
+    group.replies.clear();
+    group.write(2);
+    settle(&mut group, |node| node != 1);
+    assert!(matches!(group.versions()[..], [Some(5..)]), "{:?}", group.versions());
+    assert_eq!(contents(&mut group, 2), contents(&mut group, 3));
+}
+
+#[test]
+fn a_condemned_leader_and_a_condemned_laggard_wait_quietly_for_the_third() {
+    let mut group = condemned_laggard_of_a_new_leader();
+    let (sent, is_up) = (Cell::new(0), |node| node != 1);
+    group.wait(A_WHILE);
+    group.deliver(|it| is_up(it.to.node()) && is_up(it.from.node()));
+    assert_eq!(group.status(2).role, Role::Leader);
+    group.turn(2, Some(Input::Condemn(id(2))));
+    group.orders.clear();
+    for _ in 0..50 {
+        group.deliver(|it| {
+            assert!(sent.replace(sent.get() + 1) < 1_000, "they never stop");
+            is_up(it.to.node()) && is_up(it.from.node())
+        });
+        group.wait(A_WHILE / 50);
+    }
+    group.boots[1] = Some(BootId(0));
+    group.review();
+    (0..3).for_each(|_| _ = settle(&mut group, |_| true));
+    assert_all_alike(&mut group);
 }
 
 #[test]

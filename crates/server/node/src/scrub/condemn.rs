@@ -13,6 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use quillmark_model::{Applied, CopyId, Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::{CondemnRequest, CopyName, Digest, condemn_request::Step};
+use quillmark_replica::Replica;
 use std::{
     sync::{Arc, Weak},
     time::Duration,
@@ -109,9 +110,14 @@ pub(crate) fn condemn(node: &Node, group: GroupId, applied: &Applied) {
     }
 }
 
-/// Deletes the copy that `applied` describes, if two other voters have sound ones that have come as
-/// far. Returns whether it did.
-pub(crate) async fn surrender(node: &Node, group: GroupId, applied: &Applied) -> bool {
+/// Deletes the copy that `applied` describes, if its group, which is known to have `committed` that
+/// index, can do without it. Returns whether it did.
+pub(crate) async fn surrender(
+    node: &Node,
+    group: GroupId,
+    applied: &Applied,
+    committed: u64,
+) -> bool {
     let _doubt = node.scrubber.doubts.raise(group, applied.copy);
     let others = others(node, group, applied);
     let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
@@ -120,7 +126,12 @@ pub(crate) async fn surrender(node: &Node, group: GroupId, applied: &Applied) ->
     else {
         return false;
     };
-    if !can_do_without(own.position.index, described.iter().flatten()) {
+    let end_of_log = |it: &Replica<_>| it.status().id.and_then(|_| it.summary()).map(|it| it.last);
+    let Some(last) = block_in_place(|| node.replicas.inspect(group, end_of_log)).flatten() else {
+        return false;
+    };
+    let progress = Progress { applied: own.position.index, logged: last.index, committed };
+    if !can_do_without(progress, described.iter().flatten()) {
         return false;
     }
     let (stored, is_stored) = oneshot::channel();
@@ -131,9 +142,22 @@ pub(crate) async fn surrender(node: &Node, group: GroupId, applied: &Applied) ->
     is_stored.await.is_ok()
 }
 
-/// Whether a group with these `others` can spare a copy that has applied `index`.
-fn can_do_without<'a>(index: u64, others: impl Iterator<Item = &'a Digest>) -> bool {
-    others.filter(|it| is_voters_sound_copy(it) && !it.is_doubted && it.index >= index).count() >= 2
+/// How far a replica has applied and logged, and an index that its group has committed.
+#[derive(Clone, Copy)]
+struct Progress {
+    applied: u64,
+    logged: u64,
+    committed: u64,
+}
+
+/// Whether a group with these `others` can spare a copy.
+///
+/// A leader's copy may be ahead of its own disk. Only an entry that was committed without this replica
+/// shows that a majority of the others have all earlier ones durably.
+fn can_do_without<'a>(own: Progress, others: impl Iterator<Item = &'a Digest>) -> bool {
+    let is_as_good =
+        |it: &&Digest| is_voters_sound_copy(it) && !it.is_doubted && it.index >= own.applied;
+    own.committed > own.logged && others.filter(is_as_good).count() >= 2
 }
 
 /// Whether another voter has a sound copy, which is `kept` if that is given, and reaches `index`.
@@ -199,7 +223,8 @@ mod tests {
     fn a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far() {
         let copy =
             |replica| Digest { replica, index: 9, voters: vec![1, 2, 3], ..Digest::default() };
-        let is_spared_with = |other| can_do_without(9, [copy(1), other].iter());
+        let own = Progress { applied: 9, logged: 9, committed: 10 };
+        let is_spared_with = |other| can_do_without(own, [copy(1), other].iter());
         assert!(is_spared_with(copy(2)));
         let unfit = [
             Digest::default(),
@@ -209,5 +234,18 @@ mod tests {
             copy(4),
         ];
         assert!(!unfit.into_iter().any(is_spared_with));
+    }
+
+    #[test]
+    fn a_copy_is_not_surrendered_while_its_log_may_be_all_that_makes_a_majority() {
+        let copy =
+            |replica| Digest { replica, index: 12, voters: vec![1, 2, 3], ..Digest::default() };
+        let is_spared_with_log_to = |logged| {
+            can_do_without(
+                Progress { applied: 9, logged, committed: 12 },
+                [copy(1), copy(2)].iter(),
+            )
+        };
+        assert_eq!([11, 12, 13].map(is_spared_with_log_to), [true, false, false]);
     }
 }

@@ -45,7 +45,8 @@ pub(super) async fn make_room(
     drop(next);
     // A smaller one was only crowded out by others, and will fit beside the copy in its turn.
     let is_needed = |bytes| bytes as u64 > node.state.room().replacement_bytes() / 2;
-    Ok(measured?.is_some_and(is_needed) && scrub::condemn::surrender(node, group, &applied).await)
+    let surrender = scrub::condemn::surrender(node, group, &applied, header.applied.position.index);
+    Ok(measured?.is_some_and(is_needed) && surrender.await)
 }
 
 /// How much of a snapshot has been read from its stream.

@@ -22,6 +22,7 @@ pub(super) enum Table {
 pub(crate) enum Records {
     Values,
     Logs,
+    Entries,
     Current,
     Verdicts,
     Garbage,
@@ -43,6 +44,8 @@ pub(crate) enum Key<'a> {
     Value(&'a str),
     /// A group's log, as of the checkpoint.
     Record(GroupId),
+    /// The entry of that log at an index, if its entries are too large to be kept in its record.
+    Entry(GroupId, u64),
     /// A group's current copy.
     Current(GroupId),
     /// The copies of a group that the scrubber last found equal.
@@ -95,6 +98,7 @@ impl Records {
             Records::Values => &[Table::Meta as u8, 1],
             Records::Logs => &[Table::Meta as u8, 2],
             Records::Current => &[Table::Meta as u8, 3],
+            Records::Entries => &[Table::Meta as u8, 4],
             Records::Verdicts => &[Table::Meta as u8, 9],
             Records::Garbage => &[Table::Garbage as u8, 0],
         }
@@ -116,6 +120,9 @@ impl Key<'_> {
             Key::Checkpoint => named(b"checkpoint"),
             Key::Value(name) => Records::Values.key(name.as_bytes()),
             Key::Record(group) => Records::Logs.key(&group.to_be_bytes()),
+            Key::Entry(group, index) => {
+                Records::Entries.key(&[group.to_be_bytes(), index.to_be_bytes()].concat())
+            }
             Key::Current(group) => Records::Current.key(&group.to_be_bytes()),
             Key::Agreed(group) => named(&[&b"agreed"[..], &group.to_be_bytes()].concat()),
             Key::Verdict(group, copy) => {
@@ -133,6 +140,7 @@ impl Key<'_> {
     pub(super) fn owner(self) -> GroupId {
         match self {
             Key::Record(group)
+            | Key::Entry(group, _)
             | Key::Current(group)
             | Key::Agreed(group)
             | Key::Verdict(group, _)
@@ -143,9 +151,14 @@ impl Key<'_> {
         }
     }
 
-    /// The group in an encoded [`Key::Record`] or [`Key::Current`].
+    /// The group in an encoded [`Key::Record`], [`Key::Entry`] or [`Key::Current`].
     pub(crate) fn group(key: &[u8]) -> GroupId {
         u64::from_be_bytes(*key[2..].first_chunk().expect("the key holds a group"))
+    }
+
+    /// The index in an encoded [`Key::Entry`].
+    pub(crate) fn index(key: &[u8]) -> u64 {
+        u64::from_be_bytes(*key.last_chunk().expect("the key holds an index"))
     }
 
     /// The name in an encoded [`Key::Value`].

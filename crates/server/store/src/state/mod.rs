@@ -89,7 +89,7 @@ use warming::Warming;
 const READ: &str = "read the state store";
 
 /// An encoded key, and its new value unless it is deleted.
-type Setting = (Vec<u8>, Option<Vec<u8>>);
+pub(crate) type Setting = (Vec<u8>, Option<Vec<u8>>);
 
 /// A handle on the state store. A call that changes a group must not overlap another such call,
 /// nor a `get` or `scan` of that group. Snapshots may be taken at any time.
@@ -265,8 +265,13 @@ impl State {
     }
 
     pub(crate) fn set(&self, key: Key, value: &impl Serialize) {
+        self.set_together(key.owner(), [setting(key, value)]);
+    }
+
+    /// A crash keeps all of these or none. Their keys must all be the group's.
+    pub(crate) fn set_together(&self, group: GroupId, changes: impl IntoIterator<Item = Setting>) {
         self.0.buffer.wait_for_room();
-        self.commit(key.owner(), [setting(key, value)]);
+        self.commit(group, changes);
     }
 
     pub(crate) fn delete(&self, key: Key) {
@@ -326,10 +331,10 @@ impl State {
     }
 }
 
-fn setting(key: Key, value: &impl Serialize) -> Setting {
+pub(crate) fn setting(key: Key, value: &impl Serialize) -> Setting {
     (key.encode(), Some(encode(value)))
 }
 
-fn deletion(key: Key) -> Setting {
+pub(crate) fn deletion(key: Key) -> Setting {
     (key.encode(), None)
 }

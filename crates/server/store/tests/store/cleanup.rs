@@ -109,33 +109,3 @@ fn a_surrender_that_comes_after_the_replacement_condemns_nothing() {
     assert!(!node.state.surrender(1, &applied(2), || ()));
     assert!(!node.state.holds_condemned(1));
 }
-
-/// Expected to fail: bug 120 is open. A condemned copy applies nothing, so checkpoints hold its entries.
-#[test]
-#[should_panic(expected = "the entries have kept their space")]
-fn a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced() {
-    let directory = tempdir().unwrap();
-    let options = Options { reserve_bytes: 1 << 60, ..small() };
-    let (node, state) =
-        (Node::open_with(&directory, options).unwrap(), directory.path().join("state"));
-    node.fill(1, 100);
-    for index in 3..11 {
-        let (mut record, mut data) = (tail(index, 0), vec![0; 1 << 20]);
-        rand::fill(&mut data[..]);
-        record.entries[0].data = data.into();
-        node.sync(Write::Record(1, LogRecord::Tail(record)));
-    }
-    eventually(|| {
-        files(&state, ".sst").iter().flat_map(std::fs::metadata).any(|it| it.len() > 8 << 20)
-    });
-    let snapshot = Applied { position: applied(20).position, ..node.stage(1, 1) };
-    let restore = Some(Box::new(snapshot.clone()));
-    node.sync(Write::Record(
-        1,
-        LogRecord::Tail(Tail { restore, entries: Vec::new(), ..tail(21, 0) }),
-    ));
-    node.state.install(1, &snapshot);
-    let began = Instant::now();
-    eventually(|| size(&state, ".sst") < 1 << 20 || began.elapsed().as_secs() > 12);
-    assert!(size(&state, ".sst") < 1 << 20, "the entries have kept their space");
-}

@@ -26,19 +26,21 @@ fn refuses_a_directory_that_is_not_its_to_use() {
 
 #[test]
 fn an_earlier_store_gets_the_new_format_once_it_has_been_accepted() {
-    let directory = tempdir().unwrap();
-    Node::open(&directory).append(1, 2, 10);
-    let identity = || fs::read_to_string(directory.path().join("identity")).unwrap();
-    let new = identity();
-    let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 6\n").unwrap();
-    fs::write(directory.path().join("identity"), format!("quillmark 5\n{fields}")).unwrap();
-    // As if an earlier try had been cut short.
-    fs::write(directory.path().join("identity.new"), "quill").unwrap();
+    for earlier in ["quillmark 5\n", "quillmark 6\n"] {
+        let directory = tempdir().unwrap();
+        Node::open(&directory).append(1, 2, 10);
+        let identity = || fs::read_to_string(directory.path().join("identity")).unwrap();
+        let new = identity();
+        let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 7\n").unwrap();
+        fs::write(directory.path().join("identity"), format!("{earlier}{fields}")).unwrap();
+        // As if an earlier try had been cut short.
+        fs::write(directory.path().join("identity.new"), "quill").unwrap();
 
-    assert!(Node::open_with(&directory, Options { node: 2, ..small() }).is_err());
-    assert!(identity().starts_with("quillmark 5\n"));
-    assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 1);
-    assert_eq!(identity(), new);
+        assert!(Node::open_with(&directory, Options { node: 2, ..small() }).is_err());
+        assert!(identity().starts_with(earlier));
+        assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 1);
+        assert_eq!(identity(), new);
+    }
 }
 
 /// Gives the store in `directory` another format, and leaves out the checksum.
@@ -107,10 +109,12 @@ fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format()
 
 #[test]
 fn the_sample_of_an_identity_is_still_read() {
-    let directory = tempdir().unwrap();
-    fs::write(directory.path().join("identity"), include_str!("../samples/identity-6")).unwrap();
-    let error = Node::open_with(&directory, small()).err();
-    assert!(matches!(error, Some(OpenError::OtherNode { owner: 7 })), "{error:?}");
+    for sample in [include_str!("../samples/identity-6"), include_str!("../samples/identity-7")] {
+        let directory = tempdir().unwrap();
+        fs::write(directory.path().join("identity"), sample).unwrap();
+        let error = Node::open_with(&directory, small()).err();
+        assert!(matches!(error, Some(OpenError::OtherNode { owner: 7 })), "{error:?}");
+    }
 }
 
 #[test]

@@ -14,3 +14,4 @@ mod manifest;
 mod model;
 mod recovery;
 mod snapshots;
+mod unapplied;

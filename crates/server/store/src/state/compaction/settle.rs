@@ -23,7 +23,7 @@ impl State {
                 && file.bytes <= self.room().free_bytes / 3
                 && !self.0.damage.has_file(&file.name)
         };
-        for table in Table::DATA {
+        for table in Table::DATA.into_iter().chain([Table::Meta]) {
             let files = self.0.compaction.files(table);
             if let Some(file) = files.iter().find(can_settle) {
                 self.compact(&[file], BOTTOM, u64::MAX, Speed::Table(table as usize))?;
