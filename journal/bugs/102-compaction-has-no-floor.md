@@ -34,4 +34,4 @@ That was settled by reading, and the reproduction of bug 47 emptied a full disk 
 see [bug 120](120-entries-of-a-surrendered-copy.md).
 
 The ignored test `a_disk_of_8_gib_takes_6_and_has_it_overwritten_twice` was run once, in memory, on a machine with five to ten times as many busy threads as cores. **It failed.** The first 6 GiB went in without a refusal.
-Early in the first overwrite the disk became full, and then stayed so for the test's limit of 55 s. The log showed no step that the floor had stopped. Whether merges were only starved, or stood still, was not settled.
+Early in the first overwrite the disk became full, and then stayed so for the test's limit of 55 s. The log showed no step that the floor had stopped. That proved to be [bug 132](132-merge-frees-nothing.md).

@@ -155,3 +155,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | open |
 | 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | open |
 | 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
+| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |

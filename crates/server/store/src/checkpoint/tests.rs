@@ -1,4 +1,3 @@
-
 use super::*;
 use crate::directory::Directory;
 use quillmark_model::{Applied, CopyId, Data, EntryKind, Membership, Position, Tail};

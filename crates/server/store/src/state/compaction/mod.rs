@@ -5,6 +5,7 @@
 
 mod ffi;
 mod filter;
+mod merge;
 mod pace;
 mod plan;
 mod rewrite;
@@ -37,7 +38,6 @@ use std::{
     thread::JoinHandle,
     time::{Duration, Instant},
 };
-use step::{Step, next_step};
 
 /// Entries are nearly all of the data. The other tables have a thread that they never wait behind.
 /// A full node may have a merge under way for each of five sizes of run, and they mostly sleep.
@@ -238,63 +238,13 @@ impl State {
         };
         shared.claimed[table as usize].push(levels.clone());
         drop(shared);
-        self.merge(table, &levels)?;
-        compaction.change(|shared| shared.claimed[table as usize].retain(|it| *it != levels));
-        Some(())
+        self.merge(table, levels)
     }
 
     /// No merge can take in or pass a level with a damaged file.
     fn damaged_levels(&self, files: &[File]) -> impl Iterator<Item = i32> {
         let suspects = if self.damaged_files() > 0 { files } else { &[] };
         suspects.iter().filter(|file| self.0.damage.has_file(&file.name)).map(|file| file.level)
-    }
-
-    fn merge(&self, table: Table, levels: &Levels) -> Option<()> {
-        let compaction = &self.0.compaction;
-        let (mut done, mut has_skipped) = (Vec::new(), false);
-        loop {
-            let (files, speed) = (compaction.files(table), Speed::Table(table as usize));
-            // Trying again would fail for ever, and the runs above would wait for this merge.
-            if self.damaged_levels(&files).any(|level| levels.contains(&level)) {
-                return Some(());
-            }
-            let promised_bytes = compaction.shared.lock().running_bytes;
-            let free_bytes = self.room().free_bytes.saturating_sub(promised_bytes);
-            let max_bytes = (compaction.file_bytes * FILES_PER_STEP).min(free_bytes / 5);
-            match next_step(&files, levels, &done, max_bytes) {
-                None if has_skipped => return compaction.shared.pause(10 * RETRY_INTERVAL),
-                None => return Some(()),
-                // Splitting takes room too, and another step may be about to give some back.
-                Some(Step::Split(file)) if file.bytes > free_bytes / 3 => {
-                    return compaction.shared.pause(10 * RETRY_INTERVAL);
-                }
-                Some(Step::Split(file)) => self.split(table, file, speed)?,
-                Some(Step::Merge { files, through }) => {
-                    let is_skipped = step::bytes(&files) > free_bytes / 3;
-                    has_skipped |= is_skipped;
-                    if is_skipped
-                        || self.compact(&files, *levels.end(), compaction.file_bytes, speed)?
-                    {
-                        done = through.to_vec();
-                    }
-                }
-            }
-        }
-    }
-
-    /// Cuts a file into eighths, or else into its blocks, or else into its keys. A few deletions
-    /// in a single block may cover a whole disk of large values.
-    fn split(&self, table: Table, file: &File, speed: Speed) -> Option<()> {
-        let is_same =
-            |it: &&File| (it.level, &it.first, &it.last) == (file.level, &file.first, &file.last);
-        for piece_bytes in [file.bytes / 8, 1, 0] {
-            let files = self.0.compaction.files(table);
-            let Some(whole) = files.iter().find(is_same) else { break };
-            if !self.compact(&[whole], file.level, piece_bytes, speed)? {
-                break;
-            }
-        }
-        Some(())
     }
 }
 

@@ -17,6 +17,8 @@ pub(in crate::state) const BOTTOM: i32 = LEVELS - 1;
 const MANY_RUNS: usize = 20;
 /// A step's overshoot grows with the square of its runs, so a merge takes no more than this many.
 const MAX_MERGED_RUNS: usize = 12;
+/// On a full disk, one that is under way may grow to this many.
+const MAX_WIDENED_RUNS: usize = 16;
 /// However short of room, the bottom is not rewritten for less than this part of itself.
 const MIN_GAIN: u64 = 64;
 /// A run is small beside others that are together so many times its size.
@@ -127,6 +129,23 @@ impl Stack {
             let must_wait = beneath.is_some_and(|it| self.bytes_in(it) < 2 * bytes(chosen));
             (!must_wait).then_some(top_level(chosen)..=floor - 1)
         })
+    }
+
+    /// The levels that a merge under way should take instead of `levels`, now that the disk is full. They
+    /// include those of any merge into the bottom, and none that are `barred`. If there are too many
+    /// runs, the newest are left out, even of its own.
+    ///
+    /// Room is gained only where new values meet the old, which are mostly at the bottom. A long merge
+    /// that leaves out either may gain none, and keeps its runs from the merge that would.
+    pub(super) fn widen(&self, levels: &Levels, barred: &[Levels]) -> Option<Levels> {
+        let ceiling = barred.iter().map(|it| *it.end()).max().unwrap_or(-1);
+        let least = bytes(&self.0) / MIN_GAIN;
+        let (left_out, runs) = self.0.split_at(self.0.len().saturating_sub(MAX_WIDENED_RUNS));
+        let start = left_out.last().map_or(0, |run| run.level + 1).max(*levels.start());
+        let is_worthwhile = |run: &&Run| run.level > ceiling && run.bytes >= least;
+        let top = runs.iter().find(is_worthwhile).map_or(start, |run| run.level.min(start));
+        let is_long = self.bytes_in(levels) >= least;
+        (ceiling < start && start <= *levels.end() && is_long).then_some(top..=BOTTOM)
     }
 
     fn bytes_in(&self, levels: &Levels) -> u64 {

@@ -98,3 +98,24 @@ fn small_runs_become_one_before_a_full_disk_has_them_merged_into_the_bottom() {
     assert_eq!(pick((120..125).map(|level| run(level, 12 << 20)).collect()), Some(120..=126));
     assert_eq!(pick(vec![run(126, 60 << 20)]), Some(126..=BOTTOM));
 }
+
+/// In each, the disk has filled while the old values that the newer runs hide are at the bottom.
+#[test]
+fn a_full_disk_has_long_merges_go_from_the_newer_runs_to_the_bottom() {
+    let stack = stack(&[20, 380, 380, 270, 270, 4000]);
+    assert_eq!(stack.widen(&(125..=BOTTOM), &[]), Some(123..=BOTTOM), "the newest is too small");
+    assert_eq!(stack.widen(&(123..=124), &[]), Some(123..=BOTTOM));
+    assert_eq!(stack.widen(&(126..=BOTTOM), &[122..=123]), Some(124..=BOTTOM));
+}
+
+#[test]
+fn a_merge_is_not_widened_past_damage_or_beyond_a_few_runs_or_if_it_will_soon_end() {
+    let few = stack(&[20, 20, 380, 380, 4000]);
+    assert_eq!(few.widen(&(125..=125), &[126..=126]), None);
+    assert_eq!(few.widen(&(125..=126), &[BOTTOM..=BOTTOM]), None);
+    assert_eq!(few.widen(&(123..=124), &[]), None);
+    let many = stack(&[100; 20]);
+    assert_eq!(many.widen(&(120..=BOTTOM), &[]), Some(112..=BOTTOM));
+    assert_eq!(many.widen(&(108..=114), &[]), Some(112..=BOTTOM));
+    assert_eq!(many.widen(&(108..=111), &[]), None);
+}

@@ -1,0 +1,31 @@
+# 132. A full disk waited for a long merge that freed nothing
+
+**Status:** fixed.
+
+**Found by** the ignored test `a_disk_of_8_gib_takes_6_and_has_it_overwritten_twice`, on a crowded machine.
+
+## How it showed
+
+Early in the first overwrite the disk became full, and stayed so for the test's limit of 55 s. It did so again with 0b2396f, at a load of 300 on 32 cores. No data was lost.
+
+## Cause
+
+Merges were slow, but did not stand still. RocksDB's manifest showed two at work, and no step of either gained a megabyte.
+
+One had begun while the disk filled, and was taking 5.6 GiB of keys that were all different to the bottom. The other was merging the newer runs, which held 1.2 GiB of overwrites, among themselves.
+Room is gained only where the two kinds meet, and no merge could bring them together until the first had ended. On a large disk that could take hours, on an idle machine too.
+
+## Fix
+
+Before each step on a full disk, a long merge is widened, for the keys that it has yet to reach: down to the bottom, and up over the newer runs, to sixteen in all (`Stack::widen`).
+If another is already merging into the bottom, it gives its runs to that one (`state/compaction/merge.rs`).
+
+## Test
+
+`a_full_disk_has_long_merges_go_from_the_newer_runs_to_the_bottom` and `a_merge_is_not_widened_past_damage_or_beyond_a_few_runs_or_if_it_will_soon_end` hold the plan. The ignored test is unchanged.
+
+RESULTS
+
+## Cost
+
+A step on a full disk may have sixteen runs where it had twelve, and a lookup may meet a few more runs meanwhile. A merge into the bottom that already has sixteen is not widened.
