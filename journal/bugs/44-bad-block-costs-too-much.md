@@ -26,13 +26,20 @@ Two more parts came later.
   durably listed as garbage is passed over, so nothing that a live copy has deleted or overwritten can come back. The new file is sound, and merges go through its level again.
 - **A file's filter also names the copies that it holds,** and a detour keeps out of the files that hold nothing of its copy.
 
+A fourth part deals with a file that this rewrite cannot get through.
+
+- **It is dropped unread once no wanted copy lies within its range of keys** (`state/stuck.rs`). RocksDB drops all other files within that range with it. So the store first reads which copies have a record, current or on its way in, and lets no file in meanwhile.
+- **If room is short, the node has the copies in that range replaced,** one at a time (`scrub/vacate.rs`). A new copy has a higher number, and so lies beyond it. The group's three copies must first be found equal.
+  The old one is condemned only for this boot, and is kept whole until the new one is in place.
+
 ## What is left
 
 The rewrite needs a readable value of the old copy ahead of the bad block, and must land on a readable block. So it fails if the bad block is that copy's first in the file, or may also hold keys of a live copy.
-That is rare in a large run, and usual in the file of a flush, where a block holds many groups. Such a file stays, the runs beneath it free only whole copies, and its copies count in `cleanups_pending`.
-`a_file_whose_first_block_is_bad_is_freed_of_that_copy` shows that, and is expected to fail.
+That is rare in a large run, and usual in the file of a flush, where a block holds many groups. While there is room such a file stays, the runs beneath it free only whole copies, and its copies count in `cleanups_pending`.
+`a_file_whose_first_block_is_bad_is_freed_of_that_copy` shows that, and is expected to fail. It stays even when room is short if a copy in its range is larger than an eighth of the reserve, since another might not fit beside that.
 
 RocksDB can drop a file unread only together with all others within its range of keys, which for a flush is the whole store. To forge an empty block, or an edit of the manifest, was judged a greater risk to the data than the space is worth.
+A made-up key just ahead of the file, at which a rewrite could skip, cannot be brought to the file's level without a read of the bad block.
 
 A copy that has keys in a damaged file, and begins or ends next to the bad block, is still replaced. Nothing can tell that the block held none of its keys.
 
@@ -42,6 +49,8 @@ A copy that has keys in a damaged file, and begins or ends next to the bad block
 
 So do `what_a_damaged_file_holds_of_destroyed_copies_is_freed`, `runs_beneath_a_bad_block_are_merged_again_once_its_copy_is_replaced` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`, without the later parts.
 
+For the fourth: `a_file_whose_first_block_is_bad_goes_once_no_wanted_copy_is_within_its_range`, and on real nodes `a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room`.
+
 ## Cost
 
 A scan that needs the detour lists all files twice. RocksDB tells a filter no table's name, so tables outside the range are told apart by their counts of entries and deletions. A damaged file is not skipped if it cannot be opened at all.
@@ -50,6 +59,8 @@ The scan then fails as before, and gives no wrong answer.
 Each filter has one more key for each copy in its file. Files of earlier builds have none until they are merged.
 
 RocksDB's C interface lets no filter skip, so the store now has seventy lines of C++, which are compiled against RocksDB's headers. The speed of compaction with them was not measured.
+
+The range of a small flush may hold every copy on the node. To replace them takes about a second each, so days on a full node, and each group that it leads changes its leader twice. To replace the disk is then quicker.
 
 ## Review
 

@@ -50,6 +50,7 @@ mod spread;
 mod stalled_log;
 mod stalled_store;
 mod startup;
+mod stuck_file;
 mod surrender;
 mod transfers;
 mod zones;

@@ -13,6 +13,7 @@ pub(crate) mod elsewhere;
 mod gather;
 pub(crate) mod peers;
 pub(crate) mod spread;
+pub(crate) mod vacate;
 mod verdict;
 
 use crate::Node;

@@ -6,12 +6,13 @@
 
 use super::{State, compaction::File};
 use crate::{OpenError, anchor::with_names};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quillmark_model::GroupId;
 use std::{
     collections::BTreeSet,
     fs,
     io::ErrorKind,
+    ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -22,6 +23,10 @@ pub(super) struct Damage {
     unreadable: Mutex<BTreeSet<GroupId>>,
     /// The names of those that a compaction or an ingestion could not read.
     files: Mutex<BTreeSet<String>>,
+    /// The numbers that each file spans which the last purge could not rewrite.
+    pub(super) stuck: Mutex<Vec<RangeInclusive<u64>>>,
+    /// Every ingestion shares it, so that none can come between a look at the copies and a deletion.
+    pub(super) ingesting: RwLock<()>,
     /// Held while an ingestion works around one.
     pub(super) propping: Mutex<()>,
 }

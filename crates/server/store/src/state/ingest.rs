@@ -78,6 +78,7 @@ pub(super) fn ingest<'a>(
 ) -> Result<(), Error> {
     let (mut options, files) = (IngestExternalFileOptions::default(), files.into_iter().collect());
     options.set_move_files(true);
+    let _ingesting = state.0.damage.ingesting.read();
     state.add_to_history(|| state.0.database.ingest_external_file_opts(&options, files))
 }
 

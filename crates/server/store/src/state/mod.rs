@@ -35,6 +35,7 @@ mod record;
 mod scans;
 mod snapshot;
 mod staging;
+mod stuck;
 mod table_writer;
 mod tuning;
 mod unfinished;

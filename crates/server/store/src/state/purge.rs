@@ -32,7 +32,7 @@ impl State {
         soiled.sort_by_key(|(_, file)| Reverse(file.level));
         let mixed = soiled.iter().filter(|(_, file)| coverage(file, &numbers) < 1.0);
         let rate = mixed.map(|(_, file)| file.bytes as f64).sum::<f64>() / PURGE_SECONDS;
-        let mut left = Numbers::new();
+        let (mut left, mut spans) = (Numbers::new(), Vec::new());
         for (table, file) in soiled {
             let is_live = || compaction.files(table).iter().any(|it| it.name == file.name);
             if is_live() && coverage(file, &numbers) == 1.0 {
@@ -51,12 +51,17 @@ impl State {
                 if self.compact(&[file], file.level, u64::MAX, speed)? {
                     break;
                 } else if is_last_try {
-                    left.extend(numbers.range(span(file)));
+                    self.drop_if_vacant(file, span(file), &numbers);
+                    if is_live() {
+                        left.extend(numbers.range(span(file)));
+                        spans.push(span(file));
+                    }
                     break;
                 }
                 compaction.wait_for_steps()?;
             }
         }
+        *self.0.damage.stuck.lock() = spans;
         let left = Arc::new(left);
         compaction.filters.drop_copies(Arc::clone(&left));
         Some(left)

@@ -24,7 +24,7 @@ impl State {
             .transpose()
     }
 
-    /// For start-up, since it sees only what has been flushed.
+    /// It sees only what has been flushed.
     pub(crate) fn read_all<T: DeserializeOwned>(
         &self,
         records: Records,

@@ -1,0 +1,78 @@
+//! A file that no rewrite can get through, on a disk that needs its room.
+
+use crate::{
+    full_disk::{VALUE_BYTES, put, start, unmount},
+    full_disk_snapshots::free_mib,
+    harness::{GROUPS, account_in, find, until},
+};
+use quillmark_client::Op;
+use quillmark_proto::{CondemnRequest, ExamineCopyRequest};
+use std::{fs, os::unix::fs::FileExt};
+
+const SHARING: u64 = 3;
+
+#[tokio::test]
+async fn a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room() {
+    let Some(mut cluster) = start(320).await else { return };
+    let values = Vec::from_iter((0..SHARING).map(|_| [(); 8 << 10].map(|()| rand::random::<u8>())));
+    for (group, value) in (0..).zip(&values) {
+        let ops = [Op::put("key", value.to_vec())];
+        cluster.client.execute(account_in(group, "a"), ops).await.unwrap();
+    }
+    cluster.shell("cluster wait").await.succeeds();
+    // More than the buffer holds, so that the values are flushed.
+    for round in 0..(20 << 20) / VALUE_BYTES {
+        let filler = account_in(GROUPS - 1 - round as u64 % 20, "filling");
+        until("there is room", async || put(&cluster, &filler, round).await).await;
+    }
+    let state = cluster.path("node-3/state");
+    let places = |value: &[u8]| {
+        let files = fs::read_dir(&state).unwrap().flatten().map(|it| it.path());
+        let tables = files.filter(|it| it.extension() == Some("sst".as_ref()));
+        Vec::from_iter(tables.filter_map(|table| {
+            let place = fs::read(&table).ok()?.windows(32).position(|it| *it == value[100..132])?;
+            Some((table, place as u64))
+        }))
+    };
+    until("the values are in a table", async || !places(&values[2]).is_empty()).await;
+    cluster.kill(3).await;
+    // The first value of the first group begins its file.
+    let damaged = places(&values[0]);
+    assert!(!damaged.is_empty());
+    for (table, place) in &damaged {
+        let file = fs::File::options().write(true).open(table).unwrap();
+        file.write_all_at(&[!values[0][100]], *place).unwrap();
+    }
+    // It leaves less than twice the reserve.
+    let ballast = vec![1; (free_mib(&cluster) as usize - 130) << 20];
+    fs::write(cluster.path("node-3/.other-program"), ballast).unwrap();
+    cluster.restart(3).await;
+
+    let checksum = async |node, group| {
+        let request = ExamineCopyRequest { group, index: Some(0) };
+        let digest = cluster.connect(node).await.admin().examine_copy(request).await.ok()?;
+        let digest = digest.into_inner();
+        (!digest.checksum.is_empty()).then_some((digest.index, digest.checksum))
+    };
+    // As the scrubber would.
+    let is_condemned = async || {
+        let (mut admin, request) =
+            (cluster.connect(3).await.admin(), ExamineCopyRequest { group: 0, index: None });
+        let replica = admin.examine_copy(request).await.map_or(0, |it| it.get_ref().replica);
+        let request = CondemnRequest { group: 0, replica, ..CondemnRequest::default() };
+        replica != 0 && admin.condemn(request).await.is_ok()
+    };
+    until("the damaged copy is condemned", is_condemned).await;
+    until("it is replaced", async || checksum(3, 0).await.is_some()).await;
+    until("the file is gone", async || !damaged.iter().any(|(table, _)| table.exists())).await;
+    for (group, value) in (0..).zip(&values) {
+        let compare = async || {
+            let (own, other) = (checksum(3, group).await?, checksum(1, group).await?);
+            (own.0 == other.0).then(|| own.1 == other.1)
+        };
+        assert!(find("both copies are at one index", compare).await);
+        let read = cluster.client.get(account_in(group, "a"), "key").await.unwrap();
+        assert!(read.unwrap() == value[..]);
+    }
+    unmount(&cluster);
+}
