@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by** the reviewer of bug 47's fix, on real processes.
+
 ## How it showed
 
 A full node [surrendered its copy](47-full-node-returns.md), and its leader was killed at once. In 4 runs of 9 the node did not get its room back within a minute, though every key was read rightly.
@@ -28,6 +30,7 @@ A group that has no majority had its entries saved again and again in the same w
 `a_condemned_member_takes_no_entries_that_a_new_leader_has_committed`, `a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced` and `checkpoints_write_each_entry_once_and_in_files_of_the_usual_size`.
 `a_leader_that_is_destroyed_just_after_a_surrender_costs_no_write_and_no_room` stages it on real nodes. With the binary of 0b2396f, the group took no write for 55 s.
 
+`a_condemned_leader_and_a_condemned_laggard_wait_quietly_for_the_third` is for a flaw in the first form of the fix, in which the laggard accepted that leader's probe and refused what followed, without end.
 `a_restart_finds_the_entries_that_were_last_written_whatever_checkpoints_held` compares the new records with a model, through appends, overwrites, applies and restarts.
 
 ## Cost

@@ -668,7 +668,7 @@ That change to `catch_up` has been **undone,** and the test is as it was at 7c70
 
 A third reader agrees, and **left both looser than they were.**
 
-- The first is the only test of real nodes that looked for a surrender, and now none demands one. The old demand was for more than is promised. A staging that always forces one is still lacking.
+- The first is the only test of real nodes that looked for a surrender, and now none demands one. The old demand was for more than is promised. A staging that always forces one [came later](#surrender-and-format-7).
 - The second is a longer limit, given to a fault test after it had failed. The test was not wrong: the fix of bug 98 made a snapshot slower, and the test noticed. The single wait was not put back,
   since it fails on a crowded machine for as long as that comparison is made. So nothing now holds the whole of such a catch-up to 55 s.
 
