@@ -19,6 +19,7 @@ Room is gained only where the two kinds meet, and no merge could bring them toge
 
 Before each step on a full disk, a long merge is widened, for the keys that it has yet to reach: down to the bottom, and up over the newer runs, to sixteen in all (`Stack::widen`).
 If another is already merging into the bottom, it gives its runs to that one (`state/compaction/merge.rs`).
+Nothing is widened with under half of the reserve free, just after a merge has had to pass over a step, or while runs pile up. Narrow merges may then be all that can keep flushes going.
 
 ## Test
 

@@ -8,6 +8,8 @@ use super::{
 use crate::state::State;
 use std::sync::Arc;
 
+const MAX_WIDENING_DEBT: u32 = 18;
+
 impl State {
     /// Merges `levels`, which must have been claimed, and gives up the claim. `None` once closed.
     pub(super) fn merge(&self, table: Table, levels: Levels) -> Option<()> {
@@ -21,9 +23,14 @@ impl State {
     /// The levels for the next step of the merge whose `claim` ends at that level. On a full disk it
     /// may be widened, or be given to the merge into the bottom, and then there are none.
     fn renew_claim(&self, table: Table, claim: &mut Option<i32>) -> Option<Levels> {
-        let (compaction, is_full, end) = (&self.0.compaction, self.room().is_full, (*claim)?);
+        let (compaction, room, end) = (&self.0.compaction, self.room(), (*claim)?);
         let mut shared = compaction.shared.lock();
         let files = Arc::clone(&shared.files[table as usize]);
+        // Wide steps need more room, and put off the narrow merges that flushes may wait for.
+        let may_widen = room.is_full
+            && room.free_bytes > room.reserve_bytes / 2
+            && !shared.has_skipped[table as usize]
+            && compaction.debt() < MAX_WIDENING_DEBT;
         let claimed = &mut shared.claimed[table as usize];
         let own = claimed.iter().find(|it| *it.end() == end).expect("it has a claim").clone();
         let is_other = |it: &Levels| ![end, BOTTOM].contains(it.end());
@@ -33,7 +40,7 @@ impl State {
                 Vec::from_iter(claimed.iter().filter(|it| is_other(it)).cloned().chain(damaged));
             Stack::of(&files).widen(&own, &barred)
         };
-        let Some(wider) = is_full.then(widen).flatten() else { return Some(own) };
+        let Some(wider) = may_widen.then(widen).flatten() else { return Some(own) };
         let is_given = end != BOTTOM && claimed.iter().any(|it| *it.end() == BOTTOM);
         claimed.retain(is_other);
         claimed.push(wider.clone());
@@ -53,7 +60,11 @@ impl State {
             let promised_bytes = compaction.shared.lock().running_bytes;
             let free_bytes = self.room().free_bytes.saturating_sub(promised_bytes);
             let max_bytes = (compaction.file_bytes * FILES_PER_STEP).min(free_bytes / 5);
-            match next_step(&files, levels, &done, max_bytes) {
+            let next = next_step(&files, levels, &done, max_bytes);
+            if next.is_none() {
+                compaction.shared.lock().has_skipped[table as usize] = has_skipped;
+            }
+            match next {
                 None if has_skipped => return compaction.shared.pause(10 * RETRY_INTERVAL),
                 None => return Some(()),
                 // Splitting takes room too, and another step may be about to give some back.

@@ -86,7 +86,9 @@ struct Shared {
     files: [Arc<Vec<File>>; TABLES],
     /// By table, the levels that are being merged.
     claimed: [Vec<Levels>; TABLES],
-    /// Rises whenever either of those changes.
+    /// By table, whether the last merge to end passed over a step for lack of room.
+    has_skipped: [bool; TABLES],
+    /// Rises whenever the files or the claims change.
     version: u64,
     /// The steps under way, numbered as they began.
     running: BTreeSet<u64>,
