@@ -52,3 +52,4 @@ This is what became of each.
 | A node that is listed by hand under the id of one that is down looks like its new disk. | It does, and that is no bug: a replacement at a new address is started in just that way. It was staged on three and on five real nodes. The stranger's disk was provisional, and `status` said so. When the true node came back, it took its place again, and the stranger ended with a message. Thirty counters were added to at each stage, and were exact, also after another node was killed. |
 | `/healthz` still fails now and then during moves. | Real: [bug 135](../bugs/135-slow-look.md). |
 | A huge `restore_epoch` that is written by hand blocks restores in silence. | Real: [bug 134](../bugs/134-epoch-by-hand.md). |
+| A full node that lagged did not surrender its copy within 55 s of the deletes. | Not settled. It was seen in one of the first 14 stagings in `surrender.rs`, on a crowded machine, with nothing in the logs. That build still [widened merges](../bugs/132-merge-frees-nothing.md) with almost no room left, which by reading can make every merge pass over its steps, and in time stop flushes and snapshots. That is now ruled out, but was not shown to be the cause. It did not recur in 30 more stagings of that build, nor in over 30 of the next. |
