@@ -1,6 +1,6 @@
 //! What a replica does for the scrubber, and how a damaged copy is replaced.
 
-use crate::fixture::{A_WHILE, Group, id, written_once};
+use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
 use bytes::Bytes;
 use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{
@@ -137,8 +137,9 @@ fn condemned_laggard_of_a_new_leader() -> Group {
     }
     group.turn(3, Some(Input::Condemn(id(3))));
     group.in_flight.clear();
-    group.boots[1] = None;
-    group.review();
+    // While all seem present, the new leader has those entries in memory.
+    let term = group.status(2).term;
+    group.receive(envelope(1, 2, term, Body::TimeoutNow));
     group
 }
 
@@ -182,7 +183,6 @@ fn a_condemned_leader_and_a_condemned_laggard_wait_quietly_for_the_third() {
         });
         group.wait(A_WHILE / 50);
     }
-    group.boots[1] = Some(BootId(0));
     group.review();
     (0..3).for_each(|_| _ = settle(&mut group, |_| true));
     assert_all_alike(&mut group);
