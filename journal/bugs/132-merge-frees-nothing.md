@@ -27,6 +27,9 @@ Nothing is widened with under half of the reserve free, just after a merge has h
 
 The plan and its steps were also run on a model of that test's files, with merges of 30 to 400 MB/s. In five such runs the disk stayed full for up to 164, 149, 83, 46 and 8 s at a time, and now for 24, 25, 10, 5 and 1.
 
+The ignored test was then run once, at a load of 130 to 330 on 32 cores, before the limits on widening were added. **It was not run to its end.** It was stopped after 26 minutes, 20 of them in the first overwrite.
+By then the disk had filled 140 times, and had room again each time, after 40 s at most.
+
 ## Cost
 
 A step on a full disk may have sixteen runs where it had twelve, and more files are split. In the model a lookup met up to 32 runs where it had met 26, and the whole load took a tenth to a quarter longer. A merge into the bottom that already has sixteen is not widened.
