@@ -1,6 +1,6 @@
 # 98. Copies that cannot be compared are replaced by a damaged one
 
-**Status:** open. It is narrower than it was.
+**Status:** fixed.
 
 ## How it showed
 
@@ -18,23 +18,50 @@ The leader then compares its copy with that of a voter that stays, the *referenc
 A group's first move is checked in the same way. Remembering that the new copy is unchecked would not do: once the last independent copy lags, it is too late to compare.
 That move prefers the reference, which spares a node that is being drained, and falls back on the copy that leaves. All three copies are still independent, so a leader that differs is outvoted and repaired, and the move goes on.
 
-## What is left
+### Snapshots that cannot be checked first
 
-A snapshot goes unchecked if no other copy can be read, as when it is urgent. The third member is away, so there is nothing to compare with, and waiting would stop a group that has a majority.
-If that member's copy is lost or replaced before the next pass, its only reference has inherited the damage. When it returns beyond the spool, no state of its copy shares an index with the leader's.
+That left the snapshot for which no other copy can be read, as when it is urgent. The third member is away, and waiting would stop a group that has a majority. When that member came back beyond the spool,
+the leader's copy was compared with its own descendant, and the last independent copy was overwritten. Now (`scrub/caveats.rs`, `scrub/settle.rs`, `state/shelf.rs`):
 
-Two ways out were considered, and neither was built:
+1. The sender reads the snapshot's checksum into a *caveat*. Both copies bear it durably before the snapshot is installed, and every later snapshot passes it on. A copy without it is a *witness*.
+2. The store never deletes a sound copy for one that bears a caveat which it lacks. It *shelves* it, in the write that installs the other. That covers the first follower's old copy, and the third member's.
+3. Before a witness is replaced, it applies its own log as far as the checksum's index, by an empty append in the leader's name, and is flushed, since its log is about to go. The shelved copy is then compared with the checksum. If it differs, that is a dispute.
+4. A witness that was the leader may have applied more than the snapshot held. So both copies are read again at the last entry that the sender had from earlier leaders.
+5. A witness that catches up from the log is compared directly, at once. Equality strikes the caveat, and a shelved copy is deleted when no replica bears its caveats.
 
-- **Hold back the second snapshot.** Nothing could then release it but an operator, who has nothing to compare either. Two ordinary absences in a day would leave a sound group a copy short.
-- **Keep the checksum of the urgent snapshot.** The absent member helped to commit what that holds, so its own log should reach the same index. It would have to be told to apply exactly so far, and the checksum
-  would have to outlive restarts and changes of leader. That changes the protocol, and its stale copy could only raise an alarm, since it lacks the later writes.
+The twins:
+
+- **A candidate's copy** (bugs 114 and 125), **the metadata group**, and the snapshots that follow `keep-copy` or `recover` all take this path.
+- **A leader that moves** gives its copy to its successor uncompared, since no other is lost. Both bear a caveat without a checksum until it has left, so that the successor cannot pass for a witness.
+- **A move** that removes the last witness compares that one, and not the reference.
+- **A full node** surrenders the last witness only after finding it equal to the checksum. **A condemned copy** is not shelved: it is unreadable, or was outvoted by independent copies, or an operator chose another.
+
+The options that lost:
+
+- **Hold back the second snapshot.** The stale copy could never be the one to keep, since it lacks acknowledged writes. Shelving saves the same bytes, and leaves the group its third copy, or its majority.
+- **Compare key by key with the replaced copy.** Values carry no version, and the entries between the two are gone, so a difference cannot be told from a later write.
+
+## What cannot be done
+
+Two copies can be compared only at one index. The first follower's old copy stands before entries that no longer exist, which is why it needed a snapshot. So only the third can reach an index that the leader's copy has had since.
+If that disk is destroyed, or written off and its replica removed, then take two histories: in one a key was damaged, and in the other a client wrote that very value in one of the lost entries. Every disk that is left is the same in both,
+so nothing can raise an alarm in the first alone. The first follower's old copy stays shelved then, with every value that was written before it fell behind. If it had none, or a condemned one, or gave it up
+for room while the third was only away, then the third disk held the only independent copy.
+
+Nor can a shelved copy mend the group by itself. It is one against one, and lacks the later writes.
+
+One case is only not done. If the sender had just restarted, the witness may have applied more than the snapshot held, and yet lack the entry of the second reading. It is then shelved but not compared, and stays until an operator discards it.
 
 ## Test
 
 `a_laggard_gets_no_copy_that_differs_from_the_third_members`, `a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members`, `a_first_move_passes_on_no_copy_that_differs`.
-`known-issues/plain/laggard_after_an_urgent_snapshot.py` shows what is left.
+Those of the second half are in `black_box/caveats.rs`, beginning with `a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs`. The surrender of a last witness, and the move of one, have no test.
 
 ## Cost
+
+**Protocol 6 and format 7.** A snapshot's opening has the caveats, the log's values keep them, and the list of garbage has a new reason. So the upgrade needs every node stopped. `Digest`, `Condemn` and `ReadGroups` gain fields or values.
+An unchecked snapshot's sender reads its copy twice, both ends wait for one more sync, and the receiver for a flush. A large group that has lost its majority waits for that reading too. A witness can delay its snapshot by three seconds, if it fails to apply its log.
+The replaced copy takes its room until the third member is back, and if that never happens, until an operator discards it. `export --shelved` and `cluster discard-shelved` are there for that.
 
 Before a snapshot for a laggard, a repair or a lost disk, two copies are read in full, at the pace of a backup. So rebuilding a node reads three times as much, and a large group waits about twice as long for its third copy.
 A reference whose store stands still delays the snapshot by five seconds. During a dispute the group has only two current copies, until an operator acts. `Digest` has a new field.

@@ -102,7 +102,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 95 | [A damaged record of the metadata group was adopted, or stopped its reader](95-damaged-metadata.md) | fixed |
 | 96 | [A group over 57 GB was never scrubbed](96-large-group-is-never-scrubbed.md) | fixed |
 | 97 | [A condemned leader stalled a group whose entries it could have passed on](97-condemned-leader-stalls.md) | fixed |
-| 98 | [Copies that cannot be compared are replaced by a damaged one](98-laggard-gets-a-damaged-copy.md) | open |
+| 98 | [Copies that cannot be compared are replaced by a damaged one](98-laggard-gets-a-damaged-copy.md) | fixed |
 | 99 | [A listing's token could go backwards](99-listing-goes-back.md) | fixed |
 | 100 | [`recover` asked for a backup when only the metadata group was lost](100-recover-asks-for-a-backup.md) | fixed |
 | 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |

@@ -819,3 +819,11 @@ None of these has had a second reader.
 | `a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced` is no longer expected to fail. It waits for the checkpoint by the size of all files, and for the room as long as other tests wait. It also runs with a restart. | It waited for the one large file that was [bug 120](../bugs/120-entries-of-a-surrendered-copy.md). | The same room must come back, with no further write. |
 | Two tests of upgrades expect format 7, and one of them starts from both 5 and 6. | No. | Yes. |
 | `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far` also gives the end of the log, for [bug 131](../bugs/131-surrender-beside-an-unsynced-leader.md). | No. | The same cases. |
+## Protocol 6
+
+For [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md). These have had no second reader.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The transport's tests speak protocol 6, and refuse the ranges on both sides of it. `link-5` must now be refused, like `link-4`. `link-6` differs from it only in its hello. | No. | Yes. |
+| `laggard_after_an_urgent_snapshot.py` gave way to `a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs`. | Yes. It demanded that the three current copies reach one index and still differ. The third can reach that index only by taking the others' copy. | The staging is the same, with a flipped bit for an added key. It demands that the right value can still be exported, and that a dispute is raised, before and after a restart. |

@@ -15,16 +15,21 @@ pub(crate) struct Arguments {
     /// The node whose copy of --group is read
     #[arg(long, requires = "group")]
     node: Option<u32>,
+    /// Read a copy that the node has replaced and shelved. The oldest is 1
+    #[arg(long, requires = "group", num_args = 0..=1, default_missing_value = "1", value_name = "N")]
+    shelved: Option<u32>,
     #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { group, node, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(Arguments { group, node, shelved, target }: Arguments) -> Result<()> {
     let reader = target.reader().await?;
     let is_unwanted = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     let output = &mut BufWriter::new(io::stdout());
     let exported = match group.zip(node) {
-        Some((group, node)) => quillmark_backup::export_copy(&reader, group, node, output).await,
+        Some((group, node)) => {
+            quillmark_backup::export_copy(&reader, group, node, shelved.unwrap_or(0), output).await
+        }
         None => quillmark_backup::export(&reader, output).await,
     };
     match exported {

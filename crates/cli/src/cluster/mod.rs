@@ -7,10 +7,12 @@ mod keep_copy;
 mod reach;
 mod recover;
 
-use crate::target::Target;
+use crate::{confirm::confirm, target::Target};
 use anyhow::Result;
 use follow::{Goal, follow};
-use quillmark_proto::{ChangeRequest, change_request::Change};
+use quillmark_proto::{
+    ChangeRequest, CondemnRequest, change_request::Change, condemn_request::Step,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -58,6 +60,13 @@ enum Action {
     },
     /// Settle a dispute between a group's copies: replace the others by the one on this node
     KeepCopy(keep_copy::Arguments),
+    /// Delete the replaced copies that a node has shelved, since they may be the last without some damage
+    DiscardShelved {
+        node: u32,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
     /// Wait until it is safe to stop a node: every group serves, has caught up, and is not moving
     Wait,
 }
@@ -76,6 +85,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::Destroyed(arguments) => return destroyed::run(arguments, &target).await,
         Action::Recover { yes } => return recover::run(yes, &target).await,
         Action::KeepCopy(arguments) => return keep_copy::run(arguments, &target).await,
+        Action::DiscardShelved { node, yes } => return discard_shelved(node, yes, &target).await,
         Action::Wait => (None, Some(Goal::Settled)),
     };
     let version = match change {
@@ -86,6 +96,17 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Some(goal) if !no_wait => follow(&target, goal, version).await,
         _ => Ok(()),
     }
+}
+
+async fn discard_shelved(node: u32, yes: bool, target: &Target) -> Result<()> {
+    let client = target.connect().await?;
+    let stakes = format!(
+        "All shelved copies on node {node} will be deleted. If their groups' present copies are \
+         damaged, nothing but a backup will have the right values."
+    );
+    confirm(&stakes, yes)?;
+    let request = CondemnRequest { step: Step::DiscardShelved.into(), ..<_>::default() };
+    target.ask(&client, node, async |it| it.admin().condemn(request).await).await.map(drop)
 }
 
 /// Returns the version of the map that holds the change. Several nodes may be asked, and each

@@ -10,6 +10,7 @@ mod backup_s3_faults;
 mod backup_security;
 mod backup_series;
 mod called_off;
+mod caveats;
 mod changes;
 mod clocks;
 mod commands;

@@ -148,7 +148,7 @@ mod tests {
     /// node 2, and then disk 7.
     const END: &str = "e8070308010201e80702d00f0107";
 
-    /// Each line is a note of protocol 5. A new version gets a sample of its own.
+    /// Each line is a note of protocols 5 and 6. A new version gets a sample of its own.
     #[test]
     fn notes_of_protocol_5_are_still_understood() {
         for line in include_str!("../tests/samples/notes-5.hex").lines() {

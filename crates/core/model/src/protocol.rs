@@ -7,10 +7,10 @@ pub type ProtocolVersion = u16;
 
 /// The versions that this build speaks.
 ///
-/// Two nodes connect if their ranges overlap. Version 4 is left out, because a node that speaks it
-/// lacks rules on which the others' safety rests.
-pub const PROTOCOL_VERSIONS: RangeInclusive<ProtocolVersion> = 5..=5;
+/// Two nodes connect if their ranges overlap. Versions 4 and 5 are left out, because a node that speaks
+/// them lacks rules on which the others' safety rests.
+pub const PROTOCOL_VERSIONS: RangeInclusive<ProtocolVersion> = 6..=6;
 
 /// The versions that a stored map may name. A map names the newest at its bootstrap, and a cluster
-/// that began with version 4 speaks 5 once its nodes have been upgraded.
+/// that began with version 4 speaks 6 once its nodes have been upgraded.
 pub const MAP_PROTOCOL_VERSIONS: RangeInclusive<ProtocolVersion> = 4..=*PROTOCOL_VERSIONS.end();

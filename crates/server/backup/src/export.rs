@@ -52,17 +52,22 @@ pub async fn export(reader: &Reader, output: &mut impl Write) -> Result<()> {
 }
 
 /// The same for one node's copy of one group, once that has every write acknowledged before this call.
+/// If `shelved` is not 0, it names a shelved copy instead, which lacks the later writes. The oldest is 1.
 pub async fn export_copy(
     reader: &Reader,
     group: u64,
     node: u32,
+    shelved: u32,
     output: &mut impl Write,
 ) -> Result<()> {
     ensure!(group < reader.groups(), "there is no group {group}");
-    let (groups, began) = (vec![reader.barrier(group).await?], Instant::now());
+    let (mut groups, began) = (vec![reader.barrier(group).await?], Instant::now());
+    if shelved > 0 {
+        groups[0].min_version = 0;
+    }
     let mut has_begun = false;
     loop {
-        let request = ReadGroupsRequest { groups: groups.clone(), ..<_>::default() };
+        let request = ReadGroupsRequest { groups: groups.clone(), shelved, ..<_>::default() };
         let mut pieces = reader.open(node, request).await;
         let failure = loop {
             match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {

@@ -36,6 +36,8 @@ impl Turns {
 pub(crate) struct Freezer {
     pub(crate) turns: Turns,
     pub(crate) room: Room,
+    /// As in the request.
+    pub(crate) shelved: u32,
 }
 
 pub(crate) struct Frozen<C> {
@@ -65,7 +67,11 @@ impl Freezer {
         let (began, mut reserved) = (Instant::now(), None);
         loop {
             let turn = self.turns.0.acquire().await;
-            let Some(copy) = block_in_place(|| source.freeze(group)) else { return Ok(None) };
+            let freeze = || match self.shelved.checked_sub(1) {
+                Some(place) => source.freeze_shelved(group, place as usize),
+                None => source.freeze(group),
+            };
+            let Some(copy) = block_in_place(freeze) else { return Ok(None) };
             let bytes = block_in_place(|| S::memory_bytes(&copy));
             reserved.take();
             if let Some(room) = (self.room)(bytes) {

@@ -38,7 +38,7 @@ pub async fn list_accounts_until(
     for batch in batches(next..reader.groups(), end) {
         next = batch.end;
         let groups = reader.barriers(batch).await?;
-        let request = ReadGroupsRequest { groups, first_hash, names_only: true, destination: None };
+        let request = ReadGroupsRequest { groups, first_hash, names_only: true, ..<_>::default() };
         let (mut walk, mut settled) = (Walk::new(reader, request, None), accounts.len());
         while let Some(step) = walk.next().await? {
             match step {

@@ -50,6 +50,11 @@ pub trait Source: Send + Sync + 'static {
     /// The node's copy, if it has one. May block.
     fn freeze(&self, group: u64) -> Option<Self::Copy>;
 
+    /// One of the copies that it has replaced but kept, counted from 0 for the oldest. May block.
+    fn freeze_shelved(&self, _group: u64, _place: usize) -> Option<Self::Copy> {
+        None
+    }
+
     /// Whether the group, when asked now, counts this node's replica among its members.
     fn confirm_membership(&self, group: u64) -> impl Future<Output = bool> + Send;
 
@@ -141,8 +146,8 @@ impl Server {
         request: ReadGroupsRequest,
         room: Room,
     ) -> Result<Pieces, Status> {
-        let freezer = Freezer { turns: self.turns.clone(), room };
-        let ReadGroupsRequest { groups, first_hash, names_only, destination } = request;
+        let ReadGroupsRequest { groups, first_hash, names_only, destination, shelved } = request;
+        let freezer = Freezer { turns: self.turns.clone(), room, shelved };
         let call = Call { process: self.process, first_hash, names_only };
         let asker = source.clone();
         let confirm = move |wanted: WantedGroup| {

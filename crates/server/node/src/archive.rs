@@ -2,6 +2,7 @@
 
 use crate::Node;
 use quillmark_backup::Source;
+use quillmark_model::Data;
 use quillmark_proto::Credentials;
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
@@ -14,12 +15,22 @@ impl Source for Node {
         (group < self.settings.cluster.groups).then(|| self.state.snapshot(group))?
     }
 
+    fn freeze_shelved(&self, group: u64, place: usize) -> Option<SnapshotReader> {
+        let shelved = self.state.shelved(group).into_iter().nth(place)?;
+        (group < self.settings.cluster.groups)
+            .then(|| self.state.snapshot_shelved(group, shelved.applied.copy))?
+    }
+
     async fn confirm_membership(&self, group: u64) -> bool {
         crate::membership::confirm(self, group).await
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
-        self.may_show(group, copy.applied()).is_ok()
+        let is_shelved =
+            || self.state.shelved(group).iter().any(|it| it.applied == *copy.applied());
+        let may_show_current =
+            || self.state.applied(group).is_some_and(|it| self.may_show(group, &it).is_ok());
+        self.may_show(group, copy.applied()).is_ok() || is_shelved() && may_show_current()
     }
 
     fn memory_bytes(copy: &SnapshotReader) -> usize {

@@ -76,6 +76,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
+    node.snapshots.runtime().spawn(crate::scrub::settle::run(node.clone()));
     if !node.settings.scrub_every.is_zero() {
         node.snapshots.runtime().spawn(crate::scrub::run(node.clone(), node.settings.scrub_every));
     }

@@ -60,7 +60,7 @@ impl Room {
     }
 
     /// Whether space must be given back at once, even at the cost of some slow syncs.
-    pub(crate) fn is_short(&self) -> bool {
+    pub fn is_short(&self) -> bool {
         self.spare_bytes() < self.reserve_bytes
     }
 

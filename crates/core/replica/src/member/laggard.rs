@@ -323,7 +323,8 @@ impl Laggard {
     fn order_snapshot<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
         let (from, to, term) = (consensus.id(), self.id, consensus.term());
         let is_urgent = self.blocks_group(consensus, turn);
-        turn.hand_to_applier(Task::SendSnapshot(SnapshotOrder { from, to, term, is_urgent }));
+        let order = SnapshotOrder { from, to, term, is_urgent, inherited: consensus.inherited() };
+        turn.hand_to_applier(Task::SendSnapshot(order));
         self.wait = Wait::Snapshot { is_urgent };
     }
 

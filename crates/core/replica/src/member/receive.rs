@@ -51,7 +51,8 @@ impl<T> Member<T> {
             }
             Body::Behind { last: 0 } if self.seeks_vote_of(from, turn) => {
                 let (to, term) = (from, SnapshotOrder::NO_TERM);
-                let order = SnapshotOrder { from: self.id(), to, term, is_urgent: true };
+                let order =
+                    SnapshotOrder { from: self.id(), to, term, is_urgent: true, inherited: 0 };
                 return turn.hand_to_applier(Task::SendSnapshot(order));
             }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.

@@ -1,6 +1,7 @@
 //! Asking a group's nodes for their digests.
 
 use super::{
+    caveats,
     digest::{GRACE, Pace},
     gather::gather,
     peers,
@@ -108,6 +109,10 @@ pub(super) async fn compare(
             // A copy stands still, and has been waited for.
             Verdict::Retry { index: next } if next == index && pace == Pace::Awaited => break,
             Verdict::Retry { index: next } => index = next,
+            Verdict::Sound => {
+                caveats::note_equal(node, group, &digests);
+                return Some((Verdict::Sound, digests));
+            }
             verdict => return Some((verdict, digests)),
         }
     }

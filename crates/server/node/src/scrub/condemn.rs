@@ -4,9 +4,10 @@
 //! condemned nor doubted. So of two that ask at once, at least one sees the other's doubt.
 
 use super::{
+    caveats::{Testimony, hear, witnessed_by},
     compare,
     digest::{self, Pace},
-    peers,
+    peers, settle,
 };
 use crate::Node;
 use futures::future::join_all;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use quillmark_model::{Applied, CopyId, Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::{CondemnRequest, CopyName, Digest, condemn_request::Step};
 use quillmark_replica::Replica;
+use quillmark_store::Caveat;
 use std::{
     sync::{Arc, Weak},
     time::Duration,
@@ -66,6 +68,10 @@ pub(crate) fn condemn_metadata(node: &Arc<Node>) {
 async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Status> {
     let CondemnRequest { group, replica, copy, kept, step } = request;
     let step = Step::try_from(step).map_err(|_| Status::invalid_argument("no such step"))?;
+    if step == Step::DiscardShelved {
+        block_in_place(|| settle::discard_all_shelved(&node));
+        return Ok(());
+    }
     digest::check_group(&node, group)?;
     if step != Step::Reinstate && ReplicaId(replica).node() != node.settings.id {
         return Err(Status::unavailable("that replica is another node's"));
@@ -111,12 +117,14 @@ pub(crate) fn condemn(node: &Node, group: GroupId, applied: &Applied) {
 }
 
 /// Deletes the copy that `applied` describes, if its group, which is known to have `committed` that
-/// index, can do without it. Returns whether it did.
+/// index, can do without it, and it is not the last witness to its replacement's `caveats`.
+/// Returns whether it did.
 pub(crate) async fn surrender(
     node: &Node,
     group: GroupId,
     applied: &Applied,
     committed: u64,
+    caveats: &[Caveat],
 ) -> bool {
     let _doubt = node.scrubber.doubts.raise(group, applied.copy);
     let others = others(node, group, applied);
@@ -133,6 +141,16 @@ pub(crate) async fn surrender(
     let progress = Progress { applied: own.position.index, logged: last.index, committed };
     if !can_do_without(progress, described.iter().flatten()) {
         return false;
+    }
+    let witnessed = witnessed_by(node, group, &own, caveats);
+    let is_borne_by_all = |id: &u64| described.iter().flatten().all(|it| it.caveats.contains(id));
+    let needed: Vec<_> = witnessed.iter().map(|it| it.id).filter(is_borne_by_all).collect();
+    if !needed.is_empty() {
+        let Some(copy) = block_in_place(|| node.state.snapshot(group)) else { return false };
+        let Testimony::Equal(cleared) = hear(node, copy, &witnessed).await else { return false };
+        if !needed.iter().all(|id| cleared.contains(id)) {
+            return false;
+        }
     }
     let (stored, is_stored) = oneshot::channel();
     if block_in_place(|| node.state.surrender(group, &own, || _ = stored.send(()))) {

@@ -15,7 +15,7 @@ use std::{
 };
 use tokio::{
     sync::oneshot,
-    task::{JoinSet, block_in_place},
+    task::{JoinSet, block_in_place, yield_now},
     time::{Instant, sleep, timeout},
 };
 use tonic::Status;
@@ -128,6 +128,8 @@ fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
         agreed: agreed.iter().map(|it| CopyName { replica: it.0.0, copy: it.1.0 }).collect(),
         voters: voters().map(|id| id.0).collect(),
         written_off: voters().filter(is_gone).map(|id| id.0).collect(),
+        caveats: node.state.caveats(group, applied.copy).iter().map(|it| it.id).collect(),
+        shelved: node.state.shelved(group).len() as u32,
         ..Digest::default()
     }
 }
@@ -168,14 +170,14 @@ async fn take(
         Some(index) => freeze_at(&node, group, index, pace).await,
         None => block_in_place(|| node.state.snapshot(group)),
     };
-    let Some(copy) = copy else { return Digest::default() };
+    let Some(mut copy) = copy else { return Digest::default() };
     let applied = copy.applied().clone();
     let grace = if pace == Pace::Awaited { GRACE } else { Duration::ZERO };
     let before = describe_in_touch(&node, group, &applied, grace).await;
     if before.replica == 0 || before.is_condemned || index.is_some_and(|it| it != before.index) {
         return before;
     }
-    let read = checksum(&node, copy, pace, &has_advanced).await;
+    let read = checksum(&node, &mut copy, Some(pace), &|| has_advanced.store(true, Relaxed)).await;
     let mut digest = describe_in_touch(&node, group, &applied, GRACE).await;
     match read {
         _ if digest.replica == 0 || digest.is_condemned => {}
@@ -218,11 +220,12 @@ async fn await_delivery<T>(
     }
 }
 
-async fn checksum(
+/// With no `pace`, it is read as fast as can be.
+pub(super) async fn checksum(
     node: &Node,
-    mut copy: SnapshotReader,
-    pace: Pace,
-    has_advanced: &AtomicBool,
+    copy: &mut SnapshotReader,
+    pace: Option<Pace>,
+    note_advance: &(dyn Fn() + Sync),
 ) -> Result<u128, Unreadable> {
     let mut hasher = Xxh3::new();
     let mut add = |part: &[u8]| {
@@ -239,11 +242,12 @@ async fn checksum(
             has_room
         };
         let is_done = block_in_place(|| copy.read_on(&mut visit))?;
-        has_advanced.store(true, Relaxed);
+        note_advance();
         node.metrics.scrub.bytes.add(bytes as u64);
         match pace {
-            Pace::Scrubbing => node.snapshots.pace_scrubbing(bytes).await,
-            Pace::Awaited => node.snapshots.pace_archiving(bytes).await,
+            Some(Pace::Scrubbing) => node.snapshots.pace_scrubbing(bytes).await,
+            Some(Pace::Awaited) => node.snapshots.pace_archiving(bytes).await,
+            None => yield_now().await,
         }
         if is_done {
             return Ok(hasher.digest128());

@@ -4,14 +4,17 @@
 //! It stands outside consensus: it proposes nothing, and wakes no group. Each group is compared
 //! from one of its nodes (`compare`), which asks all of them for a `digest` and draws a `verdict`.
 //! The node with the damaged copy is asked to `condemn` it. A snapshot may `spread` a leader's copy
-//! only if that cannot cost the group its last sound one.
+//! only if that cannot cost the group its last sound one. One that cannot be checked leaves `caveats`,
+//! which the nodes `settle` later.
 
+pub(crate) mod caveats;
 mod compare;
 pub(crate) mod condemn;
 pub(crate) mod digest;
 pub(crate) mod elsewhere;
 mod gather;
 pub(crate) mod peers;
+pub(crate) mod settle;
 pub(crate) mod spread;
 pub(crate) mod vacate;
 mod verdict;

@@ -6,6 +6,8 @@
 //!
 //! The reference is read if the other lags, is lost or is condemned. It is also preferred if it and this
 //! copy are independent, which spares a node that is being drained.
+//!
+//! If no other copy can be read, the snapshot goes all the same, with [a caveat](super::caveats).
 
 use super::{
     compare::{compare, conclude, report_dispute},
@@ -26,7 +28,18 @@ use tokio::{task::block_in_place, time::Instant};
 /// The same copies are not read again for so long, though their leader keeps asking.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
 
-type Outcome = Result<(), &'static str>;
+/// What has been done about a snapshot that may go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Check {
+    /// This copy was found equal to another.
+    Equal,
+    /// It takes the place of no other copy.
+    Needless,
+    /// No other copy could be read.
+    Impossible,
+}
+
+type Outcome = Result<Check, &'static str>;
 const DIFFERS: Outcome = Err("another voter's copy differs from this one");
 
 /// A group's copies, what came of comparing them, and when.
@@ -59,8 +72,10 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     let is_lost = |id| id == order.to || is_move && id != order.from && !wanted.contains(&id);
     let lost: Vec<_> = voters.iter().copied().filter(|&id| is_lost(id)).collect();
     // An urgent one is for a group that has no other voter at hand.
-    if order.is_urgent || lost.is_empty() {
-        return Ok(());
+    if order.is_urgent {
+        return Ok(Check::Impossible);
+    } else if lost.is_empty() {
+        return Ok(Check::Needless);
     }
 
     let described = join_all(voters.iter().map(|&id| peers::describe(node, group, id))).await;
@@ -88,7 +103,16 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
         .max_by_key(|it| (it.index, is_independent(it, &agreed)))
         .map(|it| ReplicaId(it.replica));
     let is_full = |id: ReplicaId| view.presence(id).is_some_and(|it| it.is_disk_full);
+    let is_last_witness = |leaving: &Digest| {
+        let is_borne_by_all = |id| lasting().all(|it| it.caveats.contains(id));
+        lasting()
+            .flat_map(|it| &it.caveats)
+            .any(|id| is_borne_by_all(id) && !leaving.caveats.contains(id))
+    };
+    let witnesses = sound.iter().filter(|it| is_move && is_last_witness(it));
+    let witnesses: Vec<_> = witnesses.map(|it| ReplicaId(it.replica)).collect();
     let (first, second) = match has_independent_reference {
+        _ if !witnesses.is_empty() => (&witnesses[..], reference.as_slice()),
         true => (reference.as_slice(), &awaited[..]),
         false => (&awaited[..], reference.as_slice()),
     };
@@ -99,23 +123,29 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
         Likeness::Unknown | Likeness::Unreadable => liken(node, group, order.from, second).await,
         known => known,
     };
+    let check = if matches!(likeness, Likeness::Equal) { Check::Equal } else { Check::Impossible };
     let Likeness::Different(digests) = likeness else {
         if is_full(order.to) {
-            node.scrubber.findings.note(group, names, Ok(()));
+            node.scrubber.findings.note(group, names, Ok(check));
         }
-        return Ok(());
+        return Ok(check);
     };
     node.scrubber.findings.note(group, names, DIFFERS);
     let all = sound.iter().map(|it| ReplicaId(it.replica)).filter(|&id| id != order.to);
-    match compare(node, group, &Vec::from_iter(all), Pace::Awaited).await {
-        Some((Verdict::Sound, _)) | None => report_dispute(node, group, &digests),
-        Some((verdict, digests)) => conclude(node, group, &verdict, &digests),
-    }
+    raise(node, group, &Vec::from_iter(all), &digests).await;
     DIFFERS
 }
 
+/// Follows up some `digests` that differ, by comparing `all` the copies that can be.
+pub(super) async fn raise(node: &Arc<Node>, group: GroupId, all: &[ReplicaId], digests: &[Digest]) {
+    match compare(node, group, all, Pace::Awaited).await {
+        Some((Verdict::Sound, _)) | None => report_dispute(node, group, digests),
+        Some((verdict, digests)) => conclude(node, group, &verdict, &digests),
+    }
+}
+
 /// How some other copies compare with this node's.
-enum Likeness {
+pub(super) enum Likeness {
     Equal,
     /// Or this node's cannot be read.
     Different(Vec<Digest>),
@@ -124,7 +154,12 @@ enum Likeness {
     Unknown,
 }
 
-async fn liken(node: &Node, group: GroupId, own: ReplicaId, others: &[ReplicaId]) -> Likeness {
+pub(super) async fn liken(
+    node: &Node,
+    group: GroupId,
+    own: ReplicaId,
+    others: &[ReplicaId],
+) -> Likeness {
     if others.is_empty() {
         return Likeness::Unknown;
     }

@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use quillmark_model::Stamp;
+use quillmark_store::Caveat;
 use quillmark_wiring::snapshots::Header;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
@@ -16,7 +17,7 @@ pub(super) const AGAIN: Bytes = Bytes::from_static(b"again");
 #[expect(clippy::large_enum_variant, reason = "it is encoded or matched at once")]
 pub(super) enum Opening {
     /// The store's chunks follow. If it is resuming, the receiver first answers with a [`LastKey`].
-    Snapshot { header: Header, is_resuming: bool },
+    Snapshot { header: Header, is_resuming: bool, caveats: Vec<Caveat> },
     /// Appends follow.
     Entries { stamp: Stamp, is_urgent: bool },
 }
@@ -30,4 +31,18 @@ pub(super) fn encode(value: &impl Serialize) -> Bytes {
 
 pub(super) fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
     postcard::from_bytes(frame).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quillmark_model::Position;
+
+    #[test]
+    fn the_sample_of_a_snapshots_opening_is_still_read() {
+        let opening = decode(include_bytes!("../../tests/samples/opening-6")).unwrap();
+        let Opening::Snapshot { header, is_resuming: false, caveats } = opening else { panic!() };
+        assert_eq!((header.group, header.term, header.is_urgent), (7, 4, true));
+        assert_eq!(caveats[0].checksums, [(Position { index: 300, term: 4 }, 5)]);
+    }
 }

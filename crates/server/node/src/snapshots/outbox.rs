@@ -114,7 +114,7 @@ mod tests {
 
     fn order(is_urgent: bool) -> Order {
         let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-        Order::Snapshot(SnapshotOrder { from, to, term: 1, is_urgent })
+        Order::Snapshot(SnapshotOrder { from, to, term: 1, is_urgent, inherited: 0 })
     }
 
     #[test]

@@ -8,9 +8,10 @@ use super::{
     replacement::Replacement,
     surrender::{self, Received},
 };
-use crate::Node;
+use crate::{Node, scrub};
 use bytes::Bytes;
 use quillmark_model::NodeId;
+use quillmark_store::Caveat;
 use quillmark_transport::Bulk;
 use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
@@ -32,8 +33,8 @@ async fn receive_one(node: &Arc<Node>, peer: NodeId, stream: &mut Bulk) -> io::R
         Opening::Snapshot { header, .. } if !header.is_expected(&**node, peer) => {
             return Err(io::Error::other("it was not expected"));
         }
-        Opening::Snapshot { header, is_resuming } => {
-            receive_snapshot(node, header, is_resuming, stream).await?
+        Opening::Snapshot { header, is_resuming, caveats } => {
+            receive_snapshot(node, header, caveats, is_resuming, stream).await?
         }
         Opening::Entries { stamp, is_urgent } => {
             entries::receive(node, (peer, stamp), is_urgent, stream).await?;
@@ -47,6 +48,7 @@ async fn receive_one(node: &Arc<Node>, peer: NodeId, stream: &mut Bulk) -> io::R
 async fn receive_snapshot(
     node: &Arc<Node>,
     header: Header,
+    caveats: Vec<Caveat>,
     is_resuming: bool,
     stream: &mut Bulk,
 ) -> io::Result<Bytes> {
@@ -61,6 +63,7 @@ async fn receive_snapshot(
     let pacer = node.snapshots.receiving.of(header.is_urgent);
     pacer.begin().await;
     let claim = block_in_place(|| Claim::new(node, &header, is_resuming))?;
+    block_in_place(|| scrub::caveats::bring_up(node, &header, &caveats));
     let mut is_resumed = false;
     if is_resuming {
         let last_key: LastKey = claim.with(|staging| staging.last_key().map(Vec::from))?;
@@ -82,7 +85,7 @@ async fn receive_snapshot(
             let has_given_way = turn.map(|turn| turn.end(node)).is_some();
             let read = Received { bytes: received + chunk.len(), is_all: chunk == frame::END };
             let is_measurable = !is_resumed && !replacement.is_of_surrendered;
-            if is_measurable && surrender::make_room(node, &header, read, stream).await? {
+            if is_measurable && surrender::make_room(node, &header, &caveats, read, stream).await? {
                 return Ok(frame::AGAIN);
             } else if has_given_way {
                 shortage.exclude(header.group, received as u64, began);
@@ -102,7 +105,12 @@ async fn receive_snapshot(
     }
     let (copy, receiver) = (staging.copy(), node.clone());
     let then = move || {
-        header.deliver(&*receiver, copy);
+        if caveats.is_empty() {
+            header.deliver(&*receiver, copy);
+        } else {
+            let delivery = scrub::caveats::deliver(receiver.clone(), header, copy, caveats);
+            receiver.snapshots.runtime.spawn(delivery);
+        }
         drop(replacement);
     };
     block_in_place(|| staging.finish(then));

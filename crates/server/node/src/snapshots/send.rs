@@ -11,7 +11,7 @@ use crate::{Node, scrub};
 use bytes::Bytes;
 use quillmark_model::{Applied, GroupId, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder};
-use quillmark_store::SnapshotReader;
+use quillmark_store::{SnapshotReader, Unreadable};
 use quillmark_wiring::{
     Io,
     custody::{self, Recipient},
@@ -43,17 +43,14 @@ pub(super) async fn send_snapshot(
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
-    if !is_resumable {
+    let reader = match interrupted {
+        Some(interrupted) => interrupted.reader,
         // A comparison can take as long as the transfer.
-        let checked = tokio::select! {
-            checked = scrub::spread::check(node, group, order) => checked,
-            reason = until_unwanted(node, group, order) => Err(reason),
-        };
-        checked.map_err(io::Error::other)?;
-    }
-    let reader = interrupted.map(|it| it.reader);
-    let reader = (reader.or_else(|| block_in_place(|| node.state.snapshot(group))))
-        .ok_or_else(|| io::Error::other("the sender has been removed"))?;
+        None => tokio::select! {
+            reader = check_and_freeze(node, group, order) => reader?,
+            reason = until_unwanted(node, group, order) => return Err(io::Error::other(reason)),
+        },
+    };
     let mut sending = Sending { reader, is_resumable };
     let mut sent = sending.run(node, group, order, lane).await;
     // At once, or the room that has been made would go to entries which the snapshot replaces.
@@ -75,6 +72,30 @@ pub(super) async fn send_snapshot(
     sent.map(|_| Delivery::Through(through))
 }
 
+async fn check_and_freeze(
+    node: &Arc<Node>,
+    group: GroupId,
+    order: SnapshotOrder,
+) -> io::Result<SnapshotReader> {
+    let began = Instant::now();
+    let check = scrub::spread::check(node, group, order).await.map_err(io::Error::other)?;
+    tracing::debug!(group, ?check, millis = began.elapsed().as_millis(), "a snapshot may go");
+    let mut reader = block_in_place(|| node.state.snapshot(group))
+        .ok_or_else(|| io::Error::other("the sender has been removed"))?;
+    let applied = &reader.applied().clone();
+    check_copy(node, group, order, applied)?;
+    let entered = scrub::caveats::enter(node, group, order, check, &mut reader).await;
+    entered.map_err(|error| block_in_place(|| unreadable(node, group, applied, error)))?;
+    Ok(reader)
+}
+
+/// May block.
+fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: Unreadable) -> io::Error {
+    tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
+    scrub::condemn::condemn(node, group, applied);
+    io::Error::other(error)
+}
+
 impl Sending {
     async fn run(
         &mut self,
@@ -89,8 +110,8 @@ impl Sending {
         let pacer = node.snapshots.sending.of(order.is_urgent);
         pacer.begin().await;
         let header = Header::new(node, group, order, applied.clone());
-        let is_resuming = self.is_resumable;
-        stream.send(frame::encode(&Opening::Snapshot { header, is_resuming })).await?;
+        let (is_resuming, caveats) = (self.is_resumable, node.state.caveats(group, applied.copy));
+        stream.send(frame::encode(&Opening::Snapshot { header, is_resuming, caveats })).await?;
         if is_resuming {
             let last_key: LastKey = frame::decode(&stream.receive().await?)?;
             node.metrics.snapshots_resumed.add(last_key.is_some().into());
@@ -98,12 +119,8 @@ impl Sending {
         }
         let Sending { reader, is_resumable } = self;
         let mut read = || {
-            let unreadable = |error| {
-                tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-                scrub::condemn::condemn(node, group, applied);
-                io::Error::other(error)
-            };
-            reader.next_chunk(CHUNK_BYTES).map_err(unreadable).transpose()
+            let chunk = reader.next_chunk(CHUNK_BYTES);
+            chunk.map_err(|error| unreadable(node, group, applied, error)).transpose()
         };
         let mut sent = 0;
         while sent <= STRIDE_BYTES

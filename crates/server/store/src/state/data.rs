@@ -98,9 +98,12 @@ impl Data for State {
 
     fn install(&self, group: GroupId, applied: &Applied) {
         let replaced = self.applied(group).filter(|old| old.copy != applied.copy).map(|old| {
-            let reason =
-                if old.replica == applied.replica { Reason::Unused } else { Reason::Removed };
-            Garbage { group, copy: old.copy, reason }
+            let copy = old.copy;
+            let reason = match old.replica == applied.replica {
+                true => self.fate_of_replaced(group, old, applied.copy),
+                false => Reason::Removed,
+            };
+            Garbage { group, copy, reason }
         });
         // An initial copy was never listed.
         let unlisting = (applied.copy != CopyId::BOOTSTRAP)

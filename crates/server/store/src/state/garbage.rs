@@ -1,6 +1,6 @@
 //! The record that lists a copy which is not, or is no longer, its group's current one.
 
-use super::keys::number_of;
+use super::{Shelved, keys::number_of};
 use quillmark_model::{BootId, CopyId, GroupId, Position, ReplicaId};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,8 @@ pub(super) enum Reason {
     Unused,
     /// It is still arriving, and is not garbage yet. None of it has been purged.
     Unfinished(Progress),
+    /// It has been replaced, but is not garbage yet.
+    Shelved(Box<Shelved>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

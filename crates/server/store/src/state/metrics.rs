@@ -26,6 +26,9 @@ impl State {
         gauge("state_damaged_files", "Files found damaged since the start.", |state| {
             state.damaged_files() as u64
         });
+        gauge("state_shelved_copies", "Replaced copies that are kept as witnesses.", |state| {
+            state.0.shelf.len() as u64
+        });
         let help = "Sorted runs in the state store. They pile up when compaction is behind.";
         gauge("state_sorted_runs", help, |state| state.0.compaction.runs().into());
         let help = "Sorted runs beyond those usual for the store's size. They slow large writes.";

@@ -11,6 +11,7 @@ mod appointments;
 mod balances;
 mod buffer;
 mod caching;
+mod caveats;
 mod ceiling;
 mod chunk;
 mod cleanup;
@@ -33,6 +34,7 @@ mod reads;
 mod reclaimer;
 mod record;
 mod scans;
+mod shelf;
 mod snapshot;
 mod staging;
 mod stuck;
@@ -42,11 +44,13 @@ mod unfinished;
 mod warming;
 mod window;
 
+pub use caveats::Caveat;
 pub use chunk::ChunkBuilder;
 pub use garbage::Origin;
 pub(crate) use history::Callback;
 pub(crate) use keys::{Key, Records};
 pub(crate) use manifest::cut_torn_end;
+pub use shelf::Shelved;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 
@@ -61,6 +65,7 @@ use appointments::Appointments;
 use balances::Balances;
 use buffer::{Buffer, Stripe};
 use caching::Caching;
+use caveats::Caveats;
 use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
 use condemnation::Condemnations;
@@ -76,6 +81,7 @@ use record::{decode, encode};
 use rocksdb::DB;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use shelf::Shelf;
 use staging::Arrivals;
 use std::{
     sync::{
@@ -120,6 +126,8 @@ struct Inner {
     warming: Warming,
     damage: Damage,
     condemnations: Condemnations,
+    caveats: Caveats,
+    shelf: Shelf,
     room: Arc<RoomWatch>,
     synced: AtomicU64,
     /// Last, so that it outlives the database.
@@ -166,6 +174,8 @@ impl State {
             warming: Warming::default(),
             damage: Damage::default(),
             condemnations: Condemnations::default(),
+            caveats: Caveats::default(),
+            shelf: Shelf::default(),
             room: Arc::new(RoomWatch::new(directory.path(), sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),
             _anchors: Arc::clone(&directory.anchors),
@@ -324,7 +334,7 @@ impl State {
         // Only now, or the old copy would pass for sound while it is still current.
         self.0.damage.forget(group);
         garbage.iter().for_each(|garbage| self.forget_verdict(group, garbage.copy));
-        garbage.into_iter().for_each(|garbage| self.0.cleanup.push(garbage));
+        garbage.into_iter().for_each(|garbage| self.dispose_of(garbage));
     }
 
     fn property(&self, name: &str) -> u64 {

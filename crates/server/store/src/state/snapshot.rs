@@ -71,7 +71,7 @@ impl State {
         loop {
             let copy = self.applied(group)?.copy;
             self.freeze_if_busy(group, copy);
-            if let Some(reader) = self.try_snapshot(group, copy) {
+            if let Some(reader) = self.try_snapshot(group, copy, None) {
                 return Some(reader);
             }
         }
@@ -144,9 +144,14 @@ impl State {
         }
     }
 
-    /// `None` if `copy` is no longer current, or if a flush came between the two halves. RocksDB's
-    /// is not taken under the buffer's lock, because it may have to wait.
-    fn try_snapshot(&self, group: GroupId, copy: CopyId) -> Option<SnapshotReader> {
+    /// `None` if `copy` is neither current nor `shelved`, or if a flush came between the two halves.
+    /// RocksDB's is not taken under the buffer's lock, because it may have to wait.
+    pub(super) fn try_snapshot(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        shelved: Option<Applied>,
+    ) -> Option<SnapshotReader> {
         let (number, current_key) = (number_of(group, copy), Key::Current(group).encode());
         let pin = self.pin(number);
         let stripe = self.0.buffer.stripe(group);
@@ -161,7 +166,10 @@ impl State {
             return None;
         }
         let stored = || frozen.borrow_dependent().get(&current_key).or_fatal(READ);
-        let applied = decode::<Current>(&current.unwrap_or_else(stored)?).or_fatal(READ).applied;
+        let applied = match shelved {
+            Some(applied) => applied,
+            None => decode::<Current>(&current.unwrap_or_else(stored)?).or_fatal(READ).applied,
+        };
         let older =
             flushing.iter().flat_map(|layer| ranges.iter().map(|it| layer.ascending(borrowed(it))));
         let mut changes = copy_of(older.flatten());

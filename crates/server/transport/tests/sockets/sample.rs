@@ -7,7 +7,7 @@ use quillmark_transport::Options;
 use std::io::Write;
 
 /// Node 1's hello to node 2, and then frames with one note and [`every_message`].
-const SAMPLE: &[u8] = include_bytes!("../samples/link-5");
+const SAMPLE: &[u8] = include_bytes!("../samples/link-6");
 
 fn every_message() -> Vec<Envelope> {
     let (early, late) = (Position { index: 300, term: 2 }, Position { index: 70_000, term: 3 });
@@ -32,16 +32,18 @@ fn every_message() -> Vec<Envelope> {
 }
 
 #[test]
-fn a_link_of_protocol_4_is_refused_before_any_of_it_is_read() {
+fn a_link_of_protocol_4_or_5_is_refused_before_any_of_it_is_read() {
     let node = Node::start(2, Options::default());
-    let mut socket = connect(&node);
-    socket.write_all(include_bytes!("../samples/link-4")).unwrap();
-    assert!(last_words(socket).is_empty());
+    for sample in [&include_bytes!("../samples/link-4")[..], include_bytes!("../samples/link-5")] {
+        let mut socket = connect(&node);
+        socket.write_all(sample).unwrap();
+        assert!(last_words(socket).is_empty());
+    }
     assert!(node.record.messages.lock().is_empty() && node.record.notes.lock().is_empty());
 }
 
 #[test]
-fn a_link_of_protocol_5_is_still_understood() {
+fn a_link_of_protocol_6_is_still_understood() {
     let (node, expected) = (Node::start(2, Options::default()), every_message());
     let mut socket = connect(&node);
     socket.write_all(SAMPLE).unwrap();

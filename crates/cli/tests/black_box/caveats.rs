@@ -1,0 +1,174 @@
+//! A snapshot that could not be checked costs no group its last independent copy, and is checked later.
+
+use crate::{
+    harness::{Cluster, Filling, Load, Move, account_in, until},
+    scrub::{await_all_alike, digests, holders, total},
+};
+use quillmark_proto::{ExamineCopyRequest, InjectFaultRequest};
+
+/// With no spool, a member that has been away needs a snapshot.
+const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
+
+/// A group of nodes 1, 2 and 3, whose one key is right on the last two.
+struct Stage {
+    cluster: Cluster,
+    group: u64,
+    account: String,
+}
+
+impl Stage {
+    async fn new(nodes: u32, is_damaged: bool) -> Stage {
+        let cluster = Cluster::start_with(nodes, &FLAGS).await;
+        cluster.shell("cluster pause-rebalancer").await.succeeds();
+        let group = cluster.group_led_by(1);
+        let account = account_in(group, "precious");
+        cluster.client.put(account.clone(), "key", "value-0").await.unwrap();
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+        cluster.await_leader(1, group).await;
+        if is_damaged {
+            let fault = InjectFaultRequest { garble_group: Some(group), ..<_>::default() };
+            cluster.connect(1).await.admin().inject_fault(fault).await.unwrap();
+        }
+        Stage { cluster, group, account }
+    }
+
+    /// Writes while `node` is paused, until the others have dropped entries that it lacks.
+    async fn leave_behind(&mut self, node: u32) {
+        self.cluster.pause(node).await;
+        self.await_absence(node).await;
+        self.write().await;
+    }
+
+    async fn await_absence(&self, node: u32) {
+        let other = if node == 1 { 3 } else { 1 };
+        let is_missed = async || self.cluster.inspect(other).await.counters["peers_down"] > 0;
+        until("it is missed", is_missed).await;
+    }
+
+    async fn write(&self) -> Filling {
+        Filling::write_without_ids(&self.cluster, self.group, 1).await
+    }
+
+    /// Node 2 is sent the copy of node 1 while node 3 is away, which then falls behind too.
+    async fn send_unchecked(&mut self) -> Filling {
+        self.leave_behind(2).await;
+        digests(&self.cluster, &[1, 3], self.group).await;
+        self.cluster.pause(3).await;
+        let is_alone = async || self.cluster.inspect(1).await.counters["peers_down"] == 2;
+        until("both are missed", is_alone).await;
+        self.cluster.nodes.resume(2).unwrap();
+        self.write().await;
+        assert_ne!(digests(&self.cluster, &[1, 2], self.group).await[1].copy, 0);
+        self.write().await
+    }
+
+    async fn await_snapshot(&self, node: u32) {
+        let mut admin = self.cluster.connect(node).await.admin();
+        let request = ExamineCopyRequest { group: self.group, index: None };
+        let has_it = async || admin.examine_copy(request).await.unwrap().get_ref().copy != 0;
+        until("it has a snapshot", has_it).await;
+    }
+
+    async fn await_dispute(&self, node: u32) {
+        let disputes = async || self.cluster.inspect(node).await.counters["scrub_disputed_total"];
+        until("the damage is shown", async || disputes().await > 0).await;
+    }
+
+    async fn assert_shelved_value_is_right(&self, node: u32) {
+        let line = format!("export --group {} --node {node} --shelved", self.group);
+        let exported = self.cluster.shell(&line).await.succeeds();
+        let right = format!(r#"{{"account":"{}","key":"key","value":"value-0"}}"#, self.account);
+        assert!(exported.lines().any(|it| it == right), "the right value is gone");
+    }
+
+    async fn await_settled(&self, nodes: &[u32]) {
+        until("nothing is left to check", async || {
+            let all = await_all_alike(&self.cluster, nodes, self.group).await;
+            all.iter().all(|it| it.caveats.is_empty() && it.shelved == 0)
+        })
+        .await;
+        assert_eq!(total(&self.cluster, "scrub_disputed_total").await, 0, "a false alarm");
+    }
+}
+
+#[tokio::test]
+async fn a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs() {
+    let mut stage = Stage::new(3, true).await;
+    let filling = stage.send_unchecked().await;
+    stage.cluster.restart(3).await;
+    stage.await_snapshot(3).await;
+    stage.await_dispute(3).await;
+    stage.assert_shelved_value_is_right(3).await;
+
+    // It is stored, and a restart silences nothing.
+    stage.cluster.restart_all().await;
+    stage.await_dispute(3).await;
+    stage.assert_shelved_value_is_right(3).await;
+    filling.verify(&stage.cluster).await;
+    for node in 1..=3 {
+        stage.cluster.shell(&format!("cluster discard-shelved {node} --yes")).await.succeeds();
+    }
+    let all = digests(&stage.cluster, &[1, 2, 3], stage.group).await;
+    assert!(all.iter().all(|it| it.shelved == 0));
+}
+
+#[tokio::test]
+async fn the_second_snapshot_may_be_urgent_too() {
+    let mut stage = Stage::new(3, true).await;
+    stage.send_unchecked().await;
+    stage.cluster.pause(2).await;
+    stage.cluster.nodes.resume(3).unwrap();
+    stage.write().await;
+    stage.await_dispute(3).await;
+    stage.assert_shelved_value_is_right(3).await;
+}
+
+#[tokio::test]
+async fn absences_in_turn_leave_nothing_behind_in_a_sound_group() {
+    let mut stage = Stage::new(3, false).await;
+    stage.send_unchecked().await;
+    stage.cluster.pause(2).await;
+    stage.cluster.nodes.resume(3).unwrap();
+    stage.write().await;
+    let filling = stage.write().await;
+    stage.cluster.restart(2).await;
+    stage.await_settled(&[1, 2, 3]).await;
+    filling.verify(&stage.cluster).await;
+}
+
+#[tokio::test]
+async fn a_witness_that_led_is_compared_though_it_had_applied_more_than_the_snapshot_held() {
+    let mut stage = Stage::new(3, false).await;
+    stage.leave_behind(2).await;
+    let load = Load::saturating(&stage.cluster, stage.group);
+    load.advance().await;
+    stage.cluster.pause(1).await;
+    stage.await_absence(1).await;
+    stage.cluster.nodes.resume(2).unwrap();
+    stage.await_snapshot(2).await;
+    load.advance().await;
+    load.finish().await;
+    stage.cluster.nodes.resume(1).unwrap();
+    stage.await_snapshot(1).await;
+    stage.await_settled(&[1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn the_copy_that_an_unchecked_snapshot_replaced_outlives_the_third_disk() {
+    let mut stage = Stage::new(4, true).await;
+    stage.send_unchecked().await;
+    stage.cluster.kill(3).await;
+    let (cluster, line) = (&stage.cluster, "cluster destroyed 3 --yes");
+    until(line, async || cluster.shell(line).await.is_success()).await;
+    until("it is repaired", async || holders(cluster, stage.group).await.len() == 3).await;
+    let all = await_all_alike(cluster, &[1, 2, 4], stage.group).await;
+    assert!(all.iter().all(|it| !it.caveats.is_empty()), "it passes for a witness");
+    stage.assert_shelved_value_is_right(2).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_takes_the_place_of_its_source_ends_with_no_caveat() {
+    let stage = Stage::new(4, false).await;
+    Move::new(&[stage.group], 1, 4).finish(&stage.cluster).await;
+    stage.await_settled(&[2, 3, 4]).await;
+}
