@@ -69,4 +69,8 @@ A reference whose store stands still delays the snapshot by five seconds. During
 Every move of a follower now reads three copies where it read one, and waits for a reference that lags. Three pairs of `quillmark bench storm --scale 0.1 --short` ran side by side, under a load of about 200 on 32 cores.
 Their 200 removals took 4.1, 6.1 and 8.6 s before, and 7.4, 9.3 and 12.0 s after. Two pairs at `--scale 0.3` ran in turn, under a load of about 30. Their 600 removals took 2.0 s both times before, and **6.5 and 5.3 s** after.
 The stressed node's quiet p99 in the wave was 7.5 and 9.5 ms before, and 9.7 and 18.9 after. The builds also differed by other fixes, and the machine was shared.
-At full size, on a machine of its own, [the 2,000 removals took 6.2 to 6.7 s](../checks/cost-of-the-fixes.md), and quiet p99 in the wave was 10.6 ms in the only undisturbed run, against about 8 before. Where the time goes is not known. A comparison holds one of the three streams to its target while it waits, which is the first place to look.
+At full size, on a machine of its own, [the 2,000 removals took 6.2 to 6.7 s](../checks/cost-of-the-fixes.md), and quiet p99 in the wave was 10.6 ms in the only undisturbed run, against about 8 before.
+
+Where the time goes was looked for on a crowded machine only. In one storm at `--scale 0.3`, under a load of about 200, the median comparison took 0.2 s, and a tenth took over 0.7 s. It is two rounds of calls, each served by threads of low priority,
+and holds one of the three streams to its target meanwhile. That bounds a wave, and was left: more comparisons at once would displace each other's appointments, of which a node keeps 16, and then go unchecked.
+No copy is read on a thread that serves writes. One fixed wait was found, and is [bug 154](154-late-voter-is-not-told.md), but mending it made no wave measurably shorter. With no other writes, 600 removals took 3.6 s before the comparisons, and 3.2 and 3.5 s with them.

@@ -8,7 +8,7 @@ use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency};
 pub(super) struct Followers {
     /// Only those who lack something.
     laggards: Vec<Laggard>,
-    /// The commit and settled indexes that everyone was last told.
+    /// The commit and settled indexes that everyone was last told, while the group was quiet.
     announced: (u64, u64),
 }
 
@@ -120,7 +120,8 @@ impl Followers {
         if !(reviewing || (quiet && news != self.announced)) {
             return;
         }
-        self.announced = news;
+        // A follower is told no more than it has acknowledged, so one that is yet to answer is told again.
+        self.announced = if quiet { news } else { (0, 0) };
         for id in others(consensus) {
             if turn.is_present(id) {
                 turn.send(

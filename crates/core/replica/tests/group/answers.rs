@@ -32,3 +32,20 @@ fn every_answer_is_awaited_while_a_read_waits_or_the_members_change() {
     group.deliver_all();
     assert_eq!(group.answers_needed(1), 1);
 }
+
+#[test]
+fn a_voter_that_answers_after_a_review_is_still_told_what_is_committed() {
+    let mut group = written_once();
+    group.node(2).stalled = true;
+    // Node 4 lacks its snapshot from now on, so that what is settled does not change.
+    group.move_away(3);
+    group.deliver_all();
+    group.review();
+    group.deliver_all();
+    assert!(group.status(2).applied < group.status(1).applied);
+
+    group.node(2).stalled = false;
+    group.turn(2, None);
+    group.deliver_all();
+    assert_eq!(group.status(2).applied, group.status(1).applied);
+}
