@@ -156,3 +156,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | open |
 | 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
 | 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
+| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |

@@ -10,6 +10,7 @@ mod recover;
 use crate::{confirm::confirm, target::Target};
 use anyhow::Result;
 use follow::{Goal, follow};
+use quillmark_model::ReplicaId;
 use quillmark_proto::{
     ChangeRequest, CondemnRequest, change_request::Change, condemn_request::Step,
 };
@@ -105,7 +106,9 @@ async fn discard_shelved(node: u32, yes: bool, target: &Target) -> Result<()> {
          damaged, nothing but a backup will have the right values."
     );
     confirm(&stakes, yes)?;
-    let request = CondemnRequest { step: Step::DiscardShelved.into(), ..<_>::default() };
+    // Any replica of that node will do, and keeps another at its address from obeying.
+    let (replica, step) = (ReplicaId::new(node, 1).0, Step::DiscardShelved.into());
+    let request = CondemnRequest { replica, step, ..<_>::default() };
     target.ask(&client, node, async |it| it.admin().condemn(request).await).await.map(drop)
 }
 

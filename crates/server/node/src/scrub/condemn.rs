@@ -68,13 +68,13 @@ pub(crate) fn condemn_metadata(node: &Arc<Node>) {
 async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Status> {
     let CondemnRequest { group, replica, copy, kept, step } = request;
     let step = Step::try_from(step).map_err(|_| Status::invalid_argument("no such step"))?;
-    if step == Step::DiscardShelved {
-        block_in_place(|| settle::discard_all_shelved(&node));
-        return Ok(());
-    }
     digest::check_group(&node, group)?;
     if step != Step::Reinstate && ReplicaId(replica).node() != node.settings.id {
         return Err(Status::unavailable("that replica is another node's"));
+    }
+    if step == Step::DiscardShelved {
+        block_in_place(|| settle::discard_all_shelved(&node));
+        return Ok(());
     }
     let view = node.view.load_full().ok_or_else(|| Status::unavailable("it has no map yet"))?;
     let applied = block_in_place(|| node.state.applied(group))
