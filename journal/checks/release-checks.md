@@ -105,3 +105,12 @@ The other two were traced later, on that commit. Seed 88639 (a node kept 373 byt
 In 211514 (a group with a connected majority did not serve), one voter had gone back to before its copy and another was fenced, so the third campaigned in vain. That is the state of [bug 125](../bugs/125-empty-voter-in-a-data-group.md),
 but its fix also shifts the seed, so the pass proves nothing.
 The seeds with disasters stopped at 9000003165, which is [bug 127](../bugs/127-recover-does-not-end.md).
+
+More were run while later fixes came in, each on the commit of the hour, from 0b2396f to 7795027. So no one commit has passed them all.
+
+| Kind | Seeds | Failed |
+|---|---|---|
+| Plain | 197,500 to 230,499 | 198519, which is bug 129 |
+| With disasters | 9,000,003,166 to 9,000,023,399 | 9000003950, which is [bug 130](../bugs/130-old-copy-stays-behind.md) |
+| With bad copies | The first 9,000 | None |
+| With surrenders | The first 5,000 | None |
