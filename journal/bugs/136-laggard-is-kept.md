@@ -24,3 +24,8 @@ A node condemns its copy in favour of a named one only once that has applied as 
 ## Cost
 
 A follower that stays over 2 s behind cannot be kept until it has caught up.
+
+## Review
+
+The reproduction passes. A group that the earlier build had left in this state came back whole with `--reinstate`. Over 50 runs of `keep-copy` on a busy group, with the kept node paused, restarted or on a slow disk, left no group dead. Two counters ended exact.
+If the kept copy is replaced by a snapshot while the command waits, it fails after 10 s with "no other voter shows a sound copy", which does not name the reason. That does no harm.

@@ -23,3 +23,7 @@ A connection is used only while the node's address is the one that it was made t
 ## Cost
 
 None.
+
+## Review
+
+Both reproductions pass. Five times two nodes swapped addresses, between moves off random nodes. Every move ended, and the export was unchanged.

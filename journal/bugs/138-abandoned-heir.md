@@ -24,3 +24,8 @@ The file that marks a restored cluster, from [bug 20's fix](20-backup-of-a-repla
 
 If the old cluster completes a backup after the restore, the new one's is refused. So is the first backup of a cluster that an earlier build restored from an older backup. The refusal names the file to make.
 Of two restored clusters, the first that is backed up gets the series, and the other is refused.
+
+## Review
+
+The reproduction passes. Of two heirs whose backups overlapped, only one completed its own, and the other was refused with the file to make.
+That winner can be the abandoned cluster, if it completes a backup before the real one's first. `restore` then gives the ledger as it was restored, and the real cluster's backups fail aloud. Nothing in the series says which is the real one.

@@ -23,3 +23,7 @@ It took the absence of the payer's note of the debt for proof of the credit. A b
 ## Cost
 
 One more request for each transfer.
+
+## Review
+
+The reproduction passes. Eight transfers were each sent five times, four of them at once, with a crash between the legs and a node killed. Each was debited and credited once.

@@ -23,3 +23,7 @@ An edit goes through them once, which leaves the same map as before (`delta.rs`)
 ## Cost
 
 None. An edit that has a command still takes one pass over those remembered.
+
+## Review
+
+The reproduction passes, with no needless election in 16 waves. That the map ends as before was checked by reading only: the last command's pass forgets all that the earlier ones did.

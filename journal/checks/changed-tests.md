@@ -778,7 +778,7 @@ A second reader agrees with both.
 
 ## Five tests that had been left looser
 
-Each is now as strict as at 7c70588, or as its first form. No change to the node was needed. These changes have had no second reader.
+Each is now as strict as at 7c70588, or as its first form. No change to the node was needed.
 
 | Test | What it demands now |
 |---|---|
@@ -789,6 +789,13 @@ Each is now as strict as at 7c70588, or as its first form. No change to the node
 
 The health test's old line asked for more than can be given: that `/readyz` succeeds while leaderships return, which they do about when that command ends. With syncs of 200 ms, `/readyz` went from yes back to no just then
 in 10 rounds of 10, after its three looks, and rightly, since groups were between leaders. The window is narrow. The old line itself passed all of 24 runs on a crowded machine.
+
+**Second reading.** Each was compared with its first form, and passed five runs on a crowded machine.
+
+- The two tests of the metadata group are stricter. They cannot end without the old comparison of checksums, and they check the ids too.
+- `interrupted_restore` is as strict. Its backstop only rules out the run that would have failed as "over too soon".
+- The test of S3 is as strict whenever node 1 answers within 2 s, and looks for the secret on all three nodes. After that it lets the next node take the announcement, which the earlier form did not. That is the command's intended behaviour.
+- The health test is as strict about `cluster wait` returning too soon, which it now checks on every node. It no longer demands `/readyz` while leaderships return, for the reason above, and demands it at once afterwards.
 
 ## Second readings that were missing
 
@@ -827,3 +834,11 @@ For [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md). These have had no secon
 |---|---|---|
 | The transport's tests speak protocol 6, and refuse the ranges on both sides of it. `link-5` must now be refused, like `link-4`. `link-6` differs from it only in its hello. | No. | Yes. |
 | `laggard_after_an_urgent_snapshot.py` gave way to `a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs`. | Yes. It demanded that the three current copies reach one index and still differ. The third can reach that index only by taking the others' copy. | The staging is the same, with a flipped bit for an added key. It demands that the right value can still be exported, and that a dispute is raised, before and after a restart. |
+
+## A window that lapsed in a stall
+
+This change has had no second reader.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| In `calls_that_queue_behind_a_window_are_done_or_busy`, the client's window never lapses. | Yes. After a stall of over a second the client rightly sent all that it held, and the test's server, unlike a node, refused none of it. | Its load, times and demands are the same. It still fails without [bug 142's fix](../bugs/142-python-collapses-behind-a-window.md), and passed 10 runs of 10 with a pause of 1.3 s. |

@@ -21,7 +21,8 @@ class Call:
         self.patience = ATTEMPT_SECONDS
         self.was_held = False
         self.answer: wire.Reply | None = None
-        self.latest: Attempt | None = None
+        # The reply of the latest copy. The copy itself would make a cycle, which outlives the call.
+        self.awaited: asyncio.Future[wire.Reply | None] | None = None
 
 
 class Attempt:
@@ -29,18 +30,18 @@ class Attempt:
 
     def __init__(self, group: int, request: wire.Request, call: Call | None = None):
         self.group, self.request, self.call = group, request, call or Call()
-        self.call.latest = self
         self.was_sent = False
         self.is_held = False  # Behind its group's window.
         self.began = time.monotonic()  # Or when it was let through that window.
         self.reply: asyncio.Future[wire.Reply | None] = asyncio.get_running_loop().create_future()
+        self.call.awaited = self.reply
 
     def finish(self, reply: wire.Reply | None) -> None:
-        waiting: Attempt | None = self
+        awaited: asyncio.Future[wire.Reply | None] | None = self.reply
         if reply and reply.WhichOneof("outcome") in ("done", "aborted"):
-            self.call.answer, waiting = reply, self.call.latest
-        if waiting and not waiting.reply.done():
-            waiting.reply.set_result(reply)
+            self.call.answer, awaited = reply, self.call.awaited
+        if awaited and not awaited.done():
+            awaited.set_result(reply)
 
     def refuse_as_busy(self) -> None:
         busy = wire.Refusal(reason=wire.Refusal.BUSY, retry_after_micros=50_000)

@@ -1,14 +1,17 @@
 """Calls that queue behind a window for longer than their timeout are done or `Busy`."""
 
 import asyncio
+import math
 from collections import Counter
 
 import grpc
 
-from quillmark import AsyncClient, Error
+from quillmark import AsyncClient, Error, link
 from quillmark import quillmark_pb2 as wire
 
 WINDOW, SECONDS_EACH, TIMEOUT, CALLS = 10, 0.02, 8, 800
+# A stall of the machine must not let the window lapse: unlike a node, this server refuses nothing.
+link.WINDOW_SECONDS = math.inf
 cluster = wire.ClusterMap(version=1, groups=1, spans=[wire.Span(start=0, end=1, nodes=[1])])
 
 

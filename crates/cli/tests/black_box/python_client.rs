@@ -248,3 +248,10 @@ async fn a_write_is_acknowledged_though_each_commit_takes_over_a_second() {
     let mut client = PythonClient::start(&cluster.nodes.client_addresses(), 30);
     assert_eq!(client.put(&accounts()[..1], "k").await, ["done"]);
 }
+
+#[tokio::test]
+async fn a_finished_call_is_freed_at_once() {
+    let cluster = Cluster::start(3).await;
+    let mut script = python("clients/python/tests/free_what_is_done.py");
+    run(script.args(cluster.nodes.client_addresses())).await.succeeds();
+}
