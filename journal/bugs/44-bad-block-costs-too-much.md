@@ -53,8 +53,8 @@ For the fourth: `a_file_whose_first_block_is_bad_goes_once_no_wanted_copy_is_wit
 
 ## Cost
 
-A scan that needs the detour lists all files twice. RocksDB tells a filter no table's name, so tables outside the range are told apart by their counts of entries and deletions. A damaged file is not skipped if it cannot be opened at all.
-The scan then fails as before, and gives no wrong answer.
+A scan that needs the detour lists all files twice. RocksDB tells a filter no table's name, so tables outside the range are told apart by their counts of entries and deletions. A file that cannot be opened at all is not skipped,
+so it is [looked for at start-up](148-bad-footer.md).
 
 Each filter has one more key for each copy in its file. Files of earlier builds have none until they are merged.
 

@@ -157,3 +157,10 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
 | 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
 | 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
+| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed |
+| 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
+| 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |
+| 151 | [After two failed mounts, `status` gave a count that was about to rise, and then named no way out](151-second-interim-disk.md) | fixed |
+| 152 | [A value that began with `-h` made a write print help and exit 0](152-help-for-a-write.md) | fixed |
+| 153 | [A retired node's relay could give a valid client `DENIED`](153-relay-of-a-retired-node.md) | fixed |
+| 155 | [`recover` reported success for a group that it had revived from a condemned copy](155-condemned-survivor-beside-a-sound-one.md) | fixed |

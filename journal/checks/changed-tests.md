@@ -842,3 +842,8 @@ This change has had no second reader.
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | In `calls_that_queue_behind_a_window_are_done_or_busy`, the client's window never lapses. | Yes. After a stall of over a second the client rightly sent all that it held, and the test's server, unlike a node, refused none of it. | Its load, times and demands are the same. It still fails without [bug 142's fix](../bugs/142-python-collapses-behind-a-window.md), and passed 10 runs of 10 with a pause of 1.3 s. |
+## With bugs 148 to 155
+
+Nobody else has read this yet.
+
+The simulator's nodes now tell `recover` which copies are condemned, as real ones do. No oracle, limit or seed was changed.

@@ -19,6 +19,7 @@ mod execute;
 mod exit;
 mod export;
 mod get;
+mod help;
 mod init;
 mod limit;
 mod logging;
@@ -85,7 +86,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let outcome = match help::parse() {
         Command::Node(arguments) => node::run(arguments),
         Command::Init(arguments) => block_on(init::run(arguments)),
         Command::Up(arguments) => block_on(up::run(arguments)),

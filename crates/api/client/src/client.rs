@@ -53,11 +53,13 @@ impl Client {
     }
 
     /// Opens a new connection to one node, for its `Cluster` and `Admin` services.
+    /// If another node has taken its address, that one refuses every call.
     pub async fn node(&self, id: u32) -> Result<NodeConnection, ConnectError> {
         let map = self.map();
         let unknown = || ConnectError::new(&format!("node {id}"), "it is not in the map");
         let address = map.address_of(id).ok_or_else(unknown)?;
-        Ok(NodeConnection::open(address, self.options.tls.as_ref()).await?.only_in(map.cluster()))
+        let connection = NodeConnection::open(address, self.options.tls.as_ref()).await?;
+        Ok(connection.only_in(map.cluster()).only_to(id))
     }
 
     /// Runs `ops` on `account`: in order, atomically, and at most once.

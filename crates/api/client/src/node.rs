@@ -74,6 +74,12 @@ impl NodeConnection {
         NodeConnection { cluster: ClusterName::new(cluster), ..self }
     }
 
+    /// Has every call name `node` too, so that another which has taken its address refuses it.
+    /// It must come after [`only_in`](NodeConnection::only_in).
+    pub fn only_to(self, node: u32) -> NodeConnection {
+        NodeConnection { cluster: self.cluster.with_node(node), ..self }
+    }
+
     fn channel(&self) -> NamedChannel {
         self.cluster.on(self.channel.clone())
     }

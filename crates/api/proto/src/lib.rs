@@ -12,7 +12,7 @@ pub mod limits;
 mod refusals;
 mod requests;
 
-pub use cluster_name::{CLUSTER_HEADER, ClusterName, NamedChannel};
+pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
 pub use credentials::{Credentials, endpoint};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;

@@ -5,7 +5,7 @@ use crate::target::{Refused, Target};
 use crate::{confirm::confirm, exit};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use quillmark_client::Client;
+use quillmark_client::{Client, NodeConnection};
 use quillmark_proto::{ChangeRequest, DiskName, DiskView, change_request::Change};
 use std::collections::BTreeMap;
 
@@ -38,8 +38,10 @@ pub(crate) async fn run(Arguments { node, disk, yes }: Arguments, target: &Targe
         ensure!(!is_back, "that disk of node {node} is running; nothing was changed");
         let change = Some(Change::Destroyed(DiskName { node, id }));
         let request = ChangeRequest { change, is_checked: true, ..Default::default() };
-        let tell = async |(_, address): &(u32, String)| {
-            target.ask_at(address, async |it| it.admin().change(request.clone()).await).await
+        let tell = async |(node, address): &(u32, String)| {
+            let change =
+                async |it: NodeConnection| it.only_to(*node).admin().change(request.clone()).await;
+            target.ask_at(address, change).await
         };
         // The node that is best placed to hear the disk goes first, and its refusal stops the rest.
         let (first, others) = reachable.split_first().context("no node answers")?;

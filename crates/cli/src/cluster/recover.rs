@@ -82,7 +82,7 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
     );
     for (group, node) in &condemned {
         eprintln!(
-            "The last copy of group {group} was judged damaged, and does not serve. Restore a backup, \
+            "The newest copy of group {group} was judged damaged, and does not serve. Restore a backup, \
              or as a last resort run `quillmark cluster keep-copy {group} --node {node} --reinstate`."
         );
     }

@@ -1,7 +1,9 @@
 //! Clients and nodes that stay connected while addresses pass to other nodes, or to another cluster.
 
 use crate::{
-    harness::{Cluster, Filling, Move, QUILLMARK, TIMEOUT, quillmark, run, scratch, until},
+    harness::{
+        Cluster, Filling, Move, QUILLMARK, TIMEOUT, account_in, quillmark, run, scratch, until,
+    },
     python_client::{PythonClient, accounts},
 };
 use futures::future::join_all;
@@ -192,4 +194,31 @@ async fn a_leader_compares_copies_with_a_node_whose_old_address_another_has_take
     // A second move must be compared with the copy that leaves.
     cluster.shell(&format!("move {group} --from {moving} --to {first}")).await.succeeds();
     filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_command_for_one_node_is_not_answered_by_another_that_has_its_address() {
+    let mut cluster = Cluster::start(5).await;
+    let map = cluster.client.map();
+    let fits = |&group: &u64| [4, 5].iter().all(|node| map.nodes_of(group).contains(node));
+    let group = (0..map.groups()).find(fits).unwrap();
+    cluster.client.put(account_in(group, "a"), "k", "v").await.unwrap();
+    cluster.kill(5).await;
+    let is_fenced = async || cluster.inspect(4).await.metadata.iter().all(|&node| node != 5);
+    until("the metadata group does without node 5", is_fenced).await;
+    cluster.nodes.terminate(4, TIMEOUT).await.unwrap();
+    let mut file = cluster.nodes.file().clone();
+    (file.nodes[3].client, file.nodes[4].client) = (cluster.address(5), cluster.address(4));
+    let _moved = start(&file, 4, &cluster.path(""));
+
+    let address = cluster.address(1);
+    let ask = async |line: String| {
+        run(&mut quillmark(&format!("{line} --timeout 2s --address {address}"))).await
+    };
+    let export = |node| format!("export --group {group} --node {node}");
+    until("node 4 has moved", async || ask(export(4)).await.is_success()).await;
+    let reinstate = format!("cluster keep-copy {group} --node 5 --reinstate --yes");
+    for line in [export(5), reinstate] {
+        ask(line).await.fails_with("now belongs to node 4");
+    }
 }

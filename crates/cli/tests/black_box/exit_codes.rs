@@ -69,3 +69,25 @@ async fn a_write_whose_result_cannot_be_printed_does_not_pass_for_a_failure() {
     }
     assert_eq!(cluster.shell("get a n").await.succeeds(), "2\n");
 }
+
+#[tokio::test]
+async fn data_that_looks_like_a_request_for_help_does_not_pass_for_success() {
+    let lines = [
+        "execute a put memo -h add balance 5",
+        "put a memo -hello",
+        "put a memo --help",
+        "add a -h 5",
+        "delete a -h",
+        "get a -h",
+        "scan -hotel",
+    ];
+    for line in lines {
+        run(&mut quillmark(line)).await.exits_with(2, "nothing was done");
+    }
+    for line in ["put -h", "execute --help", "help put", "cluster destroyed 3 -h"] {
+        assert!(run(&mut quillmark(line)).await.succeeds().contains("Usage"), "{line}");
+    }
+    let cluster = Cluster::start(3).await;
+    let line = "-- a put memo -h add balance 5 get memo".split(' ');
+    assert_eq!(run(cluster.command("execute").args(line)).await.succeeds(), "5\n-h\n");
+}

@@ -28,6 +28,7 @@ mod harness;
 mod health;
 mod ids;
 mod init;
+mod interim_disks;
 mod ledger;
 mod listing;
 mod membership;

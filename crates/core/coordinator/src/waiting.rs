@@ -57,12 +57,18 @@ pub fn notices(view: &View) -> Vec<String> {
     let (map, own @ Disk { node, .. }) = (view.map(), view.disk());
     let Some(record) = map.node(node) else { return Vec::new() };
     let may_return = |&id: &_| !view.is_destroyed(Disk { node, id });
+    let running = |other| if other == node { Some(own.id) } else { view.running_disk(other) };
     let full = "its disk is full, so its groups refuse new data (delete some, or move them away)";
     let mut notices = Vec::from_iter(view.is_disk_full().then(|| full.to_owned()));
     if let Some(earlier) = record.predecessors(own.id).find(may_return) {
+        let is_running = |id| map.disk_of(id).is_some_and(|it| running(it.node) == Some(it.id));
+        let more = match map.groups_at_risk(own, is_running) {
+            0 => String::new(),
+            groups => format!(", and {groups} more may have at any moment"),
+        };
         notices.push(format!(
-            "disk {} is provisional, and {} of its groups have a majority on such disks (start the \
-             node on disk {earlier}, or if that is gone for good, run \
+            "disk {} is provisional, and {} of its groups have a majority on such disks{more} (start \
+             the node on disk {earlier}, or if that is gone for good, run \
              `quillmark cluster destroyed {node} --yes --disk {earlier}`)",
             own.id,
             map.groups_exposed(own)
@@ -75,6 +81,14 @@ pub fn notices(view: &View) -> Vec<String> {
         if groups > 0 {
             notices.push(format!(
                 "{groups} groups still list disk {id}, which the node no longer runs on; keep it"
+            ));
+        }
+        let is_unmounted = |disk: Disk| running(disk.node).is_some_and(|id| id != disk.id);
+        let groups = map.groups_unmounted(Disk { node, id }, is_unmounted);
+        if groups > 0 {
+            notices.push(format!(
+                "{groups} groups have a majority on disks that their nodes no longer run on; if they \
+                 cannot serve, start those nodes on them again, and this one on disk {id}"
             ));
         }
     }

@@ -197,6 +197,15 @@ mod tests {
     }
 
     #[test]
+    fn a_group_with_a_bad_copy_is_short_of_it() {
+        for bad in 0..3 {
+            let mut all = [Leading(on([2, 3])), Following(1), Following(1)];
+            all[bad] = all[bad].clone().with_bad_copy();
+            assert_eq!(counts(&survey(&[&all[..1], &all[1..2], &all[2..]])), (0, 1));
+        }
+    }
+
+    #[test]
     fn a_group_with_a_voter_on_a_full_disk_cannot_serve() {
         let unavailable = |on_full_disk: Condition| {
             let mut censuses = [LeadingShort(on([2])), Following(1), on_full_disk.clone()]

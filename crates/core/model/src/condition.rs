@@ -16,7 +16,7 @@ pub enum Condition {
     /// It is out of touch with a majority, or cannot get its votes, or cannot get entries stored by it.
     NoQuorum,
     /// It has restarted, and has yet to hear from the other members or to get back what they hold.
-    /// Or it leads with a condemned copy, and so serves nothing.
+    /// Or its copy is condemned, so that it serves nothing.
     Recovering,
     /// The map has put it here, but it has no copy or no vote yet.
     Joining,
@@ -64,6 +64,15 @@ impl Condition {
         "joining",
         "stalled",
     ];
+
+    /// The same replica's condition if its store knows its copy to be bad, as the replica may not yet.
+    pub fn with_bad_copy(self) -> Condition {
+        match self {
+            Condition::Leading(others) => Condition::LeadingShort(others),
+            Condition::Following(_) => Condition::Recovering,
+            other => other,
+        }
+    }
 
     /// Its place in [`Condition::NAMES`].
     pub fn kind(&self) -> usize {

@@ -60,6 +60,19 @@ impl Map {
         self.count_groups_on(disk, |assignment| self.is_exposed(assignment))
     }
 
+    /// How many more may have such a majority at any moment: a member that is away may be starting on
+    /// an empty directory, and a move may have got further than the map says.
+    pub fn groups_at_risk(&self, disk: Disk, is_running: impl Fn(ReplicaId) -> bool) -> u64 {
+        let is_unsure = |id| self.is_provisional(id) || !is_running(id);
+        self.count_groups_on(disk, |it| most(&it.wanted, is_unsure) && !self.is_exposed(it))
+    }
+
+    /// How many of the groups that list `disk` have, or may have, a majority that `is_unmounted`.
+    pub fn groups_unmounted(&self, disk: Disk, is_unmounted: impl Fn(Disk) -> bool) -> u64 {
+        let is_out = |id| self.disk_of(id).is_some_and(&is_unmounted);
+        self.count_groups_on(disk, |it| most(&it.wanted, is_out) || most(&first_voters(it), is_out))
+    }
+
     fn count_groups_on(&self, disk: Disk, counts: impl Fn(&Assignment) -> bool) -> u64 {
         let data = self.spans_of(disk.node).map(|span| (&span.assignment, span.count()));
         let lists = |it: &Assignment| it.replicas().any(|id| self.disk_of(id) == Some(disk));
@@ -68,17 +81,23 @@ impl Map {
     }
 
     fn is_exposed(&self, assignment: &Assignment) -> bool {
-        let most = |replicas: &[ReplicaId], are: &dyn Fn(ReplicaId) -> bool| {
-            replicas.iter().filter(|&&id| are(id)).count() * 2 > replicas.len()
-        };
-        let provisional = |id| self.is_provisional(id);
+        let (voters, provisional) = (first_voters(assignment), |id| self.is_provisional(id));
         // A move that has begun can end only if most of the voters from before it are running.
-        let mut voters: Vec<_> = assignment.replicas().collect();
-        voters.sort_unstable_by_key(|id| id.version());
-        voters.truncate(assignment.wanted.len());
-        most(&voters, &provisional)
-            || most(&assignment.wanted, &provisional) && most(&voters, &|id| self.is_current(id))
+        most(&voters, provisional)
+            || most(&assignment.wanted, provisional) && most(&voters, |id| self.is_current(id))
     }
+}
+
+fn most(replicas: &[ReplicaId], are: impl Fn(ReplicaId) -> bool) -> bool {
+    replicas.iter().filter(|&&id| are(id)).count() * 2 > replicas.len()
+}
+
+/// The voters from before the move, if there is one.
+fn first_voters(assignment: &Assignment) -> Vec<ReplicaId> {
+    let mut voters: Vec<_> = assignment.replicas().collect();
+    voters.sort_unstable_by_key(|id| id.version());
+    voters.truncate(assignment.wanted.len());
+    voters
 }
 
 impl Draft<'_> {

@@ -88,11 +88,12 @@ impl Group<'_> {
     }
 }
 
-/// The replica that a group was revived from, if it can neither serve nor hand its data to another.
+/// The replica that a group was revived from, if it can neither serve nor hand its data to another. A
+/// sound copy that is no further does not help, since a condemned leader gives nobody a vote.
 pub(crate) fn condemned_last(survivors: &[&Survivor]) -> Option<u64> {
-    let is_sound = |it: &&Survivor| it.last_index > 0 && !it.is_condemned;
-    let last = survivors.iter().find(|it| is_sole_voter(it))?;
-    (!survivors.iter().any(is_sound)).then_some(last.replica)
+    let last = survivors.iter().filter(|it| is_sole_voter(it)).max_by_key(|it| end(it))?;
+    let has_gone_on = |it: &&Survivor| end(it) > end(last) && !it.is_condemned;
+    (last.is_condemned && !survivors.iter().any(has_gone_on)).then_some(last.replica)
 }
 
 /// Of two logs, the one with the later end wins an election.

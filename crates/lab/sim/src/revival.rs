@@ -7,7 +7,7 @@ use crate::{
     world::Event,
 };
 use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_proto::{DiskName, ReviveRequest, Survivors};
+use quillmark_proto::{DiskName, ReviveRequest, Survivor, Survivors};
 use quillmark_revival::{Obstacle, Recovery, Step};
 use quillmark_wiring::revival::{self, Log};
 
@@ -95,7 +95,14 @@ impl Simulation {
         if !self.takes_calls(node) {
             return None;
         }
-        self.wire(node, |io| revival::survivors(io, recovery.question(), |it| io.log_of(it)))
+        let mut answer =
+            self.wire(node, |io| revival::survivors(io, recovery.question(), |it| io.log_of(it)))?;
+        let data = &self.process(node).data;
+        for Survivor { group, is_condemned, .. } in &mut answer.survivors {
+            *is_condemned =
+                data.applied(*group).is_some_and(|it| data.is_condemned(*group, it.copy));
+        }
+        Some(answer)
     }
 
     pub(crate) fn deliver_order(&mut self, disk: DiskName, order: ReviveRequest) {

@@ -54,6 +54,11 @@ pub trait Backend: Send + Sync + 'static {
         String::new()
     }
 
+    /// The node's id. Without one, it takes the calls for any node.
+    fn id(&self) -> Option<u32> {
+        None
+    }
+
     /// How many groups the cluster has.
     fn groups(&self) -> u64;
 

@@ -78,7 +78,7 @@ impl Peers {
                 .channel(&address)
                 .inspect_err(|error| tracing::debug!(node, address, %error, "cannot forward"))
                 .ok()?;
-            let channel = ClusterName::new(&cluster).on(channel);
+            let channel = ClusterName::new(&cluster).with_node(node).on(channel);
             known.insert(
                 node,
                 Arc::new(Peer { address, generation, cluster, channel, heard: Mutex::new(None) }),

@@ -1,4 +1,4 @@
-//! Turns away calls that name another cluster, or come from a retired node, before anything of them is read.
+//! Turns away calls that name another cluster or node, or come from a retired node, before they are read.
 
 use crate::{Backend, connection::caller::Caller, peers::FORWARDED_HEADER};
 use axum::{
@@ -6,7 +6,9 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use quillmark_proto::{CLUSTER_HEADER, ClusterName, Refusal, refusal::Reason};
+use quillmark_proto::{
+    CLUSTER_HEADER, ClusterName, NODE_HEADER, RELAY_HEADER, Refusal, refusal::Reason,
+};
 use quillmark_tls::{Role, audit};
 use std::sync::Arc;
 use tonic::Status;
@@ -32,14 +34,21 @@ pub(crate) async fn turn_away<B: Backend>(
             return ClusterName::new(&own).refusal().into_http();
         }
     }
+    if let Some((meant, own)) = call.headers().get(NODE_HEADER).zip(backend.id())
+        && meant.to_str().ok().and_then(|it| it.parse().ok()) != Some(own)
+    {
+        let why = format!("its address now belongs to node {own}");
+        return Status::from(Refusal::new(Reason::NotLeader, why)).into_http();
+    }
     let caller: &Caller = call.extensions().get().expect("the listener names the caller");
     if let Some(holder) = &caller.holder
         && matches!(holder.role, Role::Node(node) if backend.has_retired(node))
     {
         let why = format!("{holder} has retired");
         audit::refusal("client", caller.address, &why);
-        // Until it exits it may forward requests, whose clients should try another node.
-        let is_forwarded = call.headers().contains_key(FORWARDED_HEADER);
+        // Until it exits it may forward or relay requests, whose clients should try another node.
+        let is_forwarded =
+            [FORWARDED_HEADER, RELAY_HEADER].iter().any(|it| call.headers().contains_key(*it));
         let reason = if is_forwarded { Reason::NotLeader } else { Reason::Denied };
         return Status::from(Refusal::new(reason, why)).into_http();
     }

@@ -42,6 +42,10 @@ impl Backend for Front {
         self.0.cluster_name()
     }
 
+    fn id(&self) -> Option<u32> {
+        Some(self.0.settings.id)
+    }
+
     fn groups(&self) -> u64 {
         self.0.settings.cluster.groups
     }

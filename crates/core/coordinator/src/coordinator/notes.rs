@@ -155,7 +155,9 @@ impl Coordinator {
     fn meet_stranger(&mut self, from: NodeId, cluster: ClusterId, body: &Body) {
         self.outbox.counts.notes_ignored += 1;
         if !matches!(body, Body::Announce) {
-            self.announce(from);
+            // It may only be calling an address that a node of its own once had. This node's file
+            // leads to another cluster only if that one answers, which it does as this one does here.
+            return self.announce(from);
         }
         if self.strangers.get(&from) == Some(&cluster) || self.settings.file.node(from).is_none() {
             return;

@@ -207,3 +207,25 @@ fn no_bytes_upset_a_coordinator() {
     cluster.run_for(SECOND);
     cluster.settle();
 }
+
+#[test]
+fn a_node_goes_on_at_an_address_that_another_cluster_still_calls() {
+    let mut cluster = Cluster::bootstrapped(3);
+    let mut other = Cluster::new(file(3, 60), 1);
+    (1..=3).for_each(|node| other.start(node));
+    other.init();
+    other.settle();
+    other.kill(3);
+
+    cluster.cuts.extend([(1, 3), (2, 3)]);
+    for _ in 0..20 {
+        other.run_for(SECOND / 10);
+        for (from, bytes) in other.notes_for_the_dead.drain(..) {
+            cluster.give(3, Event::ControlMessage { from, bytes });
+        }
+        cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(cluster.hosts[&3].stopped, None);
+    cluster.cuts.clear();
+    cluster.settle();
+}

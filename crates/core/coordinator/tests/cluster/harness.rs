@@ -43,6 +43,8 @@ pub(crate) struct Cluster {
     /// The chance that a note is lost or comes again much later, or that a reply is unknown.
     pub(crate) unreliability: f64,
     pub(crate) metadata_requests: u64,
+    /// What was sent to nodes that do not run, and by whom.
+    pub(crate) notes_for_the_dead: Vec<(NodeId, Bytes)>,
     events: BTreeMap<(Moment, u64), (NodeId, Happening)>,
     counter: u64,
     /// The disks that have run on a map which knows them. No other can have become a voter.
@@ -70,6 +72,7 @@ impl Cluster {
             delays: BTreeMap::new(),
             unreliability: 0.0,
             metadata_requests: 0,
+            notes_for_the_dead: Vec::new(),
             events: BTreeMap::new(),
             counter: 0,
             admitted: BTreeSet::new(),
@@ -369,6 +372,7 @@ impl Cluster {
             return;
         }
         if self.process(to).is_none() {
+            self.notes_for_the_dead.push((from, bytes));
             return self.schedule(delay, from, Happening::Network(Event::LinkReset(to)));
         }
         let note = Event::ControlMessage { from, bytes };

@@ -8,9 +8,10 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Event, Packet},
 };
-use quillmark_model::{Body, GroupId, METADATA_GROUP, NodeId};
+use quillmark_model::{Body, Data, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command};
 use quillmark_revival::{Obstacle, Recovery, Step};
+use quillmark_wiring::snapshots::condemn;
 
 impl Simulation {
     fn recover_once(&mut self) {
@@ -376,5 +377,41 @@ fn a_survivor_answers_no_read_once_its_clone_has_gone_on() {
         assert!(!simulation.answers_read(group, survivor));
         simulation.delete_twin();
         simulation.replace_and_repair();
+    }
+}
+
+/// Only the copy is condemned. Its log is sound, and alone holds the last write.
+#[test]
+fn recover_names_a_condemned_survivor_though_a_sound_one_has_a_shorter_log() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        let group = simulation.group_where(|nodes| nodes[0] > 5 && !nodes.contains(&1));
+        let [leader, holder, leaver] = simulation.nodes_of(group)[..] else { unreachable!() };
+        assert!(simulation.takes_write(group, 0, SECOND));
+        simulation.withhold(group, |it| {
+            it.from.node() == 1 && matches!(it.body, Body::AppendAccepted { .. })
+        });
+        simulation.order_move(group, leaver, 1);
+        simulation.await_state("the learner has a copy", |it| {
+            it.running(1).is_some_and(|it| it.data.applied(group).is_some())
+        });
+        simulation.starve(group, 1);
+        assert!(simulation.takes_write(group, 0, SECOND));
+        simulation.run_for(if seed % 2 == 0 { SECOND } else { 20 * SECOND });
+        let applied = simulation.process(holder).data.applied(group).unwrap();
+        simulation.process(holder).data.condemn(group, applied.copy);
+        simulation.lose(&[leader, leaver]);
+        simulation.wire(holder, |io| condemn(io, group, applied.replica));
+        simulation.run_for(SECOND);
+        simulation.network.filters.clear();
+        simulation.recover_once();
+        let mut recovery = Recovery::default();
+        let condemned = (0..100).find_map(|_| match simulation.take_step(&mut recovery) {
+            Step::Done { condemned, .. } => Some(condemned),
+            _ => None,
+        });
+        let condemned = condemned.expect("the command ends");
+        assert_eq!(condemned.get(&group), Some(&holder), "seed {seed}");
+        assert_eq!(simulation.counts.get("recover: groups that lost committed entries"), 0);
     }
 }

@@ -68,7 +68,11 @@ pub(crate) fn census(node: &Node) -> Census {
     let now = node.clock.now();
     let condition_of = |group| match strain {
         Strain::Stalled => Some(Condition::Stalled),
-        _ => node.replicas.inspect(group, |it| it.condition(group, &*view, now)),
+        _ => {
+            let condition = node.replicas.inspect(group, |it| it.condition(group, &*view, now))?;
+            let is_bad = node.state.holds_condemned(group);
+            Some(if is_bad { condition.with_bad_copy() } else { condition })
+        }
     };
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());

@@ -94,7 +94,7 @@ async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
     }
     let tls = node.identity.as_ref().map(Identity::credentials);
     let opened = NodeConnection::open(&terms.address, tls.as_ref()).await.ok()?;
-    let opened = opened.only_in(&node.cluster_name());
+    let opened = opened.only_in(&node.cluster_name()).only_to(id);
     let mut connections = connections.lock();
     if connections.len() >= MAX_CONNECTIONS {
         connections.clear();

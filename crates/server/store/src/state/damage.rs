@@ -4,14 +4,14 @@
 //! Merges leave such a file where it is, until cleanup has rewritten it without reading the copies
 //! that were replaced. None of this is stored: a restart finds it out again.
 
-use super::{State, compaction::File};
+use super::{State, compaction::File, detour::Detour, merge::Direction};
 use crate::{OpenError, anchor::with_names};
 use parking_lot::{Mutex, RwLock};
-use quillmark_model::GroupId;
+use quillmark_model::{CopyId, GroupId, section};
 use std::{
     collections::BTreeSet,
     fs,
-    io::ErrorKind,
+    io::{self, ErrorKind},
     ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -95,7 +95,24 @@ impl State {
         }
     }
 
+    /// Marks a new copy at once if it cannot be scanned, so that it never passes for a sound one. Its
+    /// own files are new, but a scan begins in every run, and a detour cannot skip every damaged file.
+    pub(super) fn check_new_copy(&self, group: GroupId, copy: CopyId) {
+        if self.0.damage.read_errors.load(Relaxed) == 0 && self.damaged_files() == 0 {
+            return;
+        }
+        let bounds: [&[u8]; 4] = [&[], &[section::NUMBERS], &[section::OUTCOMES], &[u8::MAX]];
+        for table in bounds.windows(2) {
+            for direction in [Direction::Ascending, Direction::Descending] {
+                self.scan_copy(group, copy, table[0]..table[1], direction, &mut |_, _| false);
+            }
+        }
+    }
+
     /// RocksDB would check this itself, but only in the mode in which a bad block stops it for good.
+    ///
+    /// A file that cannot be opened is as bad as a missing one: it would fail the scans of copies that
+    /// have no key in it, new ones included. One that can stays open, so the check holds for this boot.
     pub(super) fn check_files_are_whole(&self) -> Result<(), OpenError> {
         for file in self.0.database.live_files()? {
             let name = file.name.trim_start_matches('/');
@@ -107,6 +124,9 @@ impl State {
                 }
             }
         }
-        Ok(())
+        Detour::open_every_file(self).map_err(|error| match error.contains("IO error") {
+            true => io::Error::other(error).into(),
+            false => OpenError::damaged(format_args!("a file cannot be opened: {error}")),
+        })
     }
 }

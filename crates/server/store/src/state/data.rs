@@ -109,6 +109,7 @@ impl Data for State {
         let unlisting = (applied.copy != CopyId::BOOTSTRAP)
             .then(|| deletion(Key::Garbage(group, applied.copy)));
         self.retire(group, unlisting.into_iter().chain([self.current(group, applied)]), replaced);
+        self.check_new_copy(group, applied.copy);
     }
 
     /// A replica that has no copy is cleaned up like any other, so call this once per replica.

@@ -24,6 +24,8 @@ const ATTEMPTS: usize = 20;
 
 /// A filter is not told a table's name, so tables are known by their counts of entries and deletions.
 type Counts = FxHashSet<(u64, u64)>;
+/// `None` stands for all tables.
+type Skipped = Option<Counts>;
 
 /// A snapshot of RocksDB that a detour can read.
 pub(super) struct Moment(State, *const sys::rocksdb_snapshot_t);
@@ -50,7 +52,7 @@ pub(super) struct Detour<'a> {
     iterator: *mut sys::rocksdb_iterator_t,
     options: *mut sys::rocksdb_readoptions_t,
     /// The options point to all of these.
-    _borrowed: (&'a State, Range<&'a [u8]>, Option<&'a Moment>, Box<Counts>),
+    _borrowed: (&'a State, Range<&'a [u8]>, Option<&'a Moment>, Box<Skipped>),
 }
 
 impl<'a> Detour<'a> {
@@ -69,7 +71,7 @@ impl<'a> Detour<'a> {
         for _ in 0..ATTEMPTS {
             let (needed, others) = list()?;
             let skipped = skippable(&needed, &others);
-            let detour = Detour::new(state, moment, range.clone(), direction, skipped);
+            let detour = Detour::new(state, moment, range.clone(), direction, Some(skipped));
             // An iterator keeps the files that it began with, and one that has gone never returns.
             if list()?.0 == needed {
                 // SAFETY: the iterator is alive, and has its bounds.
@@ -88,12 +90,21 @@ impl<'a> Detour<'a> {
         None
     }
 
+    /// Opens every file, and reads no keys. RocksDB opens a file before it asks whether to skip it,
+    /// so no detour leads around one that fails here.
+    pub(super) fn open_every_file(state: &State) -> Result<(), String> {
+        let detour = Detour::new(state, None, &[][..]..&[u8::MAX], Direction::Ascending, None);
+        // SAFETY: the iterator is alive.
+        unsafe { sys::rocksdb_iter_seek_to_first(detour.iterator) };
+        detour.item().map(drop)
+    }
+
     fn new(
         state: &'a State,
         moment: Option<&'a Moment>,
         range: Range<&'a [u8]>,
         direction: Direction,
-        skipped: Counts,
+        skipped: Skipped,
     ) -> Detour<'a> {
         let is_within_copy = is_within_copy(&range, direction);
         let (Range { start, end }, skipped) = (range, Box::new(skipped));
@@ -140,7 +151,8 @@ unsafe extern "C" fn is_wanted(
     unsafe {
         let entries = sys::rocksdb_table_properties_num_entries(table);
         let deletions = sys::rocksdb_table_properties_num_deletions(table);
-        u8::from(!(*skipped.cast::<Counts>()).contains(&(entries, deletions)))
+        let skipped = (*skipped.cast::<Skipped>()).as_ref();
+        skipped.is_some_and(|counts| !counts.contains(&(entries, deletions))).into()
     }
 }
 

@@ -7,6 +7,7 @@ mod cleanup;
 mod damage;
 mod directory;
 mod fixture;
+mod footers;
 mod full_disk;
 mod lanes;
 mod log;
