@@ -1,6 +1,8 @@
 # 107. After all clocks have jumped ahead, writes are refused when the true time gets there
 
-**Status:** fixed for jumps of under a minute. For longer ones it is open, and no complete fix is possible.
+**Status:** fixed for jumps of under a minute. For longer ones, and for a hot group, it is open, and no complete fix is possible.
+
+**Found by** the review of commit 7c70588, as a suspect. A developer then reproduced it.
 
 ## How it showed
 
@@ -16,7 +18,7 @@ The writes that were made during the jump have deadlines that come round again, 
 Until then it goes on from where it was. So after a shorter jump the outcomes are still there when their deadlines come round, and are forgotten only then. Deadlines are judged as before.
 The ledger is unchanged, and is safe whatever time an entry has, so no write can run twice by this. No format changes.
 
-It does not help a group that is led, during the jump, by a node that started during it.
+It does not help a group that is led, during the jump, by a node that started during it. Nor does it help a hot group while its leader's indexes of outcomes take over a sixteenth of their share of memory (`member/sweep.rs`).
 
 **Long jumps.** No fix can be complete. Suppose that a group of at most B bits never runs a write twice, whatever the clocks do, and runs every new write that comes in time while the clocks are right.
 
@@ -34,13 +36,22 @@ Since the fix of [bug 54](54-wrong-clock.md) a jump of a minority of the nodes' 
 ## Test
 
 `writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed` used to be an expected failure, and now passes with jumps of 10 and 50 s. Also `the_time_of_entries_follows_a_step_ahead_only_once_it_has_lasted`.
+`a_short_jump_of_the_clocks_does_not_leave_a_hot_groups_index_full` fails without the exception for hot groups.
 `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` is expected to fail.
 
 ## Cost
 
 After a step ahead of over a second, right or wrong, outcomes are kept for up to a minute longer, and each group that is written meanwhile gets one more sweep. If the clocks come back, they are kept until the group is written after their deadlines.
-They count towards the memory for indexes, so a hot group on a small node may answer `BUSY` sooner.
+They count towards the memory for indexes, of which hot groups can so lose a small part until then.
 
 ## Review
 
-This was before short jumps were fixed. The first argument held in substance, but claimed too much: it did not rule out a bounded cure for short jumps. It was replaced by the one above. The bug loses no data, and a write that it refuses has no effect.
+Before short jumps were fixed, the argument was read. The first one held in substance, but claimed too much: it did not rule out a bounded cure for short jumps. It was replaced by the one above. The bug loses no data, and a write that it refuses has no effect.
+
+A tester then tried the fix on three real nodes, in runs of about 19,000 writes to keys of their own, with 12,000 copies resent at any later time. The clocks jumped by 100 s: ahead and back, together or one by one,
+behind and back, for good, on one node, and beside a kill, a pause or a restart. Two more runs had 16 random jumps of up to a day, with restarts. No write ran twice or late, and none was lost, or ran though it was refused.
+
+- After a jump of 25 s, no write was refused as `EXPIRED` before its deadline, where the build before refused 8,582. With a node that started during the jump, 2,974 were. The random runs had such refusals too.
+- **The fix had a fault of its own.** During a jump of a day for 50 s, a hot group's outcomes filled the share for indexes on nodes of 256 MiB, and nothing would have freed it for a day.
+  The group took 1,900 writes a second where it had taken 65,000, also once the clocks were right. The build before recovered at once. Hence the exception for hot groups, with which the same run had no refusal at all.
+- The test of that showed [bug 156](156-short-deadlines-after-a-jump.md).

@@ -18,7 +18,7 @@ A node with 256 MiB used 340 to 520. With the writers alone it used under 200. I
 ## Fix
 
 - An applier passes its replies on after each MiB (`replica/apply/run.rs`).
-- The store gets what the other shares leave, after 48 MiB for the program and a thirty-second part for slack. Where that would be under a fifth, the others all shrink alike (`node/memory.rs`).
+- The store gets what the other shares leave, after 48 MiB for the program and a thirty-second part for slack, but never over three quarters. Where that would be under a fifth, the others all shrink alike (`node/memory.rs`).
 - A node refuses to start unless its replicas and the map leave 192 MiB.
 - A thread watches the resident size (`cli/allocator.rs`). Within an eighth of the limit, or within 256 MiB of it, pages go back to the system as they are freed, until the node has stayed clear of that for a minute.
   Any other node keeps its pages as before, since [pages that come and go](../investigations/hidden-stalls.md#huge-pages-that-come-and-go) have caused stalls.
@@ -42,3 +42,12 @@ A node that is near its limit, as the smallest always is, pays for a system call
 The watching thread wakes about 30 times a second at most, and once a second on a node with 8 GiB to spare.
 
 What [bug 68](68-reader-exhausts-memory.md#cost) lists as not counted still is not, nor is the second copy of a map that is being fetched. They must fit in the slack, and in shares that are not full.
+
+## Review
+
+A tester ran the first script again, and the node used 160 MiB.
+
+- **The fix had taken most of a large node's slack.** The store got all that the other shares left, so a node of 470 GiB kept about 3% for the allocator's waste, where it had kept a quarter.
+  The test that forbade this had been merged into one that did not. The old bound on the store is back, and so is `the_shares_leave_some_memory_over`. No node that large was run.
+- Three nodes of 256 MiB with 40,000 groups ran on the build before, and are now refused, with the message that they need 276. The directory was unchanged, and with 276 MiB they started and had their data.
+  The manual's steps for an upgrade now warn of it.

@@ -37,3 +37,9 @@ A call takes a semaphore's permit, which was not timed. One that waits counts as
 
 No node can answer calls faster than it can refuse them, which here was about 18,000 a second. With 24,000 open, most were told `EXPIRED`, up to 1.2 s late, while the light caller was still served in time.
 With 64,000 open, the waiting calls outgrew the share of a node with 2 GiB, and 232 connections were closed, where 11 had been. Before, every answer to that flood was late.
+
+## Review
+
+A tester sent 135,000 writes, each to a key of its own, in bursts of 900 on four connections. Three of those went to a node with one core and 256 MiB, and nodes were paused seven times.
+The writes had ids, deadlines of their own or only gRPC timeouts, from 0.1 to 3 s. The new refusal was given 33,542 times. No refused write had run, and every acknowledged one had run once. The node used 97 MiB.
+The test passed 24 times, half of them with four copies on one core.

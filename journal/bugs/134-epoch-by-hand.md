@@ -25,3 +25,8 @@ The group still keeps restores out. It cannot tell an admin's write from a resto
 ## Cost
 
 None. A refusal is not stored, so no format changes.
+
+## Review
+
+A tester restored into six real clusters, each after one write with an epoch by hand. With 1, 10 and 19 the restore overtook it, and every key was there.
+With 25, 1,000 and the greatest it stopped within a second, exited 1, and named the epoch.

@@ -23,3 +23,8 @@ A survey stops short of its four looks only if one has taken 3 s and some node h
 ## Cost
 
 In a real outage a probe takes four looks, which is about 4 s on full nodes, where it took up to 2 s and one look. A node waits 25 s for another's survey, in place of 7, as long as that one answers pings.
+
+## Review
+
+A tester probed five real nodes with 300 groups, while one, two and three were paused, and while two were dead. The answers were right, and with two or more away they took as long as before the fix, about 2 s at most.
+`/metrics` did not wait for a survey. Slow looks on full nodes were not tried. The test passed 24 times on crowded cores.

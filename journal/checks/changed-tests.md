@@ -809,13 +809,17 @@ in 10 rounds of 10, after its three looks, and rightly, since groups were betwee
 
 ## The limits of memory, and short jumps of the clocks
 
-These changes have had no second reader.
+A second reader's verdicts follow the table.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed` is no longer expected to fail. | No. [Bug 107](../bugs/107-jump-returns.md) is fixed for such a jump. | Stricter. It has more seeds, a jump of 50 s too, and a write for each second of the jump. One of 90 s is the new expected failure. |
 | `the_shares_leave_some_memory_over` and `the_shares_leave_room_for_a_map_in_which_every_group_has_moved` gave way to `all_shares_at_once_fit_whatever_memory_is_accepted`. | They left out the client port's shares, and so missed [bug 118](../bugs/118-every-share-at-once.md). | It sums every share, with the map and the program, at 2,048 sizes. |
 | The script `every_share_at_once.py` gave way to `the_smallest_node_stays_within_memory_beside_writers_and_replies_that_are_not_read`. | No. That bug is fixed. | It has the same writers and limit, but 400 deaf connections in place of 900, and only pipelines on them. It fails before the fix, and the script passed three times after it. |
+
+- The test of the jump is stricter, as it says.
+- The merged test of the shares was **less strict**. It dropped the demand that entries, requests and the store leave a fifth, which the new shares broke from 24 GiB on. That test is back, with two more sizes, and the shares were mended. The test of the map is covered by the merged one.
+- The test that replaced the script was **less strict**. It now has the script's 900 connections from another host, at its pace, with its `Execute` and `ReadGroups` on every fourth, and its 150 keys for each writer. It fails on the build before the fix, and passed six times after it.
 ## Surrender, and format 7
 
 None of these has had a second reader.

@@ -1,20 +1,28 @@
 //! One caller takes neither a node's memory nor every other caller's place.
 
-use crate::harness::{Cluster, Filling, UNTHROTTLED, account_in, request, until};
-use futures::{StreamExt, future::join_all, stream};
+use crate::harness::{Cluster, Filling, GROUPS, UNTHROTTLED, account_in, request, until};
+use futures::{
+    StreamExt,
+    future::{OptionFuture, join, join_all},
+    stream,
+};
 use quillmark_proto::{
     GetStatusRequest, Op, ReadGroupsRequest, RequestBatch, WantedGroup, ledger_client::LedgerClient,
 };
 use std::{cell::Cell, fs, time::Duration};
-use tokio::time::timeout;
+use tokio::time::sleep;
 use tonic::transport::{Channel, Endpoint};
 
 const MEMORY: &str = "--memory=512MiB";
 
 /// A connection on which no reply is read.
 fn deaf(cluster: &Cluster, node: u32) -> Channel {
+    deaf_endpoint(cluster, node).connect_lazy()
+}
+
+fn deaf_endpoint(cluster: &Cluster, node: u32) -> Endpoint {
     let endpoint = Endpoint::from_shared(format!("http://{}", cluster.address(node))).unwrap();
-    endpoint.initial_stream_window_size(0).connect_lazy()
+    endpoint.initial_stream_window_size(0)
 }
 
 fn assert_within_memory(cluster: &Cluster) {
@@ -87,7 +95,7 @@ async fn the_smallest_node_stays_within_memory_beside_writers_and_replies_that_a
     cluster.client.put(account.clone(), "photo", vec![7; 64 << 10]).await.unwrap();
     let (written, value) = (Cell::new(0), (0..60_000).map(|_| rand::random()).collect::<Vec<u8>>());
     let write = async |writer: u32| {
-        for key in (0..50).cycle() {
+        for key in (0..150).cycle() {
             let puts = [0, 1, 2, 3].map(|part| Op::put(format!("{key}-{part}"), value.clone()));
             let outcome = cluster.client.execute(format!("writer-{writer}"), puts).await;
             written.set(written.get() + u32::from(outcome.is_ok()));
@@ -96,11 +104,25 @@ async fn the_smallest_node_stays_within_memory_beside_writers_and_replies_that_a
     let leave_unread = async {
         until("the store's share is full", async || written.get() >= 400).await;
         let mut open = Vec::new();
-        for _ in 0..400 {
-            let requests = vec![request(&account, vec![Op::get("photo"); 15]); 8];
-            let batches = stream::iter([RequestBatch { requests }]).chain(stream::pending());
-            let mut ledger = LedgerClient::new(deaf(&cluster, 1));
-            open.push(timeout(Duration::from_secs(1), ledger.pipeline(batches)).await);
+        let (read, host) = (request(&account, vec![Op::get("photo"); 15]), [127, 0, 0, 2].into());
+        for reader in 0..900 {
+            let channel = deaf_endpoint(&cluster, 1).local_address(Some(host)).connect_lazy();
+            let (mut ledger, read) = (LedgerClient::new(channel.clone()), read.clone());
+            let batch = RequestBatch { requests: vec![read.clone(); 8] };
+            let batches = stream::iter([batch]).chain(stream::pending());
+            let groups =
+                (reader % GROUPS..GROUPS).map(|group| WantedGroup { group, ..<_>::default() });
+            let groups = ReadGroupsRequest { groups: groups.collect(), ..<_>::default() };
+            // A task that has ended keeps its calls open, for as long as its handle is kept.
+            open.push(tokio::spawn(async move {
+                let others = async {
+                    let execute = begin(&channel, "/quillmark.v1.Ledger/Execute", read);
+                    join(execute, begin(&channel, "/quillmark.v1.Archive/ReadGroups", groups)).await
+                };
+                let others = OptionFuture::from((reader % 4 == 0).then_some(others));
+                join(ledger.pipeline(batches), others).await
+            }));
+            sleep(Duration::from_millis(20)).await;
             assert_within(&cluster, 256);
         }
     };

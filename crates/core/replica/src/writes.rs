@@ -26,7 +26,7 @@ impl Writes {
     /// Whether every entry, term and vote is durable. On a slow disk the replies to another's
     /// pre-votes follow each other without a gap, and must not keep this member from campaigning.
     pub(crate) fn are_only_barriers(&self) -> bool {
-        self.0.iter().all(|it| matches!(it, OnPersisted::Barrier))
+        self.0.iter().all(|it| matches!(it, OnPersisted::Barrier | OnPersisted::Enforced(_)))
     }
 
     /// Notes that the write which was just started is a barrier.

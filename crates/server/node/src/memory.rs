@@ -55,8 +55,11 @@ impl Shares {
             spare / 32,
         ];
         let (usable, sum) = (spare - PROGRAM_BYTES - spare / 32, wanted.iter().sum::<u64>());
-        let store = usable.saturating_sub(sum).max(spare / 5);
-        let fit = |bytes| (u128::from(bytes) * u128::from(usable - store) / u128::from(sum)) as u64;
+        // The allocator's waste grows with the cache, so a large node leaves about a quarter.
+        let most = spare.saturating_sub(400 * MIB) / 4 * 3;
+        let store = usable.saturating_sub(sum).min(most).max(spare / 5);
+        let left = sum.min(usable - store);
+        let fit = |bytes| (u128::from(bytes) * u128::from(left) / u128::from(sum)) as u64;
         let [
             entries,
             indexes,
@@ -216,6 +219,14 @@ mod tests {
             + (port.credits.node_bytes + port.call_bytes + port.unsent_bytes + port.frozen_bytes)
             + port.connections as u64 * CONNECTION_BYTES
             + port.group_reads as u64 * GROUP_READ_BYTES
+    }
+
+    #[test]
+    fn the_shares_leave_some_memory_over() {
+        for memory in [MIN_MEMORY, 1024 * MIB, 8192 * MIB, 24 << 30, 470 << 30, 1 << 40] {
+            let Shares { entries, requests, store, .. } = Shares::new(memory, 0, 0);
+            assert!(entries + requests + store < memory / 5 * 4, "{} MiB", memory / MIB);
+        }
     }
 
     #[test]

@@ -135,9 +135,10 @@ impl Consensus {
 
     /// Whether a correct peer could have sent this.
     pub(crate) fn is_plausible(&self, envelope: &Envelope) -> bool {
-        // Votes are asked for only once the log is durable, and the library panics if it wins sooner.
+        // Votes are asked for only once the log and the term are durable. The library panics if it wins sooner.
         let unasked = matches!(envelope.body, Body::Vote { pre_vote: false, granted: true, .. })
-            && self.raft.raft_log.persisted < self.last_index();
+            && (self.raft.raft_log.persisted < self.last_index()
+                || self.raft.store().hard_state.term < self.term());
         !unasked && wire::is_plausible(envelope, self.last_index(), self.term())
     }
 

@@ -3,7 +3,7 @@
 //! A queued request or a read can always be refused, since it has had no effect. A proposed write
 //! cannot: if it must be given up, its outcome is unknown.
 
-use super::{intake, pace::Pace, waiting::Waiting};
+use super::{intake, pace::Pace, sweep::entry_time, waiting::Waiting};
 use crate::{Task, Turn, consensus::Consensus};
 use quillmark_ledger::Batch;
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, ReadRound};
@@ -143,7 +143,7 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            self.propose(writes, consensus, turn.steady_unix_micros);
+            self.propose(writes, consensus, entry_time(pace, turn));
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);
             }

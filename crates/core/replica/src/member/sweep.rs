@@ -8,18 +8,33 @@
 //! A clock that was ahead may have left records with any deadlines. So whatever is left, a leader sets
 //! no timer for later than [`VIGIL`] after its last write or its election. The next write takes the plan up again.
 
-use super::Member;
+use super::{Member, pace::Pace};
 use crate::Turn;
 use quillmark_ledger::Batch;
-use quillmark_model::{Moment, STEP_PROBATION};
+use quillmark_model::{Moment, STEP_PROBATION, Urgency};
 use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
 use std::time::Duration;
 
+/// How far an entry's time is behind the clock. After a jump, a group that forgets an outcome refuses
+/// every deadline in the same whole second, so all of that second must have passed.
+const LAG_MICROS: u64 = 1_000_000;
 /// Beyond the last deadline, so that one sweep is enough though clocks differ a little.
-const GRACE_MICROS: u64 = 1_000_000;
+const GRACE_MICROS: u64 = LAG_MICROS + 1_000_000;
 const GRACE: Duration = Duration::from_micros(GRACE_MICROS);
 /// Long enough for any valid deadline, though two leaders' clocks may differ by a few seconds.
 const VIGIL: Duration = Duration::from_micros(DEADLINE_AHEAD_MICROS + 5_000_000 + GRACE_MICROS);
+
+/// The time for an entry of writes. Outcomes that are kept through a jump ahead stay for as long as the
+/// jump was wide. So a hot group keeps only so many, and then forgets by the time that the clocks show.
+pub(super) fn entry_time<T>(pace: &Pace, turn: &Turn<'_, T>) -> u64 {
+    // It is small because a node may follow the hot groups of several leaders.
+    let is_full = turn.budget.index_bytes() > turn.budget.limits.index_bytes / 16;
+    let time = match is_full && pace.urgency(turn.now) == Urgency::Hot {
+        true => turn.unix_micros,
+        false => turn.steady_unix_micros,
+    };
+    time.saturating_sub(LAG_MICROS)
+}
 
 impl<T> Member<T> {
     /// Notes a write in flight, or a term that has just begun.
@@ -45,7 +60,8 @@ impl<T> Member<T> {
     /// Proposes a sweep if one is due, and otherwise returns when to wake for it.
     pub(super) fn sweep(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
         if self.lasting.sweep_at.take_if(|at| *at <= turn.now).is_some() {
-            self.consensus.propose(Batch::new(turn.steady_unix_micros, Vec::new()).to_bytes());
+            let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS);
+            self.consensus.propose(Batch::new(time, Vec::new()).to_bytes());
         }
         self.lasting.sweep_at.filter(|&at| at <= self.lasting.vigil_until)
     }

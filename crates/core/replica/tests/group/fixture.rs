@@ -46,7 +46,7 @@ pub(crate) struct Node {
     pub(crate) budget: Budget,
     pub(crate) data: MemoryData,
     pub(crate) record: Option<LogRecord>,
-    unsynced: Vec<LogWrite>,
+    pub(crate) unsynced: Vec<LogWrite>,
     pub(crate) stalled: bool,
     /// What the others set when it last restarted.
     pub(crate) floor: VoteFloor,
@@ -61,6 +61,8 @@ pub(crate) struct Group {
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
     pub(crate) now: Moment,
+    /// A step ahead of all clocks that is still on probation.
+    pub(crate) step_micros: u64,
     pub(crate) in_flight: VecDeque<Envelope>,
     pub(crate) replies: Vec<Reply>,
     pub(crate) is_withdrawn: fn(&()) -> bool,
@@ -160,6 +162,7 @@ impl Group {
             boots: [Some(BootId(0)); _],
             full: None,
             now: Moment(0),
+            step_micros: 0,
             in_flight: VecDeque::new(),
             replies: Vec::new(),
             is_withdrawn: |()| false,
@@ -299,7 +302,7 @@ impl Group {
     }
 
     /// Takes a turn, applies what it commits, and syncs what it writes unless the disk is stalled.
-    pub(crate) fn turn(&mut self, node: NodeId, input: Option<Input<()>>) {
+    pub(crate) fn turn(&mut self, node: NodeId, inputs: impl IntoIterator<Item = Input<()>>) {
         let own = &mut self.nodes[node as usize - 1];
         let (assignment, boots) = (&self.assignment, &self.boots);
         let world = &Surroundings { node, assignment, boots, full: self.full, floor: own.floor };
@@ -307,14 +310,14 @@ impl Group {
         let mut turn = Turn {
             group: GROUP,
             now,
-            unix_micros: now.0,
+            unix_micros: now.0 + self.step_micros,
             steady_unix_micros: now.0,
             world,
             budget,
             is_withdrawn: self.is_withdrawn,
             effects: &mut effects,
         };
-        own.timer = own.replica.turn(input.into_iter(), &mut turn);
+        own.timer = own.replica.turn(inputs.into_iter(), &mut turn);
 
         own.unsynced.extend(effects.writes);
         self.in_flight.extend(effects.messages.into_iter().map(|(envelope, _)| envelope));

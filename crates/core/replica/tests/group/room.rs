@@ -144,6 +144,30 @@ fn a_hot_group_refuses_ids_once_its_index_has_taken_the_share() {
 }
 
 #[test]
+fn a_short_jump_of_the_clocks_does_not_leave_a_hot_groups_index_full() {
+    const DAY_MICROS: u64 = 86_400_000_000;
+    let mut group = Group::with_limits(Limits { index_bytes: 2 * MIB, ..Limits::default() });
+    for id in 0..100_000u128 {
+        group.step_micros = if id < 80_000 { DAY_MICROS } else { 0 };
+        let request = Request {
+            account: "account".into(),
+            ops: vec![Op::add("n", 1, None)],
+            request_id: id.to_be_bytes().to_vec().into(),
+            deadline_unix_micros: group.now.0 + group.step_micros + 500_000,
+            ..Request::default()
+        };
+        group.turn(1, Some(Input::Request(Box::new(request), ())));
+        if id % 500 == 499 {
+            for _ in 0..5 {
+                group.deliver_all();
+                group.wait(Duration::from_millis(10));
+            }
+        }
+    }
+    assert_eq!(group.versions().into_iter().flatten().count(), 100_000);
+}
+
+#[test]
 fn a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left() {
     let mut group = with_a_large_value();
     group.node(3).budget.set_disk_headroom(0);

@@ -166,6 +166,38 @@ fn votes_are_asked_for_only_once_the_own_vote_is_durable() {
 }
 
 #[test]
+fn a_vote_that_nobody_has_asked_for_elects_nobody() {
+    for is_same_turn in [false, true] {
+        let mut group = written_once();
+        group.node(2).stalled = true;
+        let vote = Body::Vote { pre_vote: false, granted: true, commit: Position::default() };
+        let messages = [envelope(1, 2, 1, Body::TimeoutNow), envelope(3, 2, 2, vote)];
+        match is_same_turn {
+            true => group.turn(2, messages.map(Input::Message)),
+            false => messages.into_iter().for_each(|it| group.receive(it)),
+        }
+        assert_ne!(group.status(2).role, Role::Leader, "in the same turn: {is_same_turn}");
+    }
+}
+
+#[test]
+fn a_true_vote_counts_though_a_reply_and_a_new_map_wait_for_the_disk() {
+    let mut group = written_once();
+    group.node(2).stalled = true;
+    group.receive(envelope(1, 2, 1, Body::TimeoutNow));
+    // The refusal of this waits behind the candidate's own vote.
+    let (last, commit) = (Position::BOOTSTRAP, Position::BOOTSTRAP);
+    let rival = Body::RequestVote { pre_vote: false, leader_transfer: true, last, commit };
+    group.receive(envelope(3, 2, 2, rival));
+    group.turn(2, Some(Input::Enforce(2)));
+    let own_vote = group.node(2).unsynced.remove(0);
+    group.in_flight.extend(own_vote.then_send);
+    group.turn(2, Some(Input::Persisted));
+    group.deliver(|it| matches!(it.body, Body::RequestVote { .. } | Body::Vote { .. }));
+    assert_eq!(group.status(2).role, Role::Leader);
+}
+
+#[test]
 fn neither_a_learner_nor_an_empty_place_campaigns() {
     let mut group = written_once();
     group.move_away(3);

@@ -155,6 +155,23 @@ fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
     (0..SEEDS).for_each(|seed| [10, 50].into_iter().for_each(|it| jump_and_return(seed, it)));
 }
 
+#[test]
+fn writes_with_short_deadlines_go_on_after_a_long_jump() {
+    let mut simulation = Simulation::calm(0, 3, 1);
+    simulation.set_all_clocks(86_400 * SECOND as i64);
+    for _ in 0..70 {
+        simulation.run_for(SECOND);
+        simulation.demand_writes(0);
+    }
+    simulation.set_all_clocks(0);
+    simulation.run_for(70 * SECOND);
+    simulation.demand_writes(0);
+    for write in 0..100 {
+        assert!(simulation.takes_write(0, 0, SECOND / 5), "write {write} was refused");
+        simulation.run_for(SECOND / 20);
+    }
+}
+
 /// Bug 107.
 #[test]
 #[should_panic(expected = "the jump has returned")]
