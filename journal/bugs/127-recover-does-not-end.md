@@ -30,3 +30,8 @@ That also covers a candidate that gives up, since those who voted for it believe
 ## Cost
 
 While a group has no majority but two or more of its members are up, its last leader sends each a message every 2 s. No format changed.
+
+## Review
+
+A tester ran five clusters of seven real nodes, in which two disks were destroyed while some of 700 groups moved. In four, links were then reset at random, and in two of those a survivor was paused.
+`recover` ended each time, and every group then took a write. The stranded groups cost little processor time meanwhile. The bug itself has never shown on real nodes, so this shows only that the fix does no harm.

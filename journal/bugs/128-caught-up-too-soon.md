@@ -31,3 +31,8 @@ They and `a_second_pause_does_not_shorten_the_first` fail without the fixes.
 ## Cost
 
 None. A leader that gets no turn, and has no entry in flight, is still said to serve.
+
+## Review
+
+A tester asked for `status` 40 times on three real nodes, under writes of 20 kB on a crowded machine, and it raised no false alarm. Beside each node in turn with syncs of 6 s, `cluster wait` did not succeed.
+A leader that alone gets no turn could not be staged on real nodes.

@@ -27,3 +27,8 @@ and the fence and the mark follow. The oracle and the recovery rule are unchange
 ## Cost
 
 Such a stop waits for its fence, as any other does. If the node that was given up on has died again unnoticed, it waits its 7 s in vain.
+
+## Review
+
+On four real nodes, a tester's staging failed on 0b2396f and passed with the fix. Six more runs varied the timing, cut the returned node off from the absent one, and in two killed it during the stop.
+Each stop ended in time with 0, and the clients' record held. In the four in which it lived, every group served after the restart.

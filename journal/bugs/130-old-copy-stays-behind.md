@@ -25,3 +25,11 @@ A follower whose log is below its floor reminds the other members every 20 to 30
 ## Cost
 
 After a restart, each replica that is still waiting its turn to catch up has a timer, and sends two small messages every 20 to 30 s. No format changed.
+
+## Review
+
+**The fix had a gap, which is mended.** A node that had lost a whole replica counted its 20 to 30 s from its last turn, and any read is a turn. So in a group that was read often and never written, it never reminded anyone.
+The time is now kept across turns (`Replica::remind`). `a_lost_replica_of_a_group_that_is_only_read_is_replaced_though_its_first_report_is_lost` failed before that.
+
+On five real nodes with 1,000 groups, an old copy that lacked 300 replicas came back while its links were reset, with and without reads. It caught up every time, and the clients' record held.
+But it did so on 0b2396f too, so neither the bug nor the gap has been seen outside the simulator.

@@ -748,7 +748,7 @@ The retry in `Spread::stage` **was a rerun until it passed,** of the staging tho
 
 ## The simulator, tightened again
 
-None of these has had a second reader. Each only adds a demand or a fault. The last two change what seeds draw.
+Each only adds a demand or a fault. The last two change what seeds draw.
 
 | What was loose | Now | What is left, and why |
 |---|---|---|
@@ -761,6 +761,15 @@ None of these has had a second reader. Each only adds a demand or a fault. The l
 
 Four bugs were planted by hand. A node that follows the earliest clock was caught by seed 3, and one that never returns to its own by seed 273.
 A surrender beside one sound copy was caught by seed 700000201, and one that does not wait for an entry to be committed without it by 700000173.
+
+**Second reading,** of b933e7b and 7efa31f, from their diffs. Each is as strict as before, or stricter. The bugs that were planted by hand were not planted again.
+
+- The times that a node may go by lie within the old range, and are still none until clocks have differed. Forgetting the past only narrows them.
+- The excuse for a bad copy keeps all its old conditions, and gains two. It counts a disk that was *ever* at fault in that group, even if the group had got over it, so it could be tighter still.
+- `recover_the_rest` runs only where a seed used to end. Dividing the checks by group dropped none of them.
+- A restarted replica is excused for fewer newcomers than before.
+- `correct_useless_files` is new help from the operator, but only for a node that has yet to join and whose file names a member that has moved. It also acts if the file's other members are merely down.
+- The check of a surrender is waived while any disk of the group is at fault, even the one that surrenders. The simulator's rule matches the node's, but for doubted copies, which it does not have.
 
 ## Two unit tests
 

@@ -29,7 +29,8 @@ pub struct Replica<T> {
 enum Occupant<T> {
     /// The disk has not been looked at yet.
     Unread(Box<Stored>),
-    Vacant,
+    /// With when to report again that the replica which belongs here is lost.
+    Vacant(Option<Moment>),
     Parked(Parked),
     Awake(Box<Member<T>>),
 }
@@ -56,19 +57,17 @@ impl<T> Replica<T> {
             return None;
         }
         self.wake(turn);
-        if inputs.peek().is_none() {
-            self.report_empty(turn);
-        }
         for input in inputs {
             self.handle(input, turn);
         }
         let Occupant::Awake(member) = &mut self.occupant else {
-            return self.lost_replica(turn).map(|_| next_reminder(turn));
+            return self.remind(turn);
         };
         let timer = member.advance(&mut self.writes, turn);
         if self.writes.is_idle()
             && member.is_idle()
-            && let Occupant::Awake(member) = mem::replace(&mut self.occupant, Occupant::Vacant)
+            && let Occupant::Awake(member) =
+                mem::replace(&mut self.occupant, Occupant::Vacant(None))
         {
             self.occupant = Occupant::Parked(member.park());
         }
@@ -108,7 +107,7 @@ impl<T> Replica<T> {
     pub fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
         match &self.occupant {
             Occupant::Unread(_) => Condition::Recovering,
-            Occupant::Vacant => Condition::Joining,
+            Occupant::Vacant(_) => Condition::Joining,
             _ if self.status().id != world.own_replica(group) => Condition::Joining,
             _ if !self.vouched && !world.vouched(group) => Condition::Recovering,
             Occupant::Parked(parked) => parked.condition(group, world, now),
@@ -122,7 +121,7 @@ impl<T> Replica<T> {
         match &self.occupant {
             Occupant::Awake(member) => Some(member.summary()),
             Occupant::Parked(parked) => Some(parked.summary()),
-            Occupant::Vacant => None,
+            Occupant::Vacant(_) => None,
             Occupant::Unread(_) => panic!("a replica was measured before it was loaded"),
         }
     }
@@ -135,11 +134,11 @@ impl<T> Replica<T> {
     fn read_disk(&mut self, turn: &mut Turn<'_, T>) {
         let Occupant::Unread(stored) = &mut self.occupant else { return };
         self.occupant = match recover(mem::take(stored), turn) {
-            Recovered::Nothing => Occupant::Vacant,
+            Recovered::Nothing => Occupant::Vacant(None),
             Recovered::Member(parked) => Occupant::Parked(parked),
             Recovered::Tombstone(replica) => {
                 self.tombstone = Some(replica);
-                Occupant::Vacant
+                Occupant::Vacant(None)
             }
         };
     }
@@ -155,7 +154,7 @@ impl<T> Replica<T> {
         if turn.world.own_replica(turn.group) == Some(id) {
             return;
         }
-        match mem::replace(&mut self.occupant, Occupant::Vacant) {
+        match mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
             Occupant::Awake(member) => member.retire(turn),
             Occupant::Parked(parked) => Box::new(parked.wake()).retire(turn),
             _ => {}
@@ -171,7 +170,8 @@ impl<T> Replica<T> {
             self.vouched = true;
         }
         if self.vouched
-            && let Occupant::Parked(parked) = mem::replace(&mut self.occupant, Occupant::Vacant)
+            && let Occupant::Parked(parked) =
+                mem::replace(&mut self.occupant, Occupant::Vacant(None))
         {
             self.occupant = Occupant::Awake(Box::new(parked.wake()));
         }
@@ -242,7 +242,7 @@ impl<T> Replica<T> {
 
     /// Whether `replica` is one that the map has put here, and that has yet to get its snapshot.
     fn awaits(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
-        matches!(self.occupant, Occupant::Vacant)
+        matches!(self.occupant, Occupant::Vacant(_))
             && turn.world.own_replica(turn.group) == Some(replica)
             && self.tombstone < Some(replica)
             && turn.world.vouched(turn.group)
@@ -266,7 +266,7 @@ impl<T> Replica<T> {
 
     /// A disk that went back in time may have lost a whole replica.
     fn lost_replica(&self, turn: &Turn<'_, T>) -> Option<ReplicaId> {
-        if !matches!(self.occupant, Occupant::Vacant) {
+        if !matches!(self.occupant, Occupant::Vacant(_)) {
             return None;
         }
         let own = turn.world.own_replica(turn.group)?;
@@ -281,6 +281,18 @@ impl<T> Replica<T> {
         for other in members.filter(|other| other.node() != own.node()) {
             turn.send(own, other, term, Body::Behind { last: 0 }, Urgency::Hot);
         }
+    }
+
+    /// Repeats that report when it is due, however many turns come between, and returns when it next is.
+    fn remind(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let Occupant::Vacant(planned) = self.occupant else { return None };
+        if planned.is_some_and(|at| at <= turn.now) {
+            self.report_empty(turn);
+        }
+        let planned = planned.filter(|&at| turn.now < at);
+        let next = self.lost_replica(turn).map(|_| planned.unwrap_or_else(|| next_reminder(turn)));
+        self.occupant = Occupant::Vacant(next);
+        next
     }
 
     /// Every replica but an initial one begins here.

@@ -163,3 +163,33 @@ fn an_old_copy_catches_up_in_an_idle_group_though_its_first_exchange_with_the_le
         simulation.recover_unaided();
     }
 }
+
+/// Each read is a turn for the place that has lost its replica, and must not put its reminder off.
+#[test]
+fn a_lost_replica_of_a_group_that_is_only_read_is_replaced_though_its_first_report_is_lost() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 10);
+        simulation.command_at(1, Change::PauseRebalancer(true).into());
+        let group = simulation.group_where(|nodes| !nodes.contains(&5));
+        let nodes = simulation.nodes_of(group);
+        let copy = simulation.copy_of(5);
+        let (groups, move_id) = (vec![group], None);
+        simulation.command_at(1, Command::Move { groups, from: nodes[2], to: 5, move_id });
+        simulation.run_for(5 * SECOND);
+
+        simulation.withhold(group, |it| [it.from.node(), it.to.node()].contains(&5));
+        assert!(simulation.roll_back(5, copy));
+        simulation.run_for(15 * SECOND);
+        let has_copy = |it: &Simulation| it.replica(5, group).and_then(|it| it.summary()).is_some();
+        assert!(!has_copy(&simulation));
+
+        simulation.network.filters.clear();
+        for _ in 0..8 {
+            let read = simulation.begin_operation(group, None, SECOND);
+            simulation.attempt(read, 5);
+            simulation.run_for(5 * SECOND);
+        }
+        assert!(has_copy(&simulation));
+        simulation.recover_unaided();
+    }
+}
