@@ -151,9 +151,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 144 | [A node deleted files of a disk that was mounted over its directory](144-late-mount.md) | fixed |
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
 | 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
-| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | open |
-| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | open |
-| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | open |
 | 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
 | 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
 | 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
@@ -165,3 +162,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 153 | [A retired node's relay could give a valid client `DENIED`](153-relay-of-a-retired-node.md) | fixed |
 | 155 | [`recover` reported success for a group that it had revived from a condemned copy](155-condemned-survivor-beside-a-sound-one.md) | fixed |
 | 156 | [After a jump of the clocks, writes with short deadlines were refused until the true time got there](156-short-deadlines-after-a-jump.md) | fixed |
+| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed for a node that `cluster add` has listed |

@@ -5,7 +5,7 @@ This is what became of each.
 
 | Suspect | Outcome |
 |---|---|
-| A node that changes its address before it has joined may never be reached. | True in the simulator, in 3 of about 400 seeds that let it: the others' files listed its first address, and the map recorded no move. It costs only that node's service. A file outranks the map for a node that never moved, so that a link can go through a proxy, and the two cases look alike. It was not tried on real nodes. [The manual](../../docs/operations.md#changing-a-nodes-address) now says to correct those files. |
+| A node that changes its address before it has joined may never be reached. | True on real nodes too: [bug 158](../bugs/158-moved-before-joining.md). |
 | With over 2,000 spans, data that was set aside is deleted between two batches of the rebuild. | It was real, and was mended with [bug 45](../bugs/45-set-aside-fills-the-disk.md). `a_disk_has_not_replaced_another_while_groups_that_wait_for_repair_still_list_that` and `a_disk_has_not_replaced_another_between_two_batches_of_its_rebuild` fail if only moving spans are looked at. |
 | A learner reports only its commit index to `recover`, which can pass over its last entry. | Real, and fixed with [bug 6](../bugs/06-stale-copy-revived.md). `a_learner_that_alone_holds_the_last_write_is_not_passed_over` fails when the planted bug `pass-over-learner` puts it back. |
 | Overload can get silence in place of `BUSY`, on two cores or in a flood of `Execute`. | Real for `Execute`: [bug 133](../bugs/133-flood-of-calls.md). On two cores, a flood of `Pipeline` at thirteen times what was served had every request answered, 99% of them within 0.1 s of their deadline or before it. |

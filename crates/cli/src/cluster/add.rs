@@ -84,7 +84,8 @@ async fn known_nodes(target: &Target) -> Result<Vec<NodeView>> {
 
 /// Returns whether the id of `entry` is now set aside for its address, as it may have been before.
 async fn reserve(target: &Target, entry: &NodeEntry) -> Result<bool> {
-    let reservation = Reservation { node: entry.id, client_address: entry.client.clone() };
+    let (client_address, peer_address) = (entry.client.clone(), entry.peer.clone());
+    let reservation = Reservation { node: entry.id, client_address, peer_address };
     let request =
         ChangeRequest { change: Some(Change::Reserve(reservation)), ..Default::default() };
     let call = async |node: NodeConnection| match node.admin().change(request.clone()).await {

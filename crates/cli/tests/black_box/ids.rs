@@ -41,3 +41,24 @@ async fn an_empty_node_at_another_address_takes_an_id_only_once_its_holder_has_s
     cluster.nodes.wait_ready(TIMEOUT).await.unwrap();
     cluster.await_votes(3, GROUPS).await;
 }
+
+#[tokio::test]
+async fn a_node_that_moves_before_it_has_joined_is_reached_by_those_whose_files_list_it() {
+    let mut cluster = Cluster::start(3).await;
+    let path = cluster.nodes.cluster_file_path();
+    let add = "cluster add --client 127.0.0.1:1 --peer 127.0.0.1:2 --no-wait --timeout 30s";
+    run(quillmark(add).arg("--cluster").arg(&path)).await.succeeds();
+    let listed = fs::read(&path).unwrap();
+    cluster.restart_all().await;
+
+    // It has other ports. The others keep the first ones, also when they start again.
+    assert_eq!(cluster.nodes.add_node().await.unwrap(), 4);
+    cluster.nodes.wait_node_ready(4, TIMEOUT).await.unwrap();
+    fs::write(&path, listed).unwrap();
+    for node in 1..=3 {
+        cluster.nodes.restart(node).await.unwrap();
+    }
+    until("it has its share", async || cluster.status(4, &[]).await.replicas > 0).await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert!(cluster.shell("status").await.succeeds().contains(&cluster.address(4)));
+}

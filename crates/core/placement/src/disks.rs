@@ -30,7 +30,9 @@ impl Draft<'_> {
             return Err(Refused::Inadmissible);
         }
         let Some(mut record) = known else {
-            self.set_node(node, NodeRecord::admitted(location.clone(), disk, version));
+            let mut record = NodeRecord::admitted(location.clone(), disk, version);
+            record.moved = self.map.was_listed_elsewhere(node, location);
+            self.set_node(node, record);
             self.map.rebalancer.has_work = true;
             return Ok(());
         };

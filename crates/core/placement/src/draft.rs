@@ -72,7 +72,7 @@ impl<'a> Draft<'a> {
 
     pub(crate) fn set_node(&mut self, node: NodeId, mut record: NodeRecord) {
         let Location { client, peer, .. } = &record.location;
-        record.moved = self.map.node(node).is_some_and(|old| {
+        record.moved |= self.map.node(node).is_some_and(|old| {
             old.moved || (&old.location.client, &old.location.peer) != (client, peer)
         });
         Arc::make_mut(&mut self.map.nodes).insert(node, record);

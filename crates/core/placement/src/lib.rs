@@ -57,7 +57,7 @@ pub use node::{DiskState, Location, NodeRecord, NodeState};
 pub use pages::{Assembly, Head, PAGE_GROUPS, Page};
 pub use plan::plan;
 pub use rebalance::rebalance;
-pub use reservations::Holder;
+pub use reservations::{Holder, holder_at};
 pub use span::Span;
 pub use survey::MAX_ARRIVING;
 

@@ -88,7 +88,11 @@ impl Addresses {
         }
         let is_news = match self.mapped(node) {
             Some(mapped) => *mapped != address,
-            None => moved || !self.listed.contains_key(&node),
+            None => {
+                moved
+                    || !self.listed.contains_key(&node)
+                    || self.map.as_ref().is_some_and(|map| map.expects_elsewhere(node, &address))
+            }
         };
         if !is_news || address.len() > MAX_ADDRESS_BYTES {
             if self.claims.remove(&node).or(self.hearsay.remove(&node)).is_some() {

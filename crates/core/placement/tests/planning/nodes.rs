@@ -240,6 +240,22 @@ fn a_reserved_id_outlasts_any_number_of_later_commands() {
 }
 
 #[test]
+fn a_node_that_joins_at_other_addresses_than_were_reserved_has_moved() {
+    let mut cluster = Cluster::new(3, 6, 0);
+    for (node, client, peer) in [(4, "a:1", "a:2"), (5, "b:1", "a:2"), (6, "a:1", "b:2")] {
+        cluster.run(Command::Reserve(node, quillmark_placement::holder_at("a:1", "a:2"))).unwrap();
+        // The same holder with a corrected peer address. Files may still list the first.
+        cluster.run(Command::Reserve(node, quillmark_placement::holder_at("a:1", peer))).unwrap();
+        assert_eq!(cluster.map.expects_elsewhere(node, peer), node == 6);
+        let location =
+            quillmark_placement::Location { client: client.into(), peer: peer.into(), zone: None };
+        let disk = quillmark_model::DiskId(node.into());
+        cluster.run(Command::Join { node, location, disk, replaces: None }).unwrap();
+        assert_eq!(cluster.map.nodes()[&node].moved, node != 4);
+    }
+}
+
+#[test]
 fn an_edit_goes_through_the_remembered_commands_once_however_many_it_adds() {
     let pauses = |numbers: std::ops::Range<u128>| {
         let pause = |number: u128| Command::Change {

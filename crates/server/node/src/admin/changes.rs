@@ -2,12 +2,11 @@
 
 use crate::Node;
 use quillmark_model::{Disk, DiskId};
-use quillmark_placement::{Change, Command, CommandId, Refused};
+use quillmark_placement::{Change, Command, CommandId, Refused, holder_at};
 use quillmark_proto::{
     ChangeReply, ChangeRequest, DiskName, Reservation, change_request::Change as Asked,
 };
 use tonic::Status;
-use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<ChangeReply, Status> {
     let ChangeRequest { change, id, is_checked } = request;
@@ -19,9 +18,8 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::Resume(node) => once(Change::Resume(node)),
         Asked::Retire(node) => once(Change::Retire(node)),
         Asked::PauseRebalancer(paused) => once(Change::PauseRebalancer(paused)),
-        Asked::Reserve(Reservation { node, client_address }) => {
-            let [holder @ .., _, _] = xxh3_64(client_address.as_bytes()).to_be_bytes();
-            Command::Reserve(node, holder)
+        Asked::Reserve(Reservation { node, client_address, peer_address }) => {
+            Command::Reserve(node, holder_at(&client_address, &peer_address))
         }
         Asked::Destroyed(DiskName { node: owner, id }) => {
             let disk = Disk { node: owner, id: DiskId(id) };

@@ -1,0 +1,34 @@
+# 158. A node that changed its address before it had joined was not reached
+
+**Status:** fixed for a node that `cluster add` has listed.
+
+**Found by** the simulator, and confirmed on real processes by the tester of bugs 127 to 130.
+
+## How it showed
+
+Node 4 was listed at one address, and then started at another, with its own file corrected.
+
+- If the other nodes had read the longer file, it never joined, and nothing said why.
+- If they had not, it joined and took its share. When they were restarted with that file, they lost it, and waited for it: 9 of 12 groups did not serve.
+
+With the right address in every file, neither happened. No data was lost.
+
+## Cause
+
+A file outranks the map for a node that has never moved, so that a link can go through a proxy. The map knew only of moves that came after a node had joined.
+
+## Fix
+
+The reservation of an id now holds a hash of both addresses. A node that asks from another peer address than was reserved is answered there, and one that joins at any other address is recorded as having moved.
+
+A node that was listed by hand, or with `--id` while the cluster did not answer, has no reservation. A file that gives another address for it cannot be told from one that names a proxy, so it is obeyed, and must be corrected, as
+[the manual](../../docs/operations.md#changing-a-nodes-address) says. The same goes for the nodes that found a cluster.
+
+## Test
+
+`a_node_that_moves_before_it_has_joined_is_reached_by_those_whose_files_list_it`, on real processes, and `a_node_that_joins_at_other_addresses_than_were_reserved_has_moved`.
+
+## Cost
+
+`Reservation` in `admin.proto` has a new field. Nothing changed on the disk or between nodes. A reservation tells client addresses apart by 32 bits, where it had 48, and peer addresses by 16.
+One that an earlier version made still holds, and its node counts as having moved, so a proxy that a file names for it is passed by.
