@@ -34,5 +34,5 @@ None. A leader that gets no turn, and has no entry in flight, is still said to s
 
 ## Review
 
-A tester asked for `status` 40 times on three real nodes, under writes of 20 kB on a crowded machine, and it raised no false alarm. Beside each node in turn with syncs of 6 s, `cluster wait` did not succeed.
+A tester asked for `status` 40 times on three real nodes, under writes of 20 kB on a crowded machine, and it raised no false alarm. With syncs of 6 s on each node in turn, it reported groups as short of a copy.
 A leader that alone gets no turn could not be staged on real nodes.

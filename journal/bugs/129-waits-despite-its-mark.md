@@ -31,4 +31,4 @@ Such a stop waits for its fence, as any other does. If the node that was given u
 ## Review
 
 On four real nodes, a tester's staging failed on 0b2396f and passed with the fix. Six more runs varied the timing, cut the returned node off from the absent one, and in two killed it during the stop.
-Each stop ended in time with 0, and the clients' record held. In the four in which it lived, every group served after the restart.
+Each stop ended in time with 0, and the clients' record held. In the four in which it lived, every group served after the restart. In the other two, half of the nodes were dead, and no group served until they were back.

@@ -27,6 +27,7 @@ A node that was listed by hand, or with `--id` while the cluster did not answer,
 ## Test
 
 `a_node_that_moves_before_it_has_joined_is_reached_by_those_whose_files_list_it`, on real processes, and `a_node_that_joins_at_other_addresses_than_were_reserved_has_moved`.
+The first fails without the fix. Both cases above passed three times with it.
 
 ## Cost
 
