@@ -31,3 +31,14 @@ Two things still go by name. The audit log is only added to, and is reopened so 
 ## Cost
 
 A node needs `/proc`, and says so if it is missing. It holds five more descriptors. No format changed.
+
+## Review
+
+A tester could not break it, on real processes. The first reproduction held in 3 runs of 3.
+
+In 24 more rounds under load, a disk was mounted over a running node, over one that was starting or setting damage aside, and over `log/`, one lane or `state/` alone, or was lazily unmounted.
+No disk changed that the node had not started on, and every counter was right after about 160,000 writes. A changed link and a renamed directory did no harm either.
+Directories of 7c70588 and 0b2396f open. So does one of a process that is not root and may not read `/proc/self/fd` by its mode, or that has its own process ids. Without `/proc` the node says so.
+
+One node's live spool was mounted over another's while a third lagged. Both warned, the laggard caught up, and all 4,000 values were right.
+The audit log was left out of these comparisons. By reading, its lines follow the name: to the disk that was mounted, or nowhere while a renamed directory is missing.

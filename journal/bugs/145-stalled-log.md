@@ -29,3 +29,13 @@ The audit log had its own thread already, and its complaints now take this queue
 ## Cost
 
 One thread, and up to 1 MiB of lines. A node that is killed loses those still in the queue. With a stalled reader an exit takes 2 s longer. No format changed.
+
+## Review
+
+A tester could not break it, on real processes. The first reproduction held in 3 runs of 3.
+
+With a pipe that was full from the start, a node served, and ended within 2.5 s of SIGTERM, of SIGINT and of a refused start, each with its right code. It also served with standard error closed, or on `/dev/full`.
+At the level `trace` it dropped 24,898 lines and said so, and every line that came was whole JSON.
+By reading, nothing is acknowledged in the 2 s after a failed sync of the log, since commits finish in turn.
+
+Lines now reach a file a moment after their event. `a_new_node_listens_after_few_syncs` counts the syncs before one of them, and has room for that: 87, and 6 more up to the end of `init`, against a limit of 150.

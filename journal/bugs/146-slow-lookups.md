@@ -32,3 +32,13 @@ The Python client waits up to 15 s longer for a new connection to a name. It lea
 
 A changed name is followed up to 1 s later. After a cut, the Python client may take up to 15 s longer to return to a node that it knows by name.
 A command's `--timeout` still covers its lookups, and so must be longer than they are. No format changed.
+
+## Review
+
+A tester ran real name servers, with the first one down. The first reproduction held in 3 runs of 3.
+
+**One twin was missed.** `backup` gave each node 2 s to hear of it, which covered the lookup. Given only an IP address, on four nodes with names, it failed with "no node answered" whatever its `--timeout`.
+That limit now begins once the node is connected. `a_backup_that_is_given_an_ip_address_waits_for_the_names_in_the_map` fails without this. Eight other commands worked as they were.
+
+A running Python client, with either of gRPC's resolvers, went on through a move of all three of a group's replicas and a restart. It did so too with both name servers down and nodes paused, and after two nodes had swapped addresses. Every counter was right.
+A new client's timeout covers its first lookup, as a command's does. With the system's resolver, the usual 5 s was too short.

@@ -48,3 +48,12 @@ async fn nodes_commands_and_the_python_client_find_their_way() {
     client.env("LD_PRELOAD", cluster.path("slow.so")).env("GRPC_DNS_RESOLVER", "native");
     assert_eq!(run(&mut client).await.succeeds().matches("done").count(), 3);
 }
+
+#[tokio::test]
+async fn a_backup_that_is_given_an_ip_address_waits_for_the_names_in_the_map() {
+    let (cluster, _nodes) = start().await;
+    let mut backup = slow(&cluster, "backup --timeout 50s");
+    backup.args(["--address", &cluster.address(1)]).arg(cluster.path("backups"));
+    // The nodes share their name, so its lookup must outlast the wait for all three.
+    run(backup.env("LOOKUP_SECONDS", "8")).await.succeeds();
+}

@@ -77,13 +77,13 @@ fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> BackupP
 /// Tells the first node that answers, and returns the cluster's id.
 async fn announce(reader: &Reader, repository: &Repository) -> Result<Bytes> {
     let request = BeginBackupRequest { location: repository.path_of("") };
-    let ask = async |node| {
-        Some(reader.client.node(node).await.ok()?.archive().begin_backup(request.clone()).await)
-    };
     for node in reader.client.map().nodes() {
-        match tokio::time::timeout(ANNOUNCE_TIMEOUT, ask(node.id)).await {
-            Ok(Some(Ok(reply))) => return Ok(reply.into_inner().cluster),
-            Ok(Some(Err(status))) if status.code() == Code::PermissionDenied => {
+        // Connecting has a limit of its own, which allows for a slow lookup of the node's name.
+        let Ok(node) = reader.client.node(node.id).await else { continue };
+        let mut archive = node.archive();
+        match tokio::time::timeout(ANNOUNCE_TIMEOUT, archive.begin_backup(request.clone())).await {
+            Ok(Ok(reply)) => return Ok(reply.into_inner().cluster),
+            Ok(Err(status)) if status.code() == Code::PermissionDenied => {
                 bail!("{}", status.message())
             }
             _ => {}
