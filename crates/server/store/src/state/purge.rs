@@ -2,11 +2,11 @@
 
 use super::{
     State,
-    compaction::{File, MIN_BYTES_PER_SECOND, Speed},
+    compaction::{File, MIN_BYTES_PER_SECOND, Speed, bound_to},
     keys::{Table, number_in},
 };
 use crate::error::OrFatal;
-use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive, slice::from_ref, sync::Arc};
 
 /// A purge aims to take this long, within the limits on its pace.
 const PURGE_SECONDS: f64 = 70.0;
@@ -26,35 +26,39 @@ impl State {
         let tables = Table::DATA.map(|table| (table, compaction.files(table)));
         let all =
             tables.iter().flat_map(|(table, files)| files.iter().map(move |file| (*table, file)));
-        let is_soiled = |file: &File| coverage(file, fresh) > 0.0 || self.is_damaged(file);
+        let is_soiled =
+            |file: &File| coverage(from_ref(file), fresh) > 0.0 || self.has_damage(from_ref(file));
         let mut soiled: Vec<_> = all.filter(|(_, file)| is_soiled(file)).collect();
         // From the bottom up. Where something lies beneath, RocksDB leaves a marker for each key.
         soiled.sort_by_key(|(_, file)| Reverse(file.level));
-        let mixed = soiled.iter().filter(|(_, file)| coverage(file, &numbers) < 1.0);
+        let mixed = soiled.iter().filter(|(_, file)| coverage(from_ref(file), &numbers) < 1.0);
         let rate = mixed.map(|(_, file)| file.bytes as f64).sum::<f64>() / PURGE_SECONDS;
         let (mut left, mut spans) = (Numbers::new(), Vec::new());
         for (table, file) in soiled {
-            let is_live = || compaction.files(table).iter().any(|it| it.name == file.name);
-            if is_live() && coverage(file, &numbers) == 1.0 {
-                self.0
-                    .database
-                    .delete_file_in_range(&file.first, &file.last)
-                    .or_fatal("delete a copy");
+            let chain = || bound_to(&compaction.files(table), file).to_vec();
+            if let whole = chain()
+                && !whole.is_empty()
+                && coverage(&whole, &numbers) == 1.0
+            {
+                let (first, last) = ends(&whole);
+                self.0.database.delete_file_in_range(first, last).or_fatal("delete a copy");
                 self.list_files();
             }
             let rate = if self.room().is_short() { MAX_BYTES_PER_SECOND } else { rate };
             let speed =
                 Speed::BytesPerSecond(rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
-            while is_live() {
+            while let inputs = chain()
+                && !inputs.is_empty()
+            {
                 // Once a file is known to be damaged, its rewrite passes over these copies unread.
-                let is_last_try = self.is_damaged(file);
-                if self.compact(&[file], file.level, u64::MAX, speed)? {
+                let is_last_try = self.has_damage(&inputs);
+                if self.compact(&Vec::from_iter(&inputs), file.level, u64::MAX, speed)? {
                     break;
                 } else if is_last_try {
-                    self.drop_if_vacant(file, span(file), &numbers);
-                    if is_live() {
-                        left.extend(numbers.range(span(file)));
-                        spans.push(span(file));
+                    self.drop_if_vacant(&inputs, &numbers);
+                    if !chain().is_empty() {
+                        left.extend(numbers.range(span(&inputs)));
+                        spans.push(span(&inputs));
                     }
                     break;
                 }
@@ -69,23 +73,31 @@ impl State {
 
     /// Whether a file that holds copies is damaged, and has yet to be rewritten.
     pub(super) fn has_damaged_file(&self) -> bool {
-        let has_one = |table| self.0.compaction.files(table).iter().any(|it| self.is_damaged(it));
+        let has_one = |table| self.has_damage(&self.0.compaction.files(table));
         self.damaged_files() > 0 && Table::DATA.into_iter().any(has_one)
     }
 
-    fn is_damaged(&self, file: &File) -> bool {
-        self.0.damage.has_file(&file.name)
+    pub(super) fn has_damage(&self, files: &[File]) -> bool {
+        files.iter().any(|file| self.0.damage.has_file(&file.name))
     }
 }
 
-/// The numbers of the copies that may have keys in `file`.
-fn span(file: &File) -> RangeInclusive<u64> {
-    let [first, last] = [&file.first, &file.last].map(|key| number_in(key).expect("it holds data"));
-    first..=last
+/// The first and last key of `files`, which are neighbours.
+pub(super) fn ends(files: &[File]) -> (&[u8], &[u8]) {
+    (&files[0].first, &files[files.len() - 1].last)
 }
 
-/// How many of the copies that `file` spans are among `numbers`, as a fraction.
-fn coverage(file: &File, numbers: &Numbers) -> f64 {
-    let span = span(file);
+/// The numbers of the copies that may have keys in them.
+pub(super) fn span(files: &[File]) -> RangeInclusive<u64> {
+    let ((first, last), number) = (ends(files), |key| number_in(key).expect("it holds data"));
+    number(first)..=number(last)
+}
+
+/// How many of the copies that they span are among `numbers`, as a fraction.
+fn coverage(files: &[File], numbers: &Numbers) -> f64 {
+    let span = span(files);
     numbers.range(span.clone()).count() as f64 / (span.end() - span.start() + 1) as f64
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,10 +4,16 @@
 //! once no copy that is wanted lies in that range. A new copy has a higher number than any before it,
 //! so the range is vacated by replacing its copies, which the node does if it needs the room.
 
-use super::{Current, Key, Records, State, compaction::File, garbage::Garbage, keys::number_of};
+use super::{
+    Current, Key, Records, State,
+    compaction::File,
+    garbage::Garbage,
+    keys::number_of,
+    purge::{ends, span},
+};
 use crate::{OpenError, error::OrFatal};
 use quillmark_model::{CopyId, GroupId};
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::collections::BTreeSet;
 
 impl State {
     /// If room is short, the copies that keep such a file on the disk. Some may no longer be current.
@@ -21,20 +27,16 @@ impl State {
         copies
     }
 
-    /// Drops `file`, and whatever else is within its range, if every copy in its `span` is `unwanted`.
-    pub(super) fn drop_if_vacant(
-        &self,
-        file: &File,
-        span: RangeInclusive<u64>,
-        unwanted: &BTreeSet<u64>,
-    ) {
+    /// Drops these neighbours, and whatever else is within their range, if every copy there is `unwanted`.
+    pub(super) fn drop_if_vacant(&self, files: &[File], unwanted: &BTreeSet<u64>) {
+        let ((first, last), span) = (ends(files), span(files));
         let is_wanted = |number: &u64| span.contains(number) && !unwanted.contains(number);
         let is_vacant = || self.flushed_numbers().is_ok_and(|all| !all.iter().any(is_wanted));
         // The first look spares flushes the wait.
         if is_vacant() {
             let alone = self.0.damage.ingesting.write();
             if is_vacant() {
-                let outcome = self.0.database.delete_file_in_range(&file.first, &file.last);
+                let outcome = self.0.database.delete_file_in_range(first, last);
                 outcome.or_fatal("delete a damaged file");
             }
             drop(alone);

@@ -17,6 +17,7 @@ pub(super) use filter::Filters;
 pub(super) use pace::{MIN_BYTES_PER_SECOND, Speed};
 pub(super) use plan::{BOTTOM, File, LEVELS};
 pub(super) use steering::allow_steering;
+pub(super) use step::bound_to;
 
 use super::{
     READ, State,

@@ -3,7 +3,7 @@
 //! A merge keeps every value that an open snapshot can see, beside the deletion or the value that
 //! replaced it. In the bottom run no later merge would come back for them.
 
-use super::{BOTTOM, File, Speed, Table, ffi};
+use super::{BOTTOM, File, Speed, Table, bound_to, ffi};
 use crate::state::State;
 
 impl State {
@@ -21,11 +21,11 @@ impl State {
                 && (file.deletions > 0 || lowest < highest)
                 && highest <= seen_by_all
                 && file.bytes <= self.room().free_bytes / 3
-                && !self.0.damage.has_file(&file.name)
         };
         for table in Table::DATA.into_iter().chain([Table::Meta]) {
             let files = self.0.compaction.files(table);
-            if let Some(file) = files.iter().find(can_settle) {
+            let is_sound = |file: &&File| !self.has_damage(bound_to(&files, file));
+            if let Some(file) = files.iter().filter(can_settle).find(is_sound) {
                 self.compact(&[file], BOTTOM, u64::MAX, Speed::Table(table as usize))?;
                 return Some(true);
             }

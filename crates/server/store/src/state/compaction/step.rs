@@ -53,6 +53,13 @@ pub(super) fn next_step<'a>(
     }
 }
 
+/// `file` and the neighbours that are bound to it, or nothing if it is gone. Where a snapshot has kept two
+/// versions of a key, a file may end between them. RocksDB then rewrites or drops both files, or neither.
+pub(in crate::state) fn bound_to<'a>(files: &'a [File], file: &File) -> &'a [File] {
+    let mut chains = files.chunk_by(|one, next| one.level == next.level && one.last == next.first);
+    chains.find(|chain| chain.iter().any(|it| it.name == file.name)).unwrap_or_default()
+}
+
 pub(super) fn bytes(files: &[&File]) -> u64 {
     files.iter().map(|file| file.bytes).sum()
 }
