@@ -38,3 +38,9 @@ A group that has no majority had its entries saved again and again in the same w
 The directory has format 7, which earlier builds refuse. Formats 5 and 6 are still opened. A value that an earlier build saved whole is taken apart by the next checkpoint, but its file is merged only once three times its size is free.
 
 A new leader whose only follower is condemned and lags commits nothing until its snapshot has arrived. Before, it could commit its first entry, and nothing after that.
+
+## Review
+
+Three real nodes took writes of up to 180 KB under 0b2396f, twice, and under 7c70588, twice. All were killed with writes in flight, started with this build, and killed again within 1.5 s.
+Then for a minute nodes were paused, copies were condemned (99 in all), one, two or all nodes were killed just after that, and disks were made short of room.
+Each of 13,000 writes read its keys back rightly, the exports matched, all copies ended equal, and no directory was set aside. It was not looked at how many of the old checkpoints held unapplied entries.

@@ -24,3 +24,7 @@ A copy is surrendered only for a snapshot that goes beyond the end of its replic
 ## Cost
 
 None. A replica whose log reaches as far as the snapshot has the deletes already.
+
+## Review
+
+The rule was read, and no way round it was found. The race was not staged. The rule held up no surrender in twelve stagings by hand, nor in the runs of `surrender.rs` beside them.

@@ -33,3 +33,10 @@ By then the disk had filled 140 times, and had room again each time, after 40 s 
 ## Cost
 
 A step on a full disk may have sixteen runs where it had twelve, and more files are split. In the model a lookup met up to 32 runs where it had met 26, and the whole load took a tenth to a quarter longer. A merge into the bottom that already has sixteen is not widened.
+
+## Review
+
+No merge was seen to stand still, and no key to go wrong, on the full disks of the trials under bugs [44](44-bad-block-costs-too-much.md#review) and [120](120-entries-of-a-surrendered-copy.md#review).
+
+At a load of about 280 on 32 cores, `a_full_disk_refuses_new_data_until_some_is_deleted` at times got no room within 55 s, as with 0b2396f. The manifest showed steady steps, on threads that hardly got a core.
+But there were 23 runs, with the deletes in the newest. A widened merge leaves the newest out, so it must end before one can begin that gains room. That is the limit which "Cost" names.

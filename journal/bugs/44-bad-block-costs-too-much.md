@@ -74,3 +74,9 @@ had their first files written without the filters of copies, as earlier builds w
 
 A fresh clone that compiled RocksDB itself, unoptimised, linked the C++ and passed the test of bug 102. RocksDB is compiled with type information and `steering.cc` without, which a comment had wrong.
 That is harmless, since with `NDEBUG` RocksDB never asks for a type.
+
+The fourth part was tried on three real nodes, of which two were short of room. Under puts and deletes, the first block of a file was damaged on both at once, again and again, while one, two or all nodes were killed at random.
+Each write also read its keys back, and at the end an export and all copies were compared. In three runs, with 92 damaged files, no key was lost and none returned. One file was damaged just before the end. Of the rest, all but two were gone within 25 s.
+
+- One stopped all cleanup on its node. That is [bug 157](157-files-that-share-a-key.md).
+- The other had in its range a snapshot that a restart had broken off. That is kept for ten minutes, in case it is resumed, unless the disk stays full for 4 s. The file went once it had.

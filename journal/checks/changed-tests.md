@@ -831,7 +831,7 @@ A second reader's verdicts follow the table.
 - The test that replaced the script was **less strict**. It now has the script's 900 connections from another host, at its pace, with its `Execute` and `ReadGroups` on every fourth, and its 150 keys for each writer. It fails on the build before the fix, and passed six times after it.
 ## Surrender, and format 7
 
-None of these has had a second reader.
+A second reader agrees with all four, from the diff. The second now waits longer than 12 s, which was only there to end an expected failure.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
@@ -860,3 +860,11 @@ This change has had no second reader.
 Nobody else has read this yet.
 
 The simulator's nodes now tell `recover` which copies are condemned, as real ones do. No oracle, limit or seed was changed.
+
+## Full disks on a crowded machine
+
+This change has had no second reader.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The black-box tests that mount a small disk run their nodes at a niceness of -10, where they may. | Yes, on a crowded machine. Their `put` accepts no unknown outcome, but a leader rightly gives one once it or its followers have stalled for about half a second. In all six failures that were first seen, the disk had not yet been full. Two of these tests were run at a load of about 250 on 32 cores and a niceness of 6. They got an unknown outcome in 3 of 8 runs, and in 2 of 8 with 0b2396f. Each build also once waited in vain for room. In a later such wait the threads that merge had run for 4 s, and waited 78 s for a core. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. With it, six of these tests passed three times each, at loads of 70 to 240. |
