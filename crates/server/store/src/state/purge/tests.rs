@@ -18,7 +18,7 @@ fn put(state: &State, group: GroupId, bytes: usize) {
         summary: <_>::default(),
     };
     let value = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
-    state.write(group, &applied, &[(vec![ENTRIES, 1].into(), Some(value.into()))]);
+    state.write(group, &applied, &[(vec![ENTRIES, 1], Some(value.into()))]);
     state.flush();
 }
 
