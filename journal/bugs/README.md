@@ -164,3 +164,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 156 | [After a jump of the clocks, writes with short deadlines were refused until the true time got there](156-short-deadlines-after-a-jump.md) | fixed |
 | 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed for a node that `cluster add` has listed |
 | 157 | [A bad block beside a sound file stopped all cleanup for good](157-files-that-share-a-key.md) | fixed |
+| 159 | [A second of read errors on three disks stopped a group until a restart](159-passing-read-errors.md) | fixed |

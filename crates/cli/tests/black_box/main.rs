@@ -38,6 +38,7 @@ mod moves;
 mod partitions;
 mod python;
 mod python_client;
+mod read_errors;
 mod recovery;
 mod relays;
 mod removal;

@@ -91,6 +91,11 @@ impl Data for MemoryData {
         self.unreadable.borrow().contains(&group)
     }
 
+    fn set_unreadable(&self, group: GroupId, is_unreadable: bool) {
+        let mut unreadable = self.unreadable.borrow_mut();
+        _ = if is_unreadable { unreadable.insert(group) } else { unreadable.remove(&group) };
+    }
+
     fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
         self.is_unreadable(group) || self.condemned.borrow().contains(&(group, copy))
     }

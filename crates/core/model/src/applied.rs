@@ -90,8 +90,13 @@ pub trait Data {
     /// Whether a read of the group's current copy has failed.
     fn is_unreadable(&self, group: GroupId) -> bool;
 
+    /// Sets or lifts that mark. Only the group's applier may lift it, between two of its runs, or
+    /// a read that has failed could pass for one that found nothing.
+    fn set_unreadable(&self, group: GroupId, is_unreadable: bool);
+
     /// Whether `copy`, which is the group's current one, is unreadable or has been judged damaged.
-    /// Nothing may come of it then. It never waits, and stays true until the copy is replaced.
+    /// Nothing may come of it then. It never waits, and stays true until the copy is replaced,
+    /// or its applier lifts the mark of a failed read.
     fn is_condemned(&self, group: GroupId, _copy: CopyId) -> bool {
         self.is_unreadable(group)
     }

@@ -7,6 +7,8 @@ use quillmark_ledger::{Batch, Cache, Ledger, Oversized};
 use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, ReplicaId};
 use quillmark_proto::{Reply, Request};
 use run::{Sweep, pass_over, run_together};
+use smallvec::SmallVec;
+use std::mem;
 
 /// A turn that applies more than this leaves the last of the store's buffer to those that do not.
 const MAX_SMALL_WRITE_BYTES: usize = 2 << 10;
@@ -32,6 +34,8 @@ pub enum Task<T> {
     SendSnapshot(SnapshotOrder),
     /// Neither use nor send the current copy any more.
     Condemn,
+    /// Use it again, unless there is a verdict on it, and apply the entries that it has missed.
+    Resume,
     /// Give up the current copy.
     Destroy,
     /// Passed on once nothing before it can still be answered.
@@ -46,6 +50,11 @@ impl<T> Task<T> {
             Task::Read(reads) => reads.len() * 256,
             _ => 64,
         }
+    }
+
+    fn entry(&self) -> Option<(u64, Entry)> {
+        let Task::Apply { index, entry, .. } = self else { return None };
+        Some((*index, entry.clone()))
     }
 }
 
@@ -73,8 +82,13 @@ pub struct Applier {
     /// Read from the store when first needed.
     applied: Option<Box<Applied>>,
     cache: Cache,
-    /// Entries are passed over until another copy is installed. The log keeps them meanwhile.
+    /// Entries are passed over until the copy is replaced or resumed. The log keeps them meanwhile.
     is_condemned: bool,
+    /// The entries that have not reached the store for that reason. They are few, since a condemned
+    /// replica takes no more.
+    missed: Vec<(u64, Entry)>,
+    /// Whether this copy has been put back in service before.
+    has_resumed: bool,
     /// Whether the replica has been told when to sweep.
     is_sweep_planned: bool,
 }
@@ -89,7 +103,20 @@ impl Applier {
         budget: &Budget,
         emit: &mut dyn FnMut(Outcome<T>),
     ) {
-        let (mut tasks, cached_bytes) = (tasks.peekable(), self.cache.bytes());
+        let cached_bytes = self.cache.bytes();
+        self.run(group, tasks, data, budget, emit);
+        self.account(cached_bytes, budget);
+    }
+
+    fn run<T>(
+        &mut self,
+        group: GroupId,
+        tasks: impl Iterator<Item = Task<T>>,
+        data: &dyn Data,
+        budget: &Budget,
+        emit: &mut dyn FnMut(Outcome<T>),
+    ) {
+        let mut tasks = tasks.peekable();
         while let Some(task) = tasks.next() {
             match task {
                 Task::Install(applied) => {
@@ -100,11 +127,16 @@ impl Applier {
                     data.destroy(group);
                     *self = Applier::default();
                 }
-                Task::Condemn => self.is_condemned = true,
+                Task::Condemn => self.condemn(group, data),
+                Task::Resume => {
+                    let missed = self.resume(group, data, budget, emit);
+                    self.run(group, missed.into_iter(), data, budget, emit);
+                }
                 Task::SendSnapshot(_) if self.is_condemned => {}
                 Task::SendSnapshot(order) => emit(Outcome::SendSnapshot(order)),
                 Task::Enforced(version) => emit(Outcome::Enforced(version)),
                 Task::Apply { .. } | Task::Read(_) if self.is_condemned => {
+                    self.missed.extend(task.entry());
                     emit(Outcome::Replies(pass_over(task, budget)));
                 }
                 first @ (Task::Apply { .. } | Task::Read(_)) => {
@@ -117,13 +149,17 @@ impl Applier {
                         || data.applied(group).expect("a copy is installed before it is used");
                     let applied = self.applied.get_or_insert_with(|| Box::new(load()));
                     let ledger = open(group, applied, data, &mut self.cache);
-                    let mut bytes = 0;
+                    let (mut bytes, mut entries) = (0, SmallVec::<[_; 8]>::new());
                     let run = run.map(|task| {
                         bytes += if matches!(task, Task::Apply { .. }) { task.cost() } else { 0 };
+                        entries.extend(task.entry());
                         (task, None)
                     });
                     let sweep = run_together(group, applied, ledger, run, data, budget, emit);
                     self.is_condemned = data.is_condemned(group, applied.copy);
+                    if self.is_condemned {
+                        self.missed.extend(entries);
+                    }
                     self.plan(sweep, emit);
                     if bytes > MAX_SMALL_WRITE_BYTES {
                         data.spare_reserve();
@@ -131,7 +167,39 @@ impl Applier {
                 }
             }
         }
-        self.account(cached_bytes, budget);
+    }
+
+    fn condemn(&mut self, group: GroupId, data: &dyn Data) {
+        self.is_condemned = true;
+        // The news may be older than the resumption. Without a mark, nobody would resume it again.
+        let is_unmarked = |it: &Applied| !data.is_condemned(group, it.copy);
+        if self.has_resumed && self.applied.as_deref().is_some_and(is_unmarked) {
+            data.set_unreadable(group, true);
+        }
+    }
+
+    /// Starts afresh from what the store holds, and returns the entries that this lacks.
+    fn resume<T>(
+        &mut self,
+        group: GroupId,
+        data: &dyn Data,
+        budget: &Budget,
+        emit: &mut dyn FnMut(Outcome<T>),
+    ) -> Vec<Task<T>> {
+        let applied = data.applied(group).expect("a copy is installed before it is condemned");
+        data.set_unreadable(group, false);
+        if data.is_condemned(group, applied.copy) {
+            emit(Outcome::Unreadable(applied.replica));
+            return Vec::new();
+        }
+        let mut missed = mem::take(&mut self.missed);
+        missed.retain(|&(index, _)| index > applied.position.index);
+        *self = Applier { applied: Some(applied.into()), has_resumed: true, ..Applier::default() };
+        let tasks = missed.into_iter().map(|(index, entry)| {
+            budget.begin_applying(memory_of(&entry));
+            Task::Apply { index, entry, tickets: Vec::new() }
+        });
+        tasks.collect()
     }
 
     /// Runs `task` if it is an entry or reads that need only memory, and otherwise gives it back.
@@ -162,9 +230,11 @@ impl Applier {
         if !is_cached {
             return Some(task);
         }
+        let entry = task.entry();
         let run = [(task, decoded)].into_iter();
         let sweep = run_together(group, applied, ledger, run, data, budget, emit);
         self.is_condemned = data.is_condemned(group, applied.copy);
+        self.missed.extend(entry.filter(|_| self.is_condemned));
         self.plan(sweep, emit);
         self.account(cached_bytes, budget);
         None

@@ -228,6 +228,9 @@ impl<T> Replica<T> {
             (Input::Condemn(id), Occupant::Parked(parked)) if id == parked.id() => {
                 parked.condemn(turn)
             }
+            (Input::Resume(id), Occupant::Awake(member)) if id == member.id() => {
+                member.resume(turn)
+            }
 
             (Input::Request(_, ticket) | Input::Oversized(.., ticket), _) => {
                 turn.refuse(ticket, redirect(turn.world, turn.group, 0))
@@ -235,6 +238,7 @@ impl<T> Replica<T> {
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
+            (Input::Resume(_), _) => {}
             (Input::SnapshotEnded(_) | Input::EntriesEnded(..) | Input::SweepAfter(_), _) => {}
             (Input::Charge(_) | Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }

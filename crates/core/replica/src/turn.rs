@@ -38,6 +38,8 @@ pub enum Input<T> {
     Witnessed(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.
     Condemn(ReplicaId),
+    /// This replica's copy, which was condemned for a failed read, can be read again.
+    Resume(ReplicaId),
     /// Most of the group's disks are destroyed, and an operator has chosen this replica to go on.
     Revive(Revival),
 }

@@ -56,6 +56,11 @@ pub fn condemn(io: &impl Io, group: GroupId, replica: ReplicaId) {
     io.post([Mail::signal(group, Input::Condemn(replica))]);
 }
 
+/// Tells `replica` that its copy, which was condemned for a failed read, can be read again.
+pub fn resume(io: &impl Io, group: GroupId, replica: ReplicaId) {
+    io.post([Mail::signal(group, Input::Resume(replica))]);
+}
+
 /// Has a leader tell its followers all that is committed, so that their copies come to one index.
 pub fn announce_commit(io: &impl Io, group: GroupId) {
     io.post([Mail::signal(group, Input::Review)]);

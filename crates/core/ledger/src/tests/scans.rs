@@ -41,6 +41,8 @@ impl Data for Uncompacted {
         None
     }
 
+    fn set_unreadable(&self, _: GroupId, _: bool) {}
+
     fn is_unreadable(&self, _: GroupId) -> bool {
         false
     }

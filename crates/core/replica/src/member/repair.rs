@@ -30,6 +30,20 @@ impl<T> Member<T> {
         self.lasting.condemn(turn);
     }
 
+    /// Puts its copy back in service, as a restart would. If that is still unfit, the applier says so.
+    pub(crate) fn resume(&mut self, turn: &mut Turn<'_, T>) {
+        if !mem::take(&mut self.lasting.is_condemned) {
+            return;
+        }
+        turn.hand_to_applier(Task::Resume);
+        self.review();
+        // A leader may be waiting for the end of a snapshot that its applier never passed on.
+        if self.consensus.is_leader() {
+            self.lasting.election.stand();
+            self.resign(turn);
+        }
+    }
+
     /// Whether it takes no more entries. Unless it is overtaken, it must first have one of this term,
     /// or else its leader, who may need its help, could not commit the earlier ones.
     fn has_stopped(&self) -> bool {

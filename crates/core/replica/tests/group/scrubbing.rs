@@ -79,6 +79,62 @@ fn a_leader_that_cannot_read_its_copy_gives_no_answer_from_it() {
     }
 }
 
+/// The leader finds its copy unreadable as it applies a write, and so do the others.
+fn with_no_readable_copy() -> Group {
+    let mut group = written_once();
+    (1..=3).for_each(|node| group.node(node).data.set_unreadable(0, true));
+    group.write(1);
+    assert_eq!(settle(&mut group, |_| true), []);
+    (1..=3).for_each(|node| group.turn(node, Some(Input::Condemn(id(node)))));
+    assert_eq!(group.versions(), [None]);
+    group
+}
+
+fn assert_serves_both_writes(group: &mut Group) {
+    settle(group, |_| true);
+    settle(group, |_| true);
+    let leader = (1..=3).find(|&node| group.status(node).role == Role::Leader).unwrap();
+    group.write(leader);
+    settle(group, |_| true);
+    assert_eq!(group.versions(), [None, Some(3)]);
+    assert_all_alike(group);
+}
+
+#[test]
+fn a_group_with_no_readable_copy_goes_on_from_any_that_can_be_read_again() {
+    for resumed in [&[1][..], &[2], &[3], &[1, 2], &[1, 3], &[2, 3], &[1, 2, 3]] {
+        // The condemned pass the lead round, so this has each of them hold it.
+        for pause in 0..40 {
+            let mut group = with_no_readable_copy();
+            for _ in 0..pause {
+                group.wait(A_WHILE / 20);
+                group.deliver_all();
+            }
+            resumed.iter().for_each(|&node| group.turn(node, Some(Input::Resume(id(node)))));
+            assert_serves_both_writes(&mut group);
+        }
+    }
+}
+
+#[test]
+fn a_copy_with_a_verdict_on_it_is_not_resumed() {
+    let mut group = with_no_readable_copy();
+    group.node(1).data.condemn(0, CopyId::BOOTSTRAP);
+    group.node(1).data.discard(0, CopyId::BOOTSTRAP);
+    (1..=2).for_each(|node| group.turn(node, Some(Input::Resume(id(node)))));
+    assert_serves_both_writes(&mut group);
+}
+
+#[test]
+fn a_copy_that_is_condemned_by_late_news_can_be_resumed_again() {
+    let mut group = with_no_readable_copy();
+    group.turn(2, Some(Input::Resume(id(2))));
+    group.turn(2, Some(Input::Condemn(id(2))));
+    assert!(group.node(2).data.is_unreadable(0));
+    group.turn(2, Some(Input::Resume(id(2))));
+    assert_serves_both_writes(&mut group);
+}
+
 #[test]
 fn every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too() {
     let data = written_once().node(1).data.clone();
@@ -293,6 +349,8 @@ impl Data for Awaiting {
     ) {
         self.0.scan(group, copy, start, end, visit);
     }
+
+    fn set_unreadable(&self, _: GroupId, _: bool) {}
 
     fn is_unreadable(&self, group: GroupId) -> bool {
         self.0.is_unreadable(group)

@@ -90,7 +90,7 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     // A copy that lags can neither lead nor, once the others are condemned, get a snapshot.
     let is_condemned = node.state.is_condemned(group, applied.copy);
     let index = if kept.is_some() && !is_condemned { applied.position.index } else { 0 };
-    if !has_replacement(&node, group, &applied, kept, index).await {
+    if !has_replacement(&node, group, applied.replica, kept, index).await {
         return Err(refusal(group, "no other voter shows a sound copy to replace this one with"));
     }
     if step == Step::Doubt {
@@ -107,7 +107,7 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
 }
 
 /// Has the copy that `applied` describes replaced by its leader's. A restart forgets it. May block.
-pub(crate) fn condemn(node: &Node, group: GroupId, applied: &Applied) {
+fn condemn(node: &Node, group: GroupId, applied: &Applied) {
     let is_current = node.state.applied(group).is_some_and(|it| it.copy == applied.copy);
     if is_current && node.state.condemn(group, applied.copy) {
         node.metrics.scrub.damaged.add(1);
@@ -127,7 +127,7 @@ pub(crate) async fn surrender(
     caveats: &[Caveat],
 ) -> bool {
     let _doubt = node.scrubber.doubts.raise(group, applied.copy);
-    let others = others(node, group, applied);
+    let others = others(node, group, applied.replica);
     let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
     let current = block_in_place(|| node.state.applied(group));
     let Some(own) = current.filter(|it| (it.replica, it.copy) == (applied.replica, applied.copy))
@@ -164,7 +164,7 @@ pub(crate) async fn surrender(
 /// whether it will be. It is kept whole until then, and a restart puts it back in service.
 pub(super) async fn renew(node: &Node, group: GroupId, applied: &Applied) -> bool {
     let _doubt = node.scrubber.doubts.raise(group, applied.copy);
-    let others = others(node, group, applied);
+    let others = others(node, group, applied.replica);
     let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
     let sound = described.iter().flatten().filter(|it| is_voters_sound_copy(it) && !it.is_doubted);
     let is_current = || node.state.applied(group).is_some_and(|it| it.copy == applied.copy);
@@ -194,10 +194,10 @@ fn can_do_without<'a>(own: Progress, others: impl Iterator<Item = &'a Digest>) -
 }
 
 /// Whether another voter has a sound copy, which is `kept` if that is given, and reaches `index`.
-async fn has_replacement(
+pub(super) async fn has_replacement(
     node: &Node,
     group: GroupId,
-    own: &Applied,
+    own: ReplicaId,
     kept: Option<CopyName>,
     index: u64,
 ) -> bool {
@@ -222,7 +222,7 @@ async fn reinstate(node: &Node, group: GroupId, own: &Applied) -> Result<(), Sta
     if block_in_place(|| node.state.is_surrendered(group, own.copy)) {
         return Err(refusal(group, "this copy was deleted to make room on a full disk"));
     }
-    let others = others(node, group, own);
+    let others = others(node, group, own.replica);
     let read = others.iter().map(|&id| compare::read(node, group, id, 0, Pace::Awaited));
     let can_replace = |it: &&Digest| is_voters_sound_copy(it) && it.index >= own.position.index;
     if let Some(sound) = join_all(read).await.iter().flatten().find(can_replace) {
@@ -234,10 +234,10 @@ async fn reinstate(node: &Node, group: GroupId, own: &Applied) -> Result<(), Sta
     is_lifted.await.map_err(|_| Status::unavailable("the node is stopping"))
 }
 
-fn others(node: &Node, group: GroupId, own: &Applied) -> Vec<ReplicaId> {
+fn others(node: &Node, group: GroupId, own: ReplicaId) -> Vec<ReplicaId> {
     let view = node.view.load();
     let assignment = view.as_ref().and_then(|view| view.assignment(group));
-    assignment.into_iter().flat_map(|it| it.replicas()).filter(|&id| id != own.replica).collect()
+    assignment.into_iter().flat_map(|it| it.replicas()).filter(|&id| id != own).collect()
 }
 
 fn is_voters_sound_copy(digest: &Digest) -> bool {

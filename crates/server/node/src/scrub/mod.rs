@@ -5,7 +5,7 @@
 //! from one of its nodes (`compare`), which asks all of them for a `digest` and draws a `verdict`.
 //! The node with the damaged copy is asked to `condemn` it. A snapshot may `spread` a leader's copy
 //! only if that cannot cost the group its last sound one. One that cannot be checked leaves `caveats`,
-//! which the nodes `settle` later.
+//! which the nodes `settle` later. A copy that failed a read, and that none can replace, gets a `reread`.
 
 pub(crate) mod caveats;
 mod compare;
@@ -14,6 +14,7 @@ pub(crate) mod digest;
 pub(crate) mod elsewhere;
 mod gather;
 pub(crate) mod peers;
+pub(crate) mod reread;
 pub(crate) mod settle;
 pub(crate) mod spread;
 pub(crate) mod vacate;

@@ -92,7 +92,7 @@ async fn check_and_freeze(
 /// May block.
 fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: Unreadable) -> io::Error {
     tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-    scrub::condemn::condemn(node, group, applied);
+    scrub::reread::mark_unreadable(node, group, applied);
     io::Error::other(error)
 }
 

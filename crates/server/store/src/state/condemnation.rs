@@ -31,6 +31,10 @@ impl Condemnations {
         self.has_any.load(SeqCst) && self.copies.lock().contains(&(group, copy))
     }
 
+    pub(super) fn has_group(&self, group: GroupId) -> bool {
+        self.copies.lock().range((group, CopyId(0))..).next().is_some_and(|it| it.0 == group)
+    }
+
     /// Returns whether that changed anything.
     fn set(&self, group: GroupId, copy: CopyId, is_condemned: bool) -> bool {
         let (mut copies, name) = (self.copies.lock(), (group, copy));
@@ -49,9 +53,7 @@ impl State {
 
     /// Whether the group's current copy is condemned, or cannot be read. It never waits.
     pub fn holds_condemned(&self, group: GroupId) -> bool {
-        let copies = self.0.condemnations.copies.lock();
-        let first = copies.range((group, CopyId(0))..).next();
-        first.is_some_and(|it| it.0 == group) || self.0.damage.is_unreadable(group)
+        self.0.condemnations.has_group(group) || self.0.damage.is_unreadable(group)
     }
 
     /// Has later boots find the copy condemned, and calls `then` once they would.

@@ -1,6 +1,7 @@
 //! What is known about bad blocks in the files that hold copies.
 //!
-//! A read that meets one marks its copy as unreadable, and the replica then has that replaced.
+//! A read that meets one marks its copy as unreadable, and the replica then has that replaced,
+//! unless no other copy can replace it and it proves readable after all.
 //! Merges leave such a file where it is, until cleanup has rewritten it without reading the copies
 //! that were replaced. None of this is stored: a restart finds it out again.
 
@@ -38,19 +39,24 @@ impl Damage {
             Ok(outcome) => return Some(outcome),
             Err(error) => error,
         };
-        self.read_errors.fetch_add(1, Relaxed);
-        if self.unreadable.lock().insert(group) {
+        if self.mark(group) {
             let error = with_names(error);
             tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
         }
         None
     }
 
+    /// Counts a failed read, and returns whether it is the copy's first.
+    pub(super) fn mark(&self, group: GroupId) -> bool {
+        self.read_errors.fetch_add(1, Relaxed);
+        self.unreadable.lock().insert(group)
+    }
+
     pub(super) fn is_unreadable(&self, group: GroupId) -> bool {
         self.read_errors.load(Relaxed) > 0 && self.unreadable.lock().contains(&group)
     }
 
-    /// The group's current copy has been replaced or removed.
+    /// The group's current copy has been replaced or removed, or can be read again.
     pub(super) fn forget(&self, group: GroupId) {
         if self.read_errors.load(Relaxed) > 0 {
             self.unreadable.lock().remove(&group);
@@ -63,6 +69,13 @@ impl Damage {
 }
 
 impl State {
+    /// The groups whose copies are out of service for a failed read, and for no other reason.
+    pub fn merely_unreadable(&self) -> Vec<GroupId> {
+        let mut groups = Vec::from_iter(self.0.damage.unreadable.lock().iter().copied());
+        groups.retain(|&group| !self.0.condemnations.has_group(group));
+        groups
+    }
+
     /// How many files have been found damaged since the start, including those that are gone.
     pub fn damaged_files(&self) -> usize {
         self.0.damage.files.lock().len()

@@ -53,6 +53,13 @@ impl Data for State {
         self.0.damage.is_unreadable(group)
     }
 
+    fn set_unreadable(&self, group: GroupId, is_unreadable: bool) {
+        match is_unreadable {
+            true => _ = self.0.damage.mark(group),
+            false => self.0.damage.forget(group),
+        }
+    }
+
     fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
         self.is_unreadable(group) || self.0.condemnations.contains(group, copy)
     }
