@@ -20,11 +20,12 @@ use crate::{
 };
 use quillmark_model::NodeId;
 use std::{
+    collections::BTreeMap,
     fs::{self, File, Permissions},
     io::{self, Write},
     num::NonZeroU64,
-    os::unix::fs::PermissionsExt,
-    path::Path,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -114,6 +115,16 @@ impl Directory {
 
     pub(crate) fn state(&self) -> &Path {
         &self.anchors.state
+    }
+
+    /// One path on each of the file systems that the store writes to.
+    pub(crate) fn disks(&self) -> io::Result<Vec<PathBuf>> {
+        let Anchors { root, state, lanes } = &*self.anchors;
+        let mut disks = BTreeMap::new();
+        for part in [root, state].into_iter().chain(lanes) {
+            disks.insert(part.metadata()?.dev(), part.to_path_buf());
+        }
+        Ok(disks.into_values().collect())
     }
 }
 

@@ -3,11 +3,13 @@
 use crate::{
     Descriptors,
     files::names,
+    ownership::{LOG, STATE},
     signal::{self, Signal},
 };
 use parking_lot::Mutex;
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -22,7 +24,7 @@ const FASTEST_BYTES_PER_SECOND: f64 = 2e9;
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The space on the store's disk.
+/// The space on the store's disk, or if it has several, on the one with the least free.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Room {
     /// The size of the file system.
@@ -78,7 +80,7 @@ impl Room {
 
 /// The latest [`Room`]. Asking a busy file system can block, so a thread of its own does that.
 pub(crate) struct RoomWatch {
-    directory: PathBuf,
+    disks: Vec<PathBuf>,
     room: Mutex<Room>,
     /// The same as in `room`, for those who ask very often.
     free_bytes: AtomicU64,
@@ -88,11 +90,10 @@ pub(crate) struct RoomWatch {
 }
 
 impl RoomWatch {
-    pub(crate) fn new(directory: &Path, reserve_bytes: u64) -> io::Result<RoomWatch> {
+    pub(crate) fn new(disks: Vec<PathBuf>, reserve_bytes: u64) -> io::Result<RoomWatch> {
         let room = Mutex::new(Room { reserve_bytes, ..Room::default() });
         let (free_bytes, has_many_tables, stop) = Default::default();
-        let watch =
-            RoomWatch { directory: directory.into(), room, free_bytes, has_many_tables, stop };
+        let watch = RoomWatch { disks, room, free_bytes, has_many_tables, stop };
         watch.look()?;
         Ok(watch)
     }
@@ -132,7 +133,9 @@ impl RoomWatch {
     }
 
     fn look(&self) -> io::Result<()> {
-        let (figures, before) = (rustix::fs::statvfs(&self.directory)?, *self.room.lock());
+        let all: Vec<_> = self.disks.iter().map(rustix::fs::statvfs).collect::<Result<_, _>>()?;
+        let figures = all.iter().min_by_key(|it| it.f_bavail * it.f_frsize).expect("it has a disk");
+        let before = *self.room.lock();
         let room = Room { total_bytes: figures.f_blocks * figures.f_frsize, ..before }
             .with_free(figures.f_bavail * figures.f_frsize);
         *self.room.lock() = room;
@@ -150,11 +153,24 @@ impl RoomWatch {
     }
 }
 
-/// What a store in `directory`, which need not exist yet, could grow to.
+/// What a store in `directory`, which need not exist yet, could grow to. If its parts are on disks
+/// of their own, the smallest decides.
 pub(crate) fn capacity(directory: &Path) -> Option<u64> {
     let directory = std::path::absolute(directory).ok()?;
     let disk = directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok())?;
-    Some(disk.f_bavail * disk.f_frsize + size_of_tree(&directory))
+    let whole = disk.f_bavail * disk.f_frsize + size_of_tree(&directory);
+    let log = directory.join(LOG);
+    let lanes = names(&log).into_iter().flatten().map(|lane| log.join(lane));
+    let parts = lanes.chain([directory.join(STATE), log.clone()]);
+    Some(parts.filter_map(|part| capacity_if_apart(&part)).fold(whole, u64::min))
+}
+
+/// What `part` could grow to, if it is a mount point or leads to another disk.
+fn capacity_if_apart(part: &Path) -> Option<u64> {
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let disk = rustix::fs::statvfs(part).ok()?;
+    (device(part)? != device(part.parent()?)?)
+        .then(|| disk.f_bavail * disk.f_frsize + size_of_tree(part))
 }
 
 pub(crate) fn size_of_tree(path: &Path) -> u64 {

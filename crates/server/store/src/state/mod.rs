@@ -146,7 +146,7 @@ impl State {
     pub(crate) fn open(directory: &Directory, sizes: &Options) -> Result<State, OpenError> {
         Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
-        let is_direct = files::allows_direct_io(directory.path());
+        let is_direct = files::allows_direct_io(directory.state());
         let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 4);
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
         let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
@@ -176,7 +176,7 @@ impl State {
             condemnations: Condemnations::default(),
             caveats: Caveats::default(),
             shelf: Shelf::default(),
-            room: Arc::new(RoomWatch::new(directory.path(), sizes.reserve_bytes)?),
+            room: Arc::new(RoomWatch::new(directory.disks()?, sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),
             _anchors: Arc::clone(&directory.anchors),
         }));
