@@ -868,3 +868,7 @@ This change has had no second reader.
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The black-box tests that mount a small disk run their nodes at a niceness of -10, where they may. | Yes, on a crowded machine. Their `put` accepts no unknown outcome, but a leader rightly gives one once it or its followers have stalled for about half a second. In all six failures that were first seen, the disk had not yet been full. Two of these tests were run at a load of about 250 on 32 cores and a niceness of 6. They got an unknown outcome in 3 of 8 runs, and in 2 of 8 with 0b2396f. Each build also once waited in vain for room. In a later such wait the threads that merge had run for 4 s, and waited 78 s for a core. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. With it, six of these tests passed three times each, at loads of 70 to 240. |
+## Reads that are given straight to an applier
+
+Since [bug 161](../bugs/161-late-reads.md) an applier takes a clock. `every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too` and `the_results_of_many_reads_are_not_all_held_at_once`
+had reads without a deadline, which no replica hands over. They now have one that has not passed. Their assertions are the same.

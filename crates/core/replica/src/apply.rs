@@ -6,7 +6,7 @@ use crate::{Budget, SnapshotOrder, consensus::memory_of};
 use quillmark_ledger::{Batch, Cache, Ledger, Oversized};
 use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, ReplicaId};
 use quillmark_proto::{Reply, Request};
-use run::{Sweep, pass_over, run_together};
+use run::{Context, Sweep, pass_over, run_together};
 use smallvec::SmallVec;
 use std::mem;
 
@@ -95,28 +95,28 @@ pub struct Applier {
 
 impl Applier {
     /// Runs `tasks`. Replies are emitted before the store is written: they rest on the log.
+    /// Each read's deadline is judged by `unix_micros` just before it would run.
     pub fn turn<T>(
         &mut self,
         group: GroupId,
         tasks: impl Iterator<Item = Task<T>>,
         data: &dyn Data,
         budget: &Budget,
+        unix_micros: &dyn Fn() -> u64,
         emit: &mut dyn FnMut(Outcome<T>),
     ) {
         let cached_bytes = self.cache.bytes();
-        self.run(group, tasks, data, budget, emit);
+        self.run(Context { group, data, budget, unix_micros }, tasks, emit);
         self.account(cached_bytes, budget);
     }
 
     fn run<T>(
         &mut self,
-        group: GroupId,
+        context: Context<'_>,
         tasks: impl Iterator<Item = Task<T>>,
-        data: &dyn Data,
-        budget: &Budget,
         emit: &mut dyn FnMut(Outcome<T>),
     ) {
-        let mut tasks = tasks.peekable();
+        let (Context { group, data, budget, .. }, mut tasks) = (context, tasks.peekable());
         while let Some(task) = tasks.next() {
             match task {
                 Task::Install(applied) => {
@@ -130,7 +130,7 @@ impl Applier {
                 Task::Condemn => self.condemn(group, data),
                 Task::Resume => {
                     let missed = self.resume(group, data, budget, emit);
-                    self.run(group, missed.into_iter(), data, budget, emit);
+                    self.run(context, missed.into_iter(), emit);
                 }
                 Task::SendSnapshot(_) if self.is_condemned => {}
                 Task::SendSnapshot(order) => emit(Outcome::SendSnapshot(order)),
@@ -155,7 +155,7 @@ impl Applier {
                         entries.extend(task.entry());
                         (task, None)
                     });
-                    let sweep = run_together(group, applied, ledger, run, data, budget, emit);
+                    let sweep = run_together(context, applied, ledger, run, emit);
                     self.is_condemned = data.is_condemned(group, applied.copy);
                     if self.is_condemned {
                         self.missed.extend(entries);
@@ -232,7 +232,9 @@ impl Applier {
         }
         let entry = task.entry();
         let run = [(task, decoded)].into_iter();
-        let sweep = run_together(group, applied, ledger, run, data, budget, emit);
+        // The replica has only just handed it over, so it has had no time to expire.
+        let context = Context { group, data, budget, unix_micros: &|| 0 };
+        let sweep = run_together(context, applied, ledger, run, emit);
         self.is_condemned = data.is_condemned(group, applied.copy);
         self.missed.extend(entry.filter(|_| self.is_condemned));
         self.plan(sweep, emit);

@@ -18,7 +18,11 @@ pub fn apply<I: Io>(
     tasks: impl Iterator<Item = Task<Waiter<I::Ticket>>>,
 ) -> usize {
     let mut reply_bytes = 0;
-    applier.turn(group, tasks, data, io.budget(), &mut |outcome| {
+    let unix_micros = || {
+        let own = io.unix_micros();
+        io.view().map_or(own, |view| view.time_of_day().unix_micros(io.now(), own))
+    };
+    applier.turn(group, tasks, data, io.budget(), &unix_micros, &mut |outcome| {
         if let Outcome::Charge(bytes) = outcome {
             reply_bytes += bytes;
         }

@@ -16,6 +16,16 @@ const PREPAID_REPLY_BYTES: usize = 4 << 10;
 /// Replies count against no share of memory until they are passed on, so no more than this gathers.
 const GATHERED_REPLY_BYTES: usize = 1 << 20;
 
+/// What a run of tasks works with.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub(super) group: GroupId,
+    pub(super) data: &'a dyn Data,
+    pub(super) budget: &'a Budget,
+    /// The clock for the deadlines of reads.
+    pub(super) unix_micros: &'a dyn Fn() -> u64,
+}
+
 /// What a run of tasks means for the next sweep.
 pub(super) struct Sweep {
     /// Whether it held an entry without requests, which ends any earlier plan.
@@ -46,12 +56,10 @@ pub(super) fn pass_over<T>(task: Task<T>, budget: &Budget) -> Vec<(T, Reply)> {
 /// the copy condemned, it passes over the rest and writes nothing. An entry comes with its batch,
 /// if that has been decoded already.
 pub(super) fn run_together<T>(
-    group: GroupId,
+    Context { group, data, budget, unix_micros }: Context<'_>,
     applied: &mut Applied,
     mut ledger: Ledger<'_>,
     tasks: impl Iterator<Item = (Task<T>, Option<Batch>)>,
-    data: &dyn Data,
-    budget: &Budget,
     emit: &mut dyn FnMut(Outcome<T>),
 ) -> Sweep {
     let (before, copy) = (applied.position, applied.copy);
@@ -99,7 +107,12 @@ pub(super) fn run_together<T>(
             }
             Task::Read(reads) => {
                 for (request, ticket) in reads {
-                    let gathered = answer(ticket, ledger.read(&request), || Refusal::not_leader(0));
+                    // Those before it may have waited long for the disk.
+                    let reply = match request.deadline_unix_micros <= unix_micros() {
+                        true => Refusal::new(Reason::Expired, "").into(),
+                        false => ledger.read(&request),
+                    };
+                    let gathered = answer(ticket, reply, || Refusal::not_leader(0));
                     gathered.into_iter().for_each(&mut *emit);
                 }
             }

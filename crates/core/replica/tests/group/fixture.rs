@@ -326,14 +326,25 @@ impl Group {
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);
         let witnessed = effects.unwitnessed.into_iter().map(|(_, round)| Input::Witnessed(round));
         let mut returned: Vec<_> = witnessed.collect();
-        own.applier.turn(GROUP, tasks, &own.data, budget, &mut |outcome| match outcome {
-            Outcome::Replies(replies) => self.replies.extend(replies.into_iter().map(|it| it.1)),
-            Outcome::SendSnapshot(order) => self.orders.push(order),
-            Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
-            Outcome::Oversized(request, by, ()) => returned.push(Input::Oversized(request, by, ())),
-            Outcome::SweepAfter(time) => returned.push(Input::SweepAfter(time)),
-            Outcome::Charge(_) | Outcome::Enforced(_) => {}
-        });
+        own.applier.turn(
+            GROUP,
+            tasks,
+            &own.data,
+            budget,
+            &|| now.0,
+            &mut |outcome| match outcome {
+                Outcome::Replies(replies) => {
+                    self.replies.extend(replies.into_iter().map(|it| it.1))
+                }
+                Outcome::SendSnapshot(order) => self.orders.push(order),
+                Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
+                Outcome::Oversized(request, by, ()) => {
+                    returned.push(Input::Oversized(request, by, ()))
+                }
+                Outcome::SweepAfter(time) => returned.push(Input::SweepAfter(time)),
+                Outcome::Charge(_) | Outcome::Enforced(_) => {}
+            },
+        );
         returned.into_iter().for_each(|input| self.turn(node, Some(input)));
         // These nodes have no room for a spool.
         let orders = effects.spool_tasks.into_iter().filter_map(|(_, task)| match task {

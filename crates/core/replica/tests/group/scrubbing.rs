@@ -139,10 +139,15 @@ fn a_copy_that_is_condemned_by_late_news_can_be_resumed_again() {
 fn every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too() {
     let data = written_once().node(1).data.clone();
     data.damage(0);
-    let request = Request { account: "a".into(), ops: vec![Op::get("key")], ..Request::default() };
+    let request = Request {
+        account: "a".into(),
+        ops: vec![Op::get("key")],
+        deadline_unix_micros: 1,
+        ..Request::default()
+    };
     let reads = (0..3).map(|ticket| Task::Read(vec![(request.clone(), ticket)]));
     let mut refused = Vec::new();
-    Applier::default().turn(0, reads, &data, &Budget::default(), &mut |outcome| {
+    Applier::default().turn(0, reads, &data, &Budget::default(), &|| 0, &mut |outcome| {
         if let Outcome::Replies(replies) = outcome {
             refused.extend(replies.iter().filter(|it| it.1.refusal().is_some()).map(|it| it.0));
         }
@@ -152,19 +157,46 @@ fn every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too() {
 }
 
 #[test]
+fn a_read_whose_deadline_passes_behind_other_reads_is_not_run() {
+    let (data, clock) = (written_once().node(1).data.clone(), Cell::new(0));
+    let read = |deadline_unix_micros| {
+        let ops = vec![Op::get("key")];
+        (Request { account: "a".into(), ops, deadline_unix_micros, ..Request::default() }, ())
+    };
+    let reads = [Task::Read([15, 15, 15, 100].map(read).into())].into_iter();
+    let (slow_disk, mut reasons) = (|| clock.replace(clock.get() + 10), Vec::new());
+    Applier::default().turn(0, reads, &data, &Budget::default(), &slow_disk, &mut |outcome| {
+        if let Outcome::Replies(replies) = outcome {
+            reasons.extend(replies.iter().map(|it| it.1.refusal().map(|it| it.reason())));
+        }
+    });
+    assert_eq!(reasons, [None, None, Some(Reason::Expired), None]);
+}
+
+#[test]
 fn the_results_of_many_reads_are_not_all_held_at_once() {
     let data = written_once().node(1).data.clone();
     let ops = vec![Op::get("key"); 256];
-    let request = Request { account: "a".into(), ops, ..Request::default() };
+    let request =
+        Request { account: "a".into(), ops, deadline_unix_micros: 1, ..Request::default() };
     let reads = [Task::Read((0..8_000).map(|ticket| (request.clone(), ticket)).collect())];
     let mut answered = Vec::new();
-    Applier::default().turn(0, reads.into_iter(), &data, &Budget::default(), &mut |outcome| {
-        if let Outcome::Replies(replies) = outcome {
-            let bytes: usize = replies.iter().map(|it| prost::Message::encoded_len(&it.1)).sum();
-            assert!(bytes <= 2 << 20, "it held {bytes} bytes");
-            answered.extend(replies.iter().filter(|it| it.1.refusal().is_none()).map(|it| it.0));
-        }
-    });
+    Applier::default().turn(
+        0,
+        reads.into_iter(),
+        &data,
+        &Budget::default(),
+        &|| 0,
+        &mut |outcome| {
+            if let Outcome::Replies(replies) = outcome {
+                let bytes: usize =
+                    replies.iter().map(|it| prost::Message::encoded_len(&it.1)).sum();
+                assert!(bytes <= 2 << 20, "it held {bytes} bytes");
+                answered
+                    .extend(replies.iter().filter(|it| it.1.refusal().is_none()).map(|it| it.0));
+            }
+        },
+    );
     assert_eq!(answered, Vec::from_iter(0..8_000));
 }
 
@@ -376,7 +408,7 @@ fn a_worker_leaves_an_entry_to_the_appliers_if_a_snapshot_may_follow_it() {
     let is_run_by_worker = |data: &dyn Data| {
         let (mut applier, budget) = (Applier::default(), Budget::default());
         let install = Task::<()>::Install(Box::new(applied.clone()));
-        applier.turn(0, [install].into_iter(), data, &budget, &mut drop);
+        applier.turn(0, [install].into_iter(), data, &budget, &|| 0, &mut drop);
         let ops = vec![Op::add("key", 1, None)];
         let requests = vec![Request { account: "account".into(), ops, ..Request::default() }];
         let batch = Batch::new(0, requests);
