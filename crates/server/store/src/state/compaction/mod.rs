@@ -5,6 +5,7 @@
 
 mod ffi;
 mod filter;
+mod join;
 mod merge;
 mod pace;
 mod plan;
@@ -235,6 +236,9 @@ impl State {
             let seen = shared.version;
             drop(shared);
             if room.is_full && tables.contains(&Table::Garbage) && self.settle_next()? {
+                return Some(());
+            }
+            if tables.contains(&Table::Garbage) && self.join_next()? {
                 return Some(());
             }
             return compaction.shared.wait_for(RECHECK_INTERVAL, |it| it.version != seen).map(drop);

@@ -1,0 +1,48 @@
+//! Joins small files of the bottom run, before they use up the descriptors.
+//!
+//! A file that overlaps no other lands at the bottom, however small it is, as those of a copy that arrives
+//! alone do. If its keys are never written again, no merge comes for it.
+
+use super::{BOTTOM, File, Speed, Table, step};
+use crate::{Descriptors, state::State};
+
+/// With fewer, each arrival would have its large neighbour rewritten.
+const MIN_JOINED: usize = 4;
+const MAX_JOINED: usize = 256;
+
+impl State {
+    /// Once the tables have half of the descriptors that they may, joins a few, and returns whether there
+    /// were any to join. `None` once closed.
+    pub(super) fn join_next(&self) -> Option<bool> {
+        let compaction = &self.0.compaction;
+        let count: usize = compaction.shared.lock().files.iter().map(|it| it.len()).sum();
+        if count <= Descriptors::now().tables() / 2 {
+            return Some(false);
+        }
+        let max_bytes = compaction.file_bytes.min(self.room().free_bytes / 5);
+        for table in Table::DATA.into_iter().chain([Table::Meta]) {
+            let files = compaction.files(table);
+            let bottom = &files[files.partition_point(|file| file.level < BOTTOM)..];
+            let mut sound = bottom.split(|file| self.0.damage.has_file(&file.name));
+            if let Some(small) = sound.find_map(|files| small_neighbours(files, max_bytes)) {
+                self.compact(&small, BOTTOM, u64::MAX, Speed::Table(table as usize))?;
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+}
+
+/// The first stretch of enough `files` that together have at most `max_bytes`.
+fn small_neighbours(files: &[File], max_bytes: u64) -> Option<Vec<&File>> {
+    (0..files.len()).find_map(|start| {
+        let mut stretch = Vec::new();
+        for file in files[start..].iter().take(MAX_JOINED) {
+            if step::bytes(&stretch) + file.bytes > max_bytes {
+                break;
+            }
+            stretch.push(file);
+        }
+        (stretch.len() >= MIN_JOINED).then_some(stretch)
+    })
+}

@@ -1,0 +1,25 @@
+# 162. Small groups that arrived one at a time made a nearly empty node count as full
+
+**Status:** fixed.
+
+**Found by:** a tester of the disks, on real processes.
+
+## How it showed
+
+With a limit of 1,024 open files, quiet groups were moved to one node, one at a time. The 257th move stuck, and the node refused new data as full, with 0.9 MB in its tables, also after a restart. No data was lost.
+
+## Cause
+
+Each arrival put a few tiny files straight into the bottom run. Merges go by runs and bytes, so none came for them, and the tables used up their share of the descriptors.
+
+## Fix
+
+Once the tables have half of that share, a compaction thread with no merge due joins four or more neighbours of the bottom run that together fit in one file (`store/state/compaction/join.rs`).
+
+## Test
+
+`small_groups_that_come_one_at_a_time_do_not_make_a_store_full`
+
+## Cost
+
+None below a quarter of the limit on open files. Above it, at most one file's worth is rewritten for every three files that are saved.
