@@ -40,5 +40,8 @@ A tester ran real name servers, with the first one down. The first reproduction 
 **One twin was missed.** `backup` gave each node 2 s to hear of it, which covered the lookup. Given only an IP address, on four nodes with names, it failed with "no node answered" whatever its `--timeout`.
 That limit now begins once the node is connected. `a_backup_that_is_given_an_ip_address_waits_for_the_names_in_the_map` fails without this. Eight other commands worked as they were.
 
+**The fix brought a hang.** The Python client's `close()` never returned in 3 of 8 runs with named nodes. The wait for a lookup used `asyncio.wait_for`, which in Python 3.11 can swallow a cancellation, so a link never ended.
+It now uses `asyncio.timeout`, and 10 runs of 10 ended. `a_link_to_a_name_ends_whenever_it_is_closed` fails without this.
+
 A running Python client, with either of gRPC's resolvers, went on through a move of all three of a group's replicas and a restart. It did so too with both name servers down and nodes paused, and after two nodes had swapped addresses. Every counter was right.
 A new client's timeout covers its first lookup, as a command's does. With the system's resolver, the usual 5 s was too short.

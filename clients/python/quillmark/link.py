@@ -163,8 +163,10 @@ class Link:
     async def _await_lookup(self) -> None:
         """A failed probe ends the link, and the next one would begin its lookup afresh."""
         if seconds := lookup_seconds(self.node.address):
+            # In Python 3.11 `wait_for` can swallow a cancellation, and the link would never end.
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._connected.wait(), seconds)
+                async with asyncio.timeout(seconds):
+                    await self._connected.wait()
 
     def _is_awaited(self) -> bool:
         return bool(self._count or self._relays)

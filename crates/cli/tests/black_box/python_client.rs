@@ -192,6 +192,11 @@ async fn a_node_that_only_relays_is_given_up_on_when_it_falls_silent() {
     run(&mut python("clients/python/tests/silent_relay.py")).await.succeeds();
 }
 
+#[tokio::test]
+async fn a_link_to_a_name_ends_whenever_it_is_closed() {
+    run(&mut python("clients/python/tests/close_a_named_link.py")).await.succeeds();
+}
+
 /// The counts order a counter's history, so checking it takes no search.
 fn check_counter(calls: Vec<Call>) {
     assert_eq!(calls.last().unwrap().2, "done", "the last read");
