@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** an independent check of the promises.
+
 ## How it showed
 
 With 400,000 groups, `status` twice failed over 2 or 3 groups while as many were moving. With 60,000 groups on five crowded nodes, and leaders moved 40 at a time,

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the second reader of bugs 95 to 98.
+
 ## How it showed
 
 The client ports were cut for 45 s during a comparison, while the peer links stayed up. The kernel had been set to give a connection up sooner than usual. Eighty seconds after the cut, nothing more had been compared or skipped.

@@ -30,6 +30,8 @@ The plan and its steps were also run on a model of that test's files, with merge
 The ignored test was then run once, at a load of 130 to 330 on 32 cores, before the limits on widening were added. **It was not run to its end.** It was stopped after 26 minutes, 20 of them in the first overwrite.
 By then the disk had filled 140 times, and had room again each time, after 40 s at most.
 
+A run on 171f66d, at a load of about 150, **failed** within three minutes, for another reason: a write ended as unknown, where the test allows only `BUSY`. The small-disk tests fail so when their nodes are starved of cores, on 0b2396f too.
+
 ## Cost
 
 A step on a full disk may have sixteen runs where it had twelve, and more files are split. In the model a lookup met up to 32 runs where it had met 26, and the whole load took a tenth to a quarter longer. A merge into the bottom that already has sixteen is not widened.

@@ -1,6 +1,6 @@
 # 133. In a flood of `Execute`, calls got neither `BUSY` nor an answer in time
 
-**Status:** fixed, for as many calls as a node can refuse.
+**Status:** fixed in part: for as many calls as a node can refuse. Beyond that it is open, and no fix can answer faster than the node reads.
 
 **Found by** a flood against real processes, after the review of 7c70588 had named the suspicion.
 
@@ -30,6 +30,7 @@ Only 16 of a connection's new calls join each round (`gateway/connection/backlog
 ## Test
 
 `calls_that_come_faster_than_their_thread_works_are_busy_and_hold_up_no_other_caller` fails without that limit.
+`known-issues/plain/flood_beyond_refusing.py` shows what is left, with 128,000 calls at once against one core, and is expected to fail.
 
 ## Cost
 

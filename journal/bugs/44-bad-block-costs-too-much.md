@@ -2,6 +2,8 @@
 
 **Status:** fixed in part. See "What is left".
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 With one flipped bit, 200 MiB of overwritten data took 877 MiB of disk, and writes stopped. A bad first block of a file had the whole store set aside at start-up.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. Its fix led to bugs [120](120-entries-of-a-surrendered-copy.md) and [131](131-surrender-beside-an-unsynced-leader.md).
 
+**Found by:** the review of commit 7c70588.
+
 ## How it showed
 
 A full node was stopped while the others took 120 MiB. Once it was back, deleting every key freed nothing on it, and its groups refused new data for good.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in part. It can still show where every sync takes well over 200 ms, or the machines are badly overloaded.
 
+**Found by:** an independent check of the promises.
+
 ## How it showed
 
 On 24 nodes, the zone with the metadata group's leader lost its power, and a node elsewhere got SIGTERM at once. After its restart 10 groups took no write for 57 s, until the zone came back. Nothing was lost. It showed in 1 round of 28, and with syncs of 200 ms it shows on 7c70588 too.

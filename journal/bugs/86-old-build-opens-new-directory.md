@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** a developer, who opened a new directory with the earlier build.
+
 ## How it showed
 
 The build of 7c70588 panicked on a data directory that a later build had written, where it should have said that it cannot read the format.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 It was found by reading. A comparison was given an hour, at 16 MB/s or less. Since [bug 16](16-two-moves.md) the same limit would have held up a second move for good, above 576 GB at best, and `keep-copy` had its own.

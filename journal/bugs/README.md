@@ -123,8 +123,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed |
 | 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
 | 118 | [Writers and readers together took a small node past `--memory`](118-every-share-at-once.md) | fixed |
-| 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | open |
-| 118 | [Writers and readers together take a small node past `--memory`](118-every-share-at-once.md) | open |
 | 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | fixed |
 | 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
 | 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
@@ -136,7 +134,9 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | fixed |
 | 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | fixed |
 | 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed |
-| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed |
+| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
+| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
+| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed in part |
 | 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed |
 | 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed |
 | 136 | [`keep-copy` on a laggard condemned the only copies that held the writes](136-laggard-is-kept.md) | fixed |
@@ -147,23 +147,21 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 141 | [Tens of thousands of recent commands stalled every node's heartbeats](141-many-commands-stall-heartbeats.md) | fixed |
 | 142 | [Under overload the Python client gave unknown outcomes, and never `Busy`](142-python-collapses-behind-a-window.md) | fixed |
 | 143 | [Where a commit took a second, writes ran and were never acknowledged](143-slow-commits-are-never-acknowledged.md) | fixed |
-| 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
 | 144 | [A node deleted files of a disk that was mounted over its directory](144-late-mount.md) | fixed |
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
 | 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
-| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
-| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
-| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
+| 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
 | 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed |
 | 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
 | 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |
 | 151 | [After two failed mounts, `status` gave a count that was about to rise, and then named no way out](151-second-interim-disk.md) | fixed |
 | 152 | [A value that began with `-h` made a write print help and exit 0](152-help-for-a-write.md) | fixed |
 | 153 | [A retired node's relay could give a valid client `DENIED`](153-relay-of-a-retired-node.md) | fixed |
+| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
 | 155 | [`recover` reported success for a group that it had revived from a condemned copy](155-condemned-survivor-beside-a-sound-one.md) | fixed |
 | 156 | [After a jump of the clocks, writes with short deadlines were refused until the true time got there](156-short-deadlines-after-a-jump.md) | fixed |
-| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed for a node that `cluster add` has listed |
 | 157 | [A bad block beside a sound file stopped all cleanup for good](157-files-that-share-a-key.md) | fixed |
+| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed for a node that `cluster add` has listed |
 | 159 | [A second of read errors on three disks stopped a group until a restart](159-passing-read-errors.md) | fixed |
 | 160 | [A node never saw the disk of `state/` or `log/` fill, if that was a disk of its own](160-part-on-its-own-disk.md) | fixed |
 | 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed |

@@ -32,3 +32,18 @@ A star marks a run in which the machine's cores waited 130 s or more for their h
 
 No answer was wrong. The whole run takes about 4% more CPU. **227251b missed the fourth promise in all three runs,** of which only one was undisturbed, and in that one the hot groups got half as much during the wave.
 The comparison of copies is the likely cause. It stays, because without it a move can spread damage over the last sound copies.
+
+## Shelved copies, memory, clocks and held directories
+
+c4c8384 has the rest of bug 98's fix, and those of bugs 107, 118, 120 and 127 to 147. It took turns with 0b2396f, which was the last to speak protocol 5. No run was disturbed.
+
+| | 0b2396f | c4c8384 |
+|---|---|---|
+| Quiet p99 on the stressed node, calm, ms | 5.31, 4.74, 5.12 | 4.80, 4.93, 4.99 |
+| The same beside the hot groups | 6.14, 7.36, 5.95 | 7.81, 8.06, 5.70 |
+| The same in the wave | **10.6**, **32.5**, 8.32 | 9.09, **15.7**, 8.00 |
+| The wave's length, s | 5.8, 5.5, 5.4 | 5.3, 6.0, 5.0 |
+| The hot groups' writes a second in the wave, thousands | 30, 34, 54 | 34, 27, 49 |
+| CPU for a calm write, µs | 278, 274, 274 | 272, 274, 274 |
+
+No answer was wrong, and the difference is within the spread of the runs. The fourth promise was missed in two runs of the earlier build and in one of the later. The storm has no urgent snapshots, so it does not time those.
