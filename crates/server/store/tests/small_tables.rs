@@ -22,4 +22,11 @@ fn small_groups_that_come_one_at_a_time_do_not_make_a_store_full() {
     for (group, contents) in expected {
         assert!(contents.len() == 3 && node.contents(group, CopyId::BOOTSTRAP) == contents);
     }
+
+    // A copy that arrives also brings a table with nothing but its record.
+    let tables = || files(directory.path().join("state"), ".sst").len();
+    for group in 200..270 {
+        node.stage(1, group);
+    }
+    eventually(|| tables() <= 64);
 }

@@ -20,7 +20,7 @@ impl State {
             return Some(false);
         }
         let max_bytes = compaction.file_bytes.min(self.room().free_bytes / 5);
-        for table in Table::DATA.into_iter().chain([Table::Meta]) {
+        for table in Table::DATA.into_iter().chain([Table::Meta, Table::Garbage]) {
             let files = compaction.files(table);
             let bottom = &files[files.partition_point(|file| file.level < BOTTOM)..];
             let mut sound = bottom.split(|file| self.0.damage.has_file(&file.name));
