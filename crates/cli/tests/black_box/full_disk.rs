@@ -31,6 +31,14 @@ pub(crate) async fn start(disk_mib: usize) -> Option<Cluster> {
 }
 
 pub(crate) async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
+    start_with_flags(nodes, disk_mib, &["--memory=1GiB"]).await
+}
+
+pub(crate) async fn start_with_flags(
+    nodes: u32,
+    disk_mib: usize,
+    flags: &[&str],
+) -> Option<Cluster> {
     if let Err(error) = unshare(CloneFlags::CLONE_NEWNS) {
         eprintln!("skipped, for lack of the right to mount: {error}");
         return None;
@@ -38,7 +46,7 @@ pub(crate) async fn start_with(nodes: u32, disk_mib: usize) -> Option<Cluster> {
     let nothing = None::<&str>;
     mount(nothing, "/", nothing, MsFlags::MS_REC | MsFlags::MS_PRIVATE, nothing).unwrap();
     let cluster = Cluster::launch(nodes, |options| {
-        options.node_arguments = vec![UNTHROTTLED.into(), "--memory=1GiB".into()];
+        options.node_arguments = [UNTHROTTLED].iter().chain(flags).map(|&it| it.into()).collect();
         // A build's disk can stall for a second, and would take a majority with it. Writes in flight
         // then rightly have an unknown outcome, which `put` must never get from a full disk.
         if disk_mib <= MAX_IN_MEMORY_MIB {

@@ -1,13 +1,13 @@
 //! Snapshots that do not fit on their disk.
 
 use crate::{
-    full_disk::{VALUE_BYTES, start_with, unmount},
-    harness::{Cluster, GROUPS, account_in, until},
+    full_disk::{VALUE_BYTES, start_with, start_with_flags, unmount},
+    harness::{Cluster, GROUPS, Move, account_in, until},
 };
 use futures::future::join_all;
 use nix::sys::statvfs::statvfs;
 use quillmark_client::Op;
-use quillmark_proto::replica_status::Role;
+use quillmark_proto::{ExamineCopyRequest, replica_status::Role};
 use std::{fs, ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -83,5 +83,53 @@ async fn snapshots_that_fill_a_disk_together_give_way_in_turn() {
         until("it has moved", async || has_ended(&mut moving)).await;
         assert!(moving.wait().await.unwrap().success());
     }
+    unmount(&cluster);
+}
+
+#[tokio::test]
+async fn a_snapshot_that_gave_way_on_a_full_disk_takes_no_more_until_its_remains_are_deleted() {
+    let flags = ["--memory=256MiB", "--spool-size=0", "--inject-delete-delay=600s"];
+    let Some(mut cluster) = start_with_flags(4, 256, &flags).await else { return };
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let group = cluster.group_led_by(1);
+    let others = cluster.groups_on_first_three().into_iter().filter(|&it| it != group);
+    let account = account_in(group, "large");
+    write(&cluster, &account, 0..40 * KEYS_PER_MIB).await;
+    // These keep every thread of its cleanup asleep.
+    Move::new(&Vec::from_iter(others), 3, 4).finish(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let ballast = cluster.path("node-3/.other-program");
+    let leave_70_mib = |cluster: &Cluster| {
+        _ = fs::remove_file(&ballast);
+        fs::write(&ballast, vec![1; (free_mib(cluster) as usize - 70) << 20]).unwrap();
+    };
+    let count = async |cluster: &Cluster, name| cluster.inspect(3).await.counters[name];
+    leave_70_mib(&cluster);
+    until("it has flushed", async || count(&cluster, "state_buffer_bytes").await < 1 << 20).await;
+    // Its log then gives room back.
+    sleep(Duration::from_secs(3)).await;
+    let before = count(&cluster, "state_file_bytes").await;
+
+    cluster.pause(3).await;
+    until("it is missed", async || cluster.inspect(1).await.counters["peers_down"] > 0).await;
+    for key in ["0", "1"] {
+        let delete = async || cluster.client.execute(account.clone(), [Op::delete(key)]).await;
+        until("a delete is taken", async || delete().await.is_ok()).await;
+    }
+    // Without a third copy it cannot surrender its own.
+    cluster.kill(2).await;
+    leave_70_mib(&cluster);
+    cluster.nodes.resume(3).unwrap();
+    let has_begun = async || count(&cluster, "state_file_bytes").await > before + (10 << 20);
+    until("an attempt has begun", has_begun).await;
+    // Each would take half of what is free beyond 19 MiB. Its leader tries several times meanwhile.
+    sleep(Duration::from_secs(10)).await;
+    // If the log was late in that, the snapshot may have fitted.
+    let (left, request) = (free_mib(&cluster), ExamineCopyRequest { group, index: None });
+    let digest = cluster.connect(3).await.admin().examine_copy(request).await.unwrap().into_inner();
+    assert!(left > 30 || digest.copy != 0, "only {left} MiB are left");
+
+    fs::remove_file(ballast).unwrap();
+    write(&cluster, &account, 0..1).await;
     unmount(&cluster);
 }

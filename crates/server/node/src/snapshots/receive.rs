@@ -80,7 +80,7 @@ async fn receive_snapshot(
             false => Err(None),
         };
         if let Err(turn) = waited {
-            block_in_place(|| claim.take().map(drop))?;
+            block_in_place(|| claim.take().map(|staging| shortage.discard(staging)))?;
             replacement.abandon();
             let has_given_way = turn.map(|turn| turn.end(node)).is_some();
             let read = Received { bytes: received + chunk.len(), is_all: chunk == frame::END };

@@ -21,6 +21,9 @@ pub(super) struct Replacement {
     bytes: u64,
     /// Whether the copy that it replaces has been deleted to make room.
     pub(super) is_of_surrendered: bool,
+    /// Whether what an earlier attempt wrote has yet to be deleted. If the next did not wait for that,
+    /// they would take the room as fast as cleanup gives it back, and none would ever fit.
+    is_too_soon: bool,
 }
 
 impl Replacement {
@@ -30,7 +33,8 @@ impl Replacement {
             |it: Applied| it.replica == to && node.state.is_surrendered(group, it.copy);
         let is_of_surrendered = node.state.holds_condemned(group)
             && node.state.applied(group).is_some_and(is_surrendered);
-        Replacement { node: node.clone(), bytes: 0, is_of_surrendered }
+        let is_too_soon = node.snapshots.shortage.has_remains(&node.state, group);
+        Replacement { node: node.clone(), bytes: 0, is_of_surrendered, is_too_soon }
     }
 
     /// Whether the disk has room for `bytes` more of the snapshot. If it is full, they are counted.
@@ -41,7 +45,7 @@ impl Replacement {
         !room.is_full
             || header.group == METADATA_GROUP
             || self.is_of_surrendered && room.takes_surrendered()
-            || self.take(header, bytes)
+            || !self.is_too_soon && self.take(header, bytes)
     }
 
     /// Counts `bytes` more of the snapshot, if it replaces a copy and they fit.

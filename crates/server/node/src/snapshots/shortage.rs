@@ -6,7 +6,8 @@
 
 use crate::Node;
 use parking_lot::Mutex;
-use quillmark_model::GroupId;
+use quillmark_model::{CopyId, GroupId};
+use quillmark_store::{Staging, State};
 use rustc_hash::FxHashMap;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -27,6 +28,8 @@ pub(super) struct Shortage {
     turn: Arc<tokio::sync::Mutex<()>>,
     /// The spare room that each group's snapshot needs at the least, and until when that is believed.
     excluded: Mutex<FxHashMap<GroupId, (u64, Instant)>>,
+    /// What each group's last snapshot had written when it gave way.
+    remains: Mutex<FxHashMap<GroupId, CopyId>>,
 }
 
 /// A snapshot's turn to give way, if it did not have to wait too long for that.
@@ -48,6 +51,19 @@ impl Shortage {
         excluded.retain(|_, &mut (_, until)| now < until);
         let until = now + MIN_EXCLUSION.max(EXCLUSION_FACTOR * (now - began));
         excluded.insert(group, (bytes + bytes / 4, until));
+    }
+
+    /// Discards a snapshot that gives way. May block.
+    pub(super) fn discard(&self, staging: Staging) {
+        if staging.is_on_disk() {
+            self.remains.lock().insert(staging.group(), staging.copy());
+        }
+    }
+
+    /// Whether the disk still holds part of such a snapshot of the group. May block.
+    pub(super) fn has_remains(&self, state: &State, group: GroupId) -> bool {
+        let copy = self.remains.lock().get(&group).copied();
+        copy.is_some_and(|copy| state.is_listed(group, copy))
     }
 
     pub(super) fn is_excluded(&self, group: GroupId, spare_bytes: u64) -> bool {

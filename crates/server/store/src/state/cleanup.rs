@@ -86,6 +86,11 @@ impl State {
         self.0.cleanup.pending.load(Relaxed)
     }
 
+    /// Whether the disk may hold keys of a copy that is not current.
+    pub fn is_listed(&self, group: GroupId, copy: CopyId) -> bool {
+        self.read::<Garbage>(Key::Garbage(group, copy)).or_fatal(READ).is_some()
+    }
+
     /// Queues a staged copy for cleanup. It must never have been installed, nor be named in the log.
     pub fn discard(&self, group: GroupId, copy: CopyId) {
         if self.applied(group).is_none_or(|it| it.copy != copy) {
