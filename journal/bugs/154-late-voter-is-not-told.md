@@ -24,3 +24,7 @@ News counts as told only if no answer was expected (`Followers::announce`).
 ## Cost
 
 A review of a busy group is followed by one more notice to each follower.
+
+## Review
+
+A tester read the change, and found no fault: it only repeats a notice. It was not attacked by itself. It was in the build that [bug 98's review](98-laggard-gets-a-damaged-copy.md#review) ran, with moves under load, and no move stalled.

@@ -2,6 +2,8 @@
 
 **Status:** fixed.
 
+**Found by:** the review of commit 7c70588, as a suspect. A developer then reproduced it.
+
 ## How it showed
 
 The leader's copy differed. A follower that came back beyond the spool got that copy, and so did the successor of a lost disk. After two such snapshots all three copies agree, and the scrubber finds them sound.
@@ -50,7 +52,7 @@ for room while the third was only away, then the third disk held the only indepe
 
 Nor can a shelved copy mend the group by itself. It is one against one, and lacks the later writes.
 
-One case is only not done. If the sender had just restarted, the witness may have applied more than the snapshot held, and yet lack the entry of the second reading. It is then shelved but not compared, and stays until an operator discards it.
+Two cases are only not done. One is [bug 164](164-witness-passes-the-checksum.md). And if the sender had just restarted, the witness may have applied more than the snapshot held, and yet lack the entry of the second reading. It is then shelved but not compared, and stays until an operator discards it.
 
 ## Test
 
@@ -74,3 +76,19 @@ At full size, on a machine of its own, [the 2,000 removals took 6.2 to 6.7 s](..
 Where the time goes was looked for on a crowded machine only. In one storm at `--scale 0.3`, under a load of about 200, the median comparison took 0.2 s, and a tenth took over 0.7 s. It is two rounds of calls, each served by threads of low priority,
 and holds one of the three streams to its target meanwhile. That bounds a wave, and was left: more comparisons at once would displace each other's appointments, of which a node keeps 16, and then go unchecked.
 No copy is read on a thread that serves writes. One fixed wait was found, and is [bug 154](154-late-voter-is-not-told.md), but mending it made no wave measurably shorter. With no other writes, 600 removals took 3.6 s before the comparisons, and 3.2 and 3.5 s with them.
+
+## Review
+
+A tester who had not written the fix tried its second half on real processes, on a crowded machine.
+
+- **Without the fix,** that is with no caveat ever entered, the three tests in `caveats.rs` that stage damage fail. The three of sound groups pass, as they should.
+- **Damage under load.** In directories of 0b2396f, every leader's copy was garbled, and nodes were then paused or killed in turn, with no spool. Of 180 groups in three runs, 120 ended with three right copies.
+  The other 60 ended with three damaged ones, and each of those had raised an alarm and had the right value on a shelf.
+- **Sound clusters,** of three and five nodes, with absences in turn, moves, and crashes at calls of the file system, checked against an exact model. No answer or copy was wrong, and no dispute was raised.
+- **A shelved copy** was in no backup or plain export. After its replica's removal it stayed on the disk, and `export --shelved` got nothing, before or after a restart. Once the node had a new replica of the group, that
+  command showed it again, as the manual says. It outlasted `recover`, and `discard-shelved` deleted it.
+- **A fault, mended.** A shelved copy that was found equal was deleted at once, before the others had heard of it. Under load a second snapshot often followed, and brought the caveat back, with no witness left. Caveats and shelved
+  copies then stayed for good. An equal copy is now kept until no replica bears its caveats, or room is short. The test is `a_witness_that_needs_another_snapshot_before_the_others_have_heard_it_still_clears_them`. It depends on a race, and failed in two runs of three without this.
+- **Also found:** [bug 163](163-remains-take-the-room.md), which is not this fix's doing, and [bug 164](164-witness-passes-the-checksum.md), which is.
+
+Not tried: the surrender of a last witness, and a disk that fills with last witnesses after the third node has been written off.

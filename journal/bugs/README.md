@@ -151,6 +151,11 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
 | 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
 | 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
+| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
+| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
+| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
+| 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed |
+| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
 | 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed |
 | 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
 | 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |

@@ -841,7 +841,10 @@ A second reader agrees with all four, from the diff. The second now waits longer
 | `a_copy_is_surrendered_only_beside_two_that_are_sound_and_as_far` also gives the end of the log, for [bug 131](../bugs/131-surrender-beside-an-unsynced-leader.md). | No. | The same cases. |
 ## Protocol 6
 
-For [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md). These have had no second reader.
+For [bug 98](../bugs/98-laggard-gets-a-damaged-copy.md).
+
+**Second reading.** Both are as strict. The transport's tests refuse one more version and accept only the new one. The old script could be met only by leaving the third member without its snapshot.
+The new test fails when no caveat is entered, and demands more: the right value itself, and an alarm.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
@@ -862,6 +865,7 @@ Nobody else has read this yet.
 The simulator's nodes now tell `recover` which copies are condemned, as real ones do. No oracle, limit or seed was changed.
 
 ## Full disks on a crowded machine
+## A reinstated copy
 
 This change has had no second reader.
 
@@ -872,3 +876,4 @@ This change has had no second reader.
 
 Since [bug 161](../bugs/161-late-reads.md) an applier takes a clock. `every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too` and `the_results_of_many_reads_are_not_all_held_at_once`
 had reads without a deadline, which no replica hands over. They now have one that has not passed. Their assertions are the same.
+| `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` waits until the doubted node leads, and kills that node last. | Yes. If the undoubted node led, or was elected between the two kills, it repaired the condemned copy, and nothing was left to reinstate. That cause is from reading: the one failure was not reproduced. | Only the staging changed. |

@@ -137,6 +137,25 @@ async fn absences_in_turn_leave_nothing_behind_in_a_sound_group() {
 }
 
 #[tokio::test]
+async fn a_witness_that_needs_another_snapshot_before_the_others_have_heard_it_still_clears_them() {
+    let mut stage = Stage::new(3, false).await;
+    stage.send_unchecked().await;
+    let (mut admin, group) = (stage.cluster.connect(1).await.admin(), stage.group);
+    let request = ExamineCopyRequest { group, index: None };
+    assert!(!admin.examine_copy(request).await.unwrap().get_ref().caveats.is_empty());
+    stage.cluster.nodes.resume(3).unwrap();
+    let mut admin = stage.cluster.connect(3).await.admin();
+    until("it has found its old copy equal", async || {
+        let digest = admin.examine_copy(request).await.unwrap().into_inner();
+        digest.copy != 0 && digest.caveats.is_empty()
+    })
+    .await;
+    stage.leave_behind(3).await;
+    stage.cluster.nodes.resume(3).unwrap();
+    stage.await_settled(&[1, 2, 3]).await;
+}
+
+#[tokio::test]
 async fn a_witness_that_led_is_compared_though_it_had_applied_more_than_the_snapshot_held() {
     let mut stage = Stage::new(3, false).await;
     stage.leave_behind(2).await;

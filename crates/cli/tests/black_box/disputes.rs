@@ -103,14 +103,15 @@ async fn a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinst
     let filling = Filling::write(&cluster, group, 1).await;
     let [leader, other, last] = cluster.client.map().nodes_of(group)[..] else { panic!() };
     await_all_alike(&cluster, &[leader, other, last], group).await;
-    // A leader whose copy is doubted repairs nobody.
+    // A leader whose copy is doubted repairs nobody. It is killed last, so that no other is elected.
+    cluster.await_leader(leader, group).await;
     for (node, step) in [(leader, Step::Doubt), (last, Step::Condemn)] {
         let replica = cluster.status(node, &[group]).await.described[0].replica;
         let request = CondemnRequest { group, replica, step: step.into(), ..<_>::default() };
         let mut admin = cluster.connect(node).await.admin();
         until("it is done", async || admin.condemn(request).await.is_ok()).await;
     }
-    for node in [leader, other] {
+    for node in [other, leader] {
         cluster.kill(node).await;
     }
     for line in [leader, other].map(|node| format!("cluster destroyed {node} --yes")) {

@@ -181,8 +181,10 @@ async fn seek_witness(
     }
 }
 
-/// Discards a shelved copy if all its caveats are cleared, or room is short and it is not their last witness.
-/// Returns whether it is that.
+/// Discards a shelved copy if no replica bears its caveats, or room is short and it is not the last witness
+/// to an open one. Returns whether it is that.
+///
+/// One that was found equal is kept too, since the next snapshot may bring back a caveat that it cleared.
 fn review(
     node: &Node,
     group: GroupId,
@@ -193,9 +195,6 @@ fn review(
     let Some(view) = node.view.load_full() else { return false };
     let own = block_in_place(|| node.state.applied(group));
     let borne = own.map(|it| node.state.caveats(group, it.copy)).unwrap_or_default();
-    if let Some(Testimony::Equal(ids)) = testimony {
-        caveats.retain(|it| !ids.contains(&it.id));
-    }
     caveats.retain(|it| borne.iter().any(|own| own.id == it.id) || !is_borne_by_none(it, others));
     let has_other_witness = |caveat: &Caveat| {
         others.iter().any(|(id, digest)| match digest {
@@ -209,11 +208,14 @@ fn review(
             }
         })
     };
+    let is_cleared =
+        |it: &Caveat| matches!(testimony, Some(Testimony::Equal(ids)) if ids.contains(&it.id));
+    let is_last_witness = !caveats.iter().all(|it| is_cleared(it) || has_other_witness(it));
     let is_spared = testimony != Some(&Testimony::Different) && node.state.room().is_short();
-    if caveats.iter().all(|it| is_spared && has_other_witness(it)) {
+    if caveats.is_empty() || is_spared && !is_last_witness {
         block_in_place(|| node.state.discard_shelved(group, applied.copy));
     }
-    !caveats.iter().all(has_other_witness)
+    is_last_witness
 }
 
 /// For an operator who has no more use for them.
