@@ -865,15 +865,26 @@ Nobody else has read this yet.
 The simulator's nodes now tell `recover` which copies are condemned, as real ones do. No oracle, limit or seed was changed.
 
 ## Full disks on a crowded machine
+
+**This change was undone** at its second reading. No assertion had changed, but the nodes' timing had.
+Each of their threads had nine times the weight of those of the tests beside them, which would only move the starving there, and without the right to raise priority nothing changed.
+Without it, all 16 tests of small disks passed at a load of 60 to 100 on 32 cores, in one run. At about 250 they may fail, as its author's entry tells.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The black-box tests that mount a small disk ran their nodes at a niceness of -10, where they may. | Yes, on a crowded machine. Their `put` accepts no unknown outcome, but a leader rightly gives one once it or its followers have stalled for about half a second. In all six failures that were first seen, the disk had not yet been full. Two of these tests were run at a load of about 250 on 32 cores and a niceness of 6. They got an unknown outcome in 3 of 8 runs, and in 2 of 8 with 0b2396f. Each build also once waited in vain for room. In a later such wait the threads that merge had run for 4 s, and waited 78 s for a core. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. With it, six of these tests passed three times each, at loads of 70 to 240. |
+
+## Reads that are given straight to an applier
+
+Since [bug 161](../bugs/161-late-reads.md) an applier takes a clock. `every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too` and `the_results_of_many_reads_are_not_all_held_at_once`
+had reads without a deadline, which no replica hands over. They now have one that has not passed. Their assertions are the same.
+
+**Second reading.** Both are as strict: an expired read would fail the second, and the first one's reads still run, and meet the damage.
+
 ## A reinstated copy
 
 This change has had no second reader.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
-| The black-box tests that mount a small disk run their nodes at a niceness of -10, where they may. | Yes, on a crowded machine. Their `put` accepts no unknown outcome, but a leader rightly gives one once it or its followers have stalled for about half a second. In all six failures that were first seen, the disk had not yet been full. Two of these tests were run at a load of about 250 on 32 cores and a niceness of 6. They got an unknown outcome in 3 of 8 runs, and in 2 of 8 with 0b2396f. Each build also once waited in vain for room. In a later such wait the threads that merge had run for 4 s, and waited 78 s for a core. | Yes. No assertion, limit or load changed, and an unknown outcome still fails. With it, six of these tests passed three times each, at loads of 70 to 240. |
-## Reads that are given straight to an applier
-
-Since [bug 161](../bugs/161-late-reads.md) an applier takes a clock. `every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too` and `the_results_of_many_reads_are_not_all_held_at_once`
-had reads without a deadline, which no replica hands over. They now have one that has not passed. Their assertions are the same.
 | `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` waits until the doubted node leads, and kills that node last. | Yes. If the undoubted node led, or was elected between the two kills, it repaired the condemned copy, and nothing was left to reinstate. That cause is from reading: the one failure was not reproduced. | Only the staging changed. |

@@ -9,7 +9,6 @@ use nix::{
 };
 use quillmark_client::Op;
 use quillmark_proto::{ExamineCopyRequest, GetStatusRequest, Request, replica_status::Role};
-use rustix::process::setpriority_process;
 use std::{
     cell::Cell,
     fs,
@@ -23,7 +22,6 @@ use tonic::Code;
 pub(crate) const VALUE_BYTES: usize = 64 << 10;
 /// Beside a small disk of up to this size, the other nodes' disks are in memory too.
 const MAX_IN_MEMORY_MIB: usize = 512;
-const NICENESS: i32 = -10;
 
 /// Three nodes, of which only the third has a small disk, so most groups learn of it from a follower.
 pub(crate) async fn start(disk_mib: usize) -> Option<Cluster> {
@@ -59,9 +57,6 @@ pub(crate) async fn start_with_flags(
             )
             .unwrap();
         }
-        // On a crowded machine, nodes may wait so long for a core that leaders lose their majority. That too
-        // rightly gives an unknown outcome. The nodes inherit this thread's priority.
-        _ = setpriority_process(None, NICENESS);
         let (small, size) = (options.directory.join("node-3"), format!("size={disk_mib}m"));
         fs::create_dir(&small).unwrap();
         mount(Some("tmpfs"), &small, Some("tmpfs"), MsFlags::empty(), Some(&size[..])).unwrap();
