@@ -23,3 +23,10 @@ The node watches every file system that holds the top directory, the state store
 ## Cost
 
 None on one disk. Beside a small disk for the log, a large one for the state store gets the small one's reserve, checkpoints and spool, and compaction goes by the small one's free space.
+
+## Review
+
+The first case now passes, and so does the same with `log/` apart: the nodes refuse writes and stay up.
+
+By reading, the cost can be large. The size of a table follows the reserve, so a log's disk of 16 GiB gives tables of 3 MiB, where the state store's own disk might give 32.
+A large store then needs ten times the descriptors, and counts as full if it lacks them. That was not tried.

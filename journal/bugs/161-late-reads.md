@@ -23,3 +23,8 @@ The applier looks at the deadline just before each read, by the same clock as th
 ## Cost
 
 A look at the clocks for each read that goes to the apply pool. A read that has begun still runs to its end, and reads that are in time still hold up the writes behind them.
+
+## Review
+
+No fault was found. In the first case 7 reads now ran and 94 expired, none ran late, and the later write took 10 ms. The applier's clock is the replica's, and only reads are dropped, so copies cannot come to differ.
+Jumps of the clock were not tried.

@@ -3,7 +3,7 @@
 //! A file that overlaps no other lands at the bottom, however small it is, as those of a copy that arrives
 //! alone do. If its keys are never written again, no merge comes for it.
 
-use super::{BOTTOM, File, Speed, Table, step};
+use super::{BOTTOM, File, Speed, Table, bound_to, step};
 use crate::{Descriptors, state::State};
 
 /// With fewer, each arrival would have its large neighbour rewritten.
@@ -23,14 +23,25 @@ impl State {
         for table in Table::DATA.into_iter().chain([Table::Meta, Table::Garbage]) {
             let files = compaction.files(table);
             let bottom = &files[files.partition_point(|file| file.level < BOTTOM)..];
-            let mut sound = bottom.split(|file| self.0.damage.has_file(&file.name));
-            if let Some(small) = sound.find_map(|files| small_neighbours(files, max_bytes)) {
+            let is_damaged = |file: &&File| self.0.damage.has_file(&file.name);
+            if let Some(small) = joinable(bottom, max_bytes, is_damaged) {
                 self.compact(&small, BOTTOM, u64::MAX, Speed::Table(table as usize))?;
                 return Some(true);
             }
         }
         Some(false)
     }
+}
+
+/// Small neighbours in `run` whose rewrite would read no damaged file.
+fn joinable(
+    run: &[File],
+    max_bytes: u64,
+    is_damaged: impl Fn(&&File) -> bool,
+) -> Option<Vec<&File>> {
+    let barred = Vec::from_iter(run.iter().filter(is_damaged).flat_map(|it| bound_to(run, it)));
+    let mut sound = run.split(|file| barred.iter().any(|it| it.name == file.name));
+    sound.find_map(|files| small_neighbours(files, max_bytes))
 }
 
 /// The first stretch of enough `files` that together have at most `max_bytes`.
@@ -45,4 +56,25 @@ fn small_neighbours(files: &[File], max_bytes: u64) -> Option<Vec<&File>> {
         }
         (stretch.len() >= MIN_JOINED).then_some(stretch)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_shares_a_key_with_a_damaged_one_is_not_joined() {
+        let file = |(first, last): (u8, u8)| File {
+            name: first.to_string(),
+            level: BOTTOM,
+            first: vec![first],
+            last: vec![last],
+            bytes: 1,
+            entries: 2,
+            deletions: 0,
+        };
+        let run = [(1, 2), (2, 3), (4, 4), (5, 5), (6, 6), (7, 7)].map(file);
+        let small = joinable(&run, 100, |it| it.name == "1").unwrap();
+        assert_eq!(Vec::from_iter(small.iter().map(|it| &it.name)), ["4", "5", "6", "7"]);
+    }
 }
