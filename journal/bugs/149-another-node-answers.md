@@ -26,3 +26,8 @@ A call for one node names it in the header `quillmark-node`, and any other node 
 ## Cost
 
 The API has one more header. Nodes of earlier builds ignore it.
+
+## Review
+
+On five real nodes under writes, three pairs of nodes swapped addresses in turn. `export --node` for the node that was away failed each time, and worked once it was back. `destroyed` refused the node that had moved.
+A backup and `keep-copy` worked afterwards, and all of about 15,000 additions were counted exactly once. No fault was found.

@@ -24,3 +24,8 @@ It counts only the note by which a stranger answers one of its own. That shows w
 ## Cost
 
 None. The notes are as before.
+
+## Review
+
+A real node was moved to the addresses of another cluster's dead node. It served on, no node of either cluster exited, and its own cluster's data was unchanged.
+Started with the other cluster's file, it still exited within 8 s and said why, and then rejoined its own. No fault was found.

@@ -27,3 +27,7 @@ Afterwards no replica waited for a disk. The old disks were fenced, and only the
 ## Cost
 
 The old disks are more often put back one at a time.
+
+## Review
+
+The change was read, and its test, which uses real nodes, passed five runs of five on a crowded machine. No other staging was tried.

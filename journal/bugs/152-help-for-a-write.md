@@ -23,3 +23,7 @@ A request for help is honoured wherever it stands, and is a success.
 ## Cost
 
 `quillmark put a --help` no longer prints help. A value that is spelt like another flag is still taken for that flag unless `--` precedes it. The command then lacks an argument, and nearly always fails.
+
+## Review
+
+A dozen command lines were tried against real nodes, with `-h`, `--help`, `-V`, `--version` and `--timeout` in the place of a key or a value. None exited 0 without doing its work.

@@ -23,3 +23,7 @@ Both are refused as `NOT_LEADER` (`gateway/strangers.rs`).
 ## Cost
 
 None.
+
+## Review
+
+The change was read, and no fault was found. The header only changes the reason for a refusal, so a retired node gains nothing by sending it. It was not tried on real nodes.

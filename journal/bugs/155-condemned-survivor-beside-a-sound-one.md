@@ -29,3 +29,8 @@ That would need a condemned leader to change its group's members, and was not tr
 ## Cost
 
 None.
+
+## Review
+
+It was staged once on seven real nodes: a learner one write behind, a condemned follower, and the two other disks destroyed. `recover` failed, named the group and the node, and revived the two other groups.
+After `keep-copy --reinstate` and a restart of that node, the group had three copies within 5 s, still had its last write, and took new ones.

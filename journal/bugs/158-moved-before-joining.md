@@ -33,3 +33,9 @@ The first fails without the fix. Both cases above passed three times with it.
 
 `Reservation` in `admin.proto` has a new field. Nothing changed on the disk or between nodes. A reservation tells client addresses apart by 32 bits, where it had 48, and peer addresses by 16.
 One that an earlier version made still holds, and its node counts as having moved, so a proxy that a file names for it is passed by.
+
+## Review
+
+What is left was confirmed on real nodes. Node 4 was listed by hand and joined at other addresses, and once the others had restarted with the first file, 9 of 12 groups did not serve.
+With every file corrected, as the manual says, all served. A founding node that had moved kept `init` waiting, and `status` named it. A node reads its file only as it starts, so the manual now also says to restart.
+`known-issues/plain/moved_before_joining.py` shows the first case, and is expected to fail. The fix for reserved ids was read, and not attacked.

@@ -56,7 +56,7 @@ For the fourth: `a_file_whose_first_block_is_bad_goes_once_no_wanted_copy_is_wit
 ## Cost
 
 A scan that needs the detour lists all files twice. RocksDB tells a filter no table's name, so tables outside the range are told apart by their counts of entries and deletions. A file that cannot be opened at all is not skipped,
-so it is [looked for at start-up](148-bad-footer.md).
+which is [bug 148](148-bad-footer.md).
 
 Each filter has one more key for each copy in its file. Files of earlier builds have none until they are merged.
 

@@ -156,7 +156,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
 | 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed |
 | 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
-| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed |
+| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed in part |
 | 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
 | 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |
 | 151 | [After two failed mounts, `status` gave a count that was about to rise, and then named no way out](151-second-interim-disk.md) | fixed |

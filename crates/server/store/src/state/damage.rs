@@ -12,7 +12,7 @@ use quillmark_model::{CopyId, GroupId, section};
 use std::{
     collections::BTreeSet,
     fs,
-    io::{self, ErrorKind},
+    io::ErrorKind,
     ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -124,8 +124,8 @@ impl State {
 
     /// RocksDB would check this itself, but only in the mode in which a bad block stops it for good.
     ///
-    /// A file that cannot be opened is as bad as a missing one: it would fail the scans of copies that
-    /// have no key in it, new ones included. One that can stays open, so the check holds for this boot.
+    /// A file that cannot be opened is only noted. The rest of the store may hold a group's last
+    /// copy, and the log its last writes.
     pub(super) fn check_files_are_whole(&self) -> Result<(), OpenError> {
         for file in self.0.database.live_files()? {
             let name = file.name.trim_start_matches('/');
@@ -137,9 +137,9 @@ impl State {
                 }
             }
         }
-        Detour::open_every_file(self).map_err(|error| match error.contains("IO error") {
-            true => io::Error::other(error).into(),
-            false => OpenError::damaged(format_args!("a file cannot be opened: {error}")),
-        })
+        if let Err(error) = Detour::open_every_file(self) {
+            self.blame_file(&error);
+        }
+        Ok(())
     }
 }
