@@ -33,4 +33,7 @@ A few more copies may have to be replaced before a damaged file can go.
 
 ## Review
 
-Nobody else has read this fix. The trial that found the bug was run again with it: see [bug 44](44-bad-block-costs-too-much.md#review).
+The trial that found the bug was run again with it: see [bug 44](44-bad-block-costs-too-much.md#review).
+
+A second reader ran it once more, with 38 files damaged under 24,000 writes. Every file went within about 20 s, no answer was wrong, and all copies ended equal. One node set its directory aside as damaged, and was rebuilt.
+It is not known whether any of those files shared a key. The joining of small tables had [a twin](162-small-tables.md#review) of this bug.

@@ -26,7 +26,7 @@ None below a quarter of the limit on open files. Above it, at most one file's wo
 
 ## Review
 
-About 170 small groups were moved to a node whose limit had been lowered to 240, through 38 power cuts, and about 200 among four such nodes, through 28, under writes and deletes. No key was lost or came back, and all copies ended equal to an exact model.
+The first case now passes: 400 moves left 185 tables. About 170 small groups were moved to a node whose limit had been lowered to 240, through 38 power cuts, and about 200 among four such nodes, through 28, under writes and deletes. No key was lost or came back, and all copies ended equal to an exact model.
 
 A twin of [bug 157](157-files-that-share-a-key.md) was found by reading, and not shown on real processes. A stretch could begin or end with a file that shares a key with a damaged one.
 Its join would have failed for as long as that file stayed, and no other been tried. Such a file is now passed over: `a_file_that_shares_a_key_with_a_damaged_one_is_not_joined`.
