@@ -171,3 +171,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 160 | [A node never saw the disk of `state/` or `log/` fill, if that was a disk of its own](160-part-on-its-own-disk.md) | fixed |
 | 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed |
 | 162 | [Small groups that arrived one at a time made a nearly empty node count as full](162-small-tables.md) | fixed |
+| 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |

@@ -169,3 +169,20 @@ async fn a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes() {
     keep(3).await.succeeds();
     filling.verify(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_malformed_key_fails_the_reading_of_its_copy_and_stops_no_node() {
+    let cluster = Cluster::start_with(3, &FLAGS).await;
+    let group = cluster.group_led_by(1);
+    let filling = Filling::write(&cluster, group, 1).await;
+    await_all_alike(&cluster, &[1, 2, 3], group).await;
+    let sound = cluster.shell("export").await.succeeds();
+    let accounts = cluster.shell("accounts").await.succeeds();
+    alter(&cluster, 1, group).await;
+    let line = format!("export --group {group} --node 1");
+    cluster.shell(&line).await.fails_with("one of its keys is malformed");
+    assert_eq!(cluster.shell("accounts").await.succeeds(), accounts);
+    assert_eq!(cluster.shell("export").await.succeeds(), sound);
+    cluster.status(1, &[group]).await;
+    filling.verify(&cluster).await;
+}

@@ -27,17 +27,23 @@ pub fn revision(summary: &[u8]) -> Revision {
 /// A place in a copy that does not change. Accounts come by hash, and their keys ascending.
 pub struct Cursor {
     next: Option<Vec<u8>>,
+    has_met_damage: bool,
 }
 
 impl Cursor {
     /// Before the first account whose hash is at least `hash`.
     pub fn at(hash: u64) -> Cursor {
-        Cursor { next: Some(keys::first_with(hash)) }
+        Cursor { next: Some(keys::first_with(hash)), has_met_damage: false }
     }
 
     /// Whether nothing is left.
     pub fn is_at_end(&self) -> bool {
         self.next.is_none()
+    }
+
+    /// Whether it has stopped short, at a key that no write can have made.
+    pub fn has_met_damage(&self) -> bool {
+        self.has_met_damage
     }
 
     /// Passes each account, key and value to `visit`, up to the one for which it returns false.
@@ -56,7 +62,10 @@ impl Cursor {
             let end = self.next.clone().unwrap_or_else(|| ENTRIES_END.into());
             let entries = |visit: Visit<'_>| scan(&start, &end, visit);
             scan_through(&numbers, Span::ascending(&start, &end), entries, &mut |stored, value| {
-                let (account, key) = keys::split(stored);
+                let Some((account, key)) = keys::split(stored) else {
+                    (self.next, self.has_met_damage) = (None, true);
+                    return false;
+                };
                 is_wanted = visit(account, key, value);
                 if !is_wanted {
                     self.next = Some([stored, &[0]].concat());
@@ -75,8 +84,11 @@ impl Cursor {
                 false
             });
         }
-        let account = keys::split(firsts.iter().min()?).0;
-        self.next = Some(Account::new(account).end());
-        Some(account.into())
+        let first = firsts.iter().min()?;
+        let account = keys::split(first).map(|(account, _)| account);
+        // An account that does not match its hash could lead backwards, and round for ever.
+        self.next = account.map(|it| Account::new(it).end()).filter(|end| end > first);
+        self.has_met_damage = self.next.is_none();
+        account.filter(|_| !self.has_met_damage).map(Into::into)
     }
 }

@@ -59,11 +59,11 @@ pub(crate) fn first_with(hash: u64) -> Vec<u8> {
     [&[ENTRIES][..], &hash.to_be_bytes()].concat()
 }
 
-/// The account and the key that an entry or a number is stored for.
-pub(crate) fn split(stored: &[u8]) -> (&[u8], &[u8]) {
-    let (length, rest) = stored[9..].split_first_chunk().expect("the key names an account");
-    let (account, key) = rest.split_at(u16::from_be_bytes(*length).into());
-    (account, &key[1..])
+/// The account and the key that an entry or a number is stored for, unless it is malformed.
+pub(crate) fn split(stored: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = stored.get(9..)?.split_first_chunk()?;
+    let (account, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
+    Some((account, key.get(1..)?))
 }
 
 /// Where a number is kept in place of the entry that has `key`.

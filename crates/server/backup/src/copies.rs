@@ -124,6 +124,9 @@ fn next_block<S: Source>(
     } else {
         cursor.visit(scan, |account, key, value| block.add(account, key, value));
     }
+    if cursor.has_met_damage() {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "one of its keys is malformed"));
+    }
     let cost = block.bytes() + seeks * SEEK_BYTES;
     failure.take().map_or(Ok((block.finish(), cost)), Err)
 }
