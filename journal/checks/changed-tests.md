@@ -886,7 +886,7 @@ had reads without a deadline, which no replica hands over. They now have one tha
 
 ## A reinstated copy
 
-This change has had no second reader.
+A second reader agrees, from the diff: no assertion or limit changed, and the same two disks are destroyed.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
