@@ -72,7 +72,7 @@ fn read_later(node: &Arc<Node>, group: GroupId, caveats: &[Caveat], index: u64) 
     let Some(caveat) = caveats.iter().rfind(|it| it.later_index > index) else { return };
     let (node, id, index) = (node.clone(), caveat.id, caveat.later_index);
     let (deliver, mut delivered) = oneshot::channel();
-    block_in_place(|| node.state.snapshot_at(group, index, |copy| drop(deliver.send(copy))));
+    block_in_place(|| node.state.snapshot_firmly_at(group, index, |copy| drop(deliver.send(copy))));
     tokio::spawn(async move {
         let until = Instant::now() + LATER_TIMEOUT;
         let is_ahead = || node.state.applied(group).is_some_and(|it| it.position.index < index);

@@ -92,9 +92,13 @@ impl Spool {
     pub fn read(&self, group: GroupId, after: u64) -> impl Iterator<Item = Excerpt> + use<> {
         let covers = |chain: &&Chain| (chain.start.index..=chain.last_index).contains(&after);
         let chain = self.current_chains().get(group).filter(covers).cloned();
-        // Most probes ask for just this, and take no more.
-        let start = chain.as_ref().map(|chain| chain.start).filter(|start| start.index == after);
-        let start = start.map(|previous| Excerpt { previous, entries: Vec::new() });
+        // Most probes ask for just this, and take no more. None is sent for entries that are lost: it would
+        // commit the follower's log, and take its copy past the checksum with which that is to be compared.
+        let is_whole = |chain: &&Chain| {
+            chain.stored.is_none_or(|(first, _)| self.0.segments.lock().is_live(first))
+        };
+        let start = chain.as_ref().filter(|it| it.start.index == after).filter(is_whole);
+        let start = start.map(|chain| Excerpt { previous: chain.start, entries: Vec::new() });
         let spool = self.clone();
         start.into_iter().chain(chain.into_iter().flat_map(move |it| spool.follow(it, after)))
     }

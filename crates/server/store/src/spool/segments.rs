@@ -43,6 +43,10 @@ impl Segments {
         self.doomed.values().map(|&length| u64::from(length)).sum()
     }
 
+    pub(super) fn is_live(&self, id: SegmentId) -> bool {
+        self.live.contains_key(&id)
+    }
+
     pub(super) fn file_of(&self, place: Place) -> Option<Arc<File>> {
         self.live.get(&place.segment).map(|(file, _)| Arc::clone(file))
     }

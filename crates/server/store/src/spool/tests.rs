@@ -102,6 +102,15 @@ fn the_oldest_entries_go_at_the_limit_and_memory_stays_small() {
 }
 
 #[test]
+fn not_even_the_start_is_read_of_entries_that_are_lost() {
+    let fixture = Fixture::new();
+    fixture.keep(10..300);
+    assert_eq!(fixture.reach(1, 9), Some(299));
+    fixture.keep(300..3_000);
+    assert_eq!(fixture.reach(1, 9), None);
+}
+
+#[test]
 fn files_go_once_every_group_has_been_released() {
     let fixture = Fixture::new();
     fixture.keep(10..300);

@@ -7,14 +7,23 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 type Deliver = Box<dyn FnOnce(Option<SnapshotReader>) + Send>;
 
-/// The oldest is given up to make room for another.
+/// The oldest is given up to make room for another of its kind.
 const MAX_APPOINTMENTS: usize = 16;
+/// One failure can call for a firm one in each of many groups at once.
+const MAX_FIRM_APPOINTMENTS: usize = 1024;
+
+struct Appointment {
+    group: GroupId,
+    index: u64,
+    is_firm: bool,
+    deliver: Deliver,
+}
 
 #[derive(Default)]
 pub(super) struct Appointments {
     /// A bit for each group that may have one, so that other groups' writes take no lock.
     filter: AtomicU64,
-    list: Mutex<Vec<(GroupId, u64, Deliver)>>,
+    list: Mutex<Vec<Appointment>>,
 }
 
 impl Appointments {
@@ -22,18 +31,24 @@ impl Appointments {
         if self.filter.load(SeqCst) & bit(group) == 0 {
             return None;
         }
-        self.list.lock().iter().find(|it| it.0 == group).map(|it| it.1)
+        self.list.lock().iter().find(|it| it.group == group).map(|it| it.index)
     }
 
     /// Takes out the group's appointment, and puts `new` in its place.
-    fn replace(&self, group: GroupId, new: Option<(u64, Deliver)>) -> Option<Deliver> {
+    fn replace(&self, group: GroupId, new: Option<Appointment>) -> Option<Appointment> {
         let mut list = self.list.lock();
-        let old = list.iter().position(|it| it.0 == group).map(|at| list.remove(at).2);
-        list.extend(new.map(|(index, deliver)| (group, index, deliver)));
-        if list.len() > MAX_APPOINTMENTS {
-            drop(list.remove(0));
+        let old = list.iter().position(|it| it.group == group).map(|at| list.remove(at));
+        if let Some(new) = new {
+            let limit = if new.is_firm { MAX_FIRM_APPOINTMENTS } else { MAX_APPOINTMENTS };
+            let mut alike = (0..list.len()).filter(|&at| list[at].is_firm == new.is_firm);
+            if let Some(oldest) = alike.next()
+                && 1 + alike.count() >= limit
+            {
+                drop(list.remove(oldest));
+            }
+            list.push(new);
         }
-        self.filter.store(list.iter().fold(0, |bits, it| bits | bit(it.0)), SeqCst);
+        self.filter.store(list.iter().fold(0, |bits, it| bits | bit(it.group)), SeqCst);
         old
     }
 }
@@ -53,7 +68,23 @@ impl State {
         index: u64,
         deliver: impl FnOnce(Option<SnapshotReader>) + Send + 'static,
     ) {
-        self.0.appointments.replace(group, Some((index, Box::new(deliver))));
+        self.appoint(Appointment { group, index, is_firm: false, deliver: Box::new(deliver) });
+    }
+
+    /// Like [`State::snapshot_at`], for a reading that no other index would serve. Ordinary orders for
+    /// other groups do not displace it. So the caller must end it, by [`State::snapshot_now`] if need be.
+    pub fn snapshot_firmly_at(
+        &self,
+        group: GroupId,
+        index: u64,
+        deliver: impl FnOnce(Option<SnapshotReader>) + Send + 'static,
+    ) {
+        self.appoint(Appointment { group, index, is_firm: true, deliver: Box::new(deliver) });
+    }
+
+    fn appoint(&self, appointment: Appointment) {
+        let Appointment { group, index, .. } = appointment;
+        self.0.appointments.replace(group, Some(appointment));
         if self.progress(group).is_none_or(|(.., applied)| applied >= index) {
             self.snapshot_now(group);
         }
@@ -61,17 +92,19 @@ impl State {
 
     /// For the group's only writer, between two of its writes. It never waits for a flush.
     pub(super) fn keep_appointment(&self, group: GroupId, applied: &Applied) {
-        let Some(deliver) = self.0.appointments.replace(group, None) else { return };
+        let Some(due) = self.0.appointments.replace(group, None) else { return };
         match self.snapshot_between_writes(group, applied) {
-            Some(reader) => deliver(Some(reader)),
+            Some(reader) => (due.deliver)(Some(reader)),
             // Whoever ordered it takes a late one, on their own thread.
-            None => drop(self.0.appointments.replace(group, Some((u64::MAX, deliver)))),
+            None => drop(
+                self.0.appointments.replace(group, Some(Appointment { index: u64::MAX, ..due })),
+            ),
         }
     }
 
     /// Keeps the group's appointment, if it has one, without waiting any longer.
     pub fn snapshot_now(&self, group: GroupId) {
-        if let Some(deliver) = self.0.appointments.replace(group, None) {
+        if let Some(Appointment { deliver, .. }) = self.0.appointments.replace(group, None) {
             deliver(self.snapshot(group));
         }
     }
@@ -79,26 +112,53 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Options, Store};
+    use super::MAX_APPOINTMENTS;
+    use crate::{Options, SnapshotReader, Store};
     use bytes::Bytes;
     use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
     use std::sync::{Arc, mpsc};
 
+    fn applied_at(index: u64) -> Applied {
+        let replica = ReplicaId::new(1, 1);
+        Applied {
+            replica,
+            copy: CopyId::BOOTSTRAP,
+            position: Position { index, term: 1 },
+            membership: Membership::bootstrap([replica].into_iter().collect()),
+            summary: Bytes::new(),
+        }
+    }
+
+    #[test]
+    fn firm_appointments_of_many_groups_are_all_kept_and_displace_no_others() {
+        let path = tempfile::tempdir().unwrap();
+        let (store, _) = Store::open(path.path(), Options::new(1), Arc::default()).unwrap();
+        let (state, (sender, delivered)) = (store.state(), mpsc::channel());
+        let write_all = |index| (0..300).for_each(|it| state.write(it, &applied_at(index), &[]));
+        write_all(2);
+        for group in 0..300 {
+            let sender = sender.clone();
+            let deliver = move |reader: Option<SnapshotReader>| {
+                sender.send((group, reader.unwrap().applied().position.index)).unwrap();
+            };
+            match group {
+                100..200 => state.snapshot_at(group, 3, deliver),
+                _ => state.snapshot_firmly_at(group, 3, deliver),
+            }
+        }
+        write_all(3);
+        let kept = (0..100).chain(200 - MAX_APPOINTMENTS as u64..300).map(|group| (group, 3));
+        assert_eq!(Vec::from_iter(delivered.try_iter()), Vec::from_iter(kept));
+    }
+
     #[test]
     fn the_writer_of_a_hot_group_keeps_an_appointment_without_waiting_for_a_flush() {
-        let (path, replica) = (tempfile::tempdir().unwrap(), ReplicaId::new(1, 1));
+        let path = tempfile::tempdir().unwrap();
         let (store, _) = Store::open(path.path(), Options::new(1), Arc::default()).unwrap();
         let state = store.state();
         let write = |index: u64, keys: std::ops::Range<u32>| {
-            let applied = Applied {
-                replica,
-                copy: CopyId::BOOTSTRAP,
-                position: Position { index, term: 1 },
-                membership: Membership::bootstrap([replica].into_iter().collect()),
-                summary: Bytes::new(),
-            };
             let change = |key: u32| (key.to_be_bytes().to_vec(), Some(vec![index as u8].into()));
-            state.write(1, &applied, &Vec::from_iter(keys.map(change)));
+            state.write(1, &applied_at(index), &Vec::from_iter(keys.map(change)));
         };
         write(2, 0..6_000);
         let (freezes, (sender, delivered)) = (state.0.buffer.stripe(1).freezes, mpsc::channel());
