@@ -1,6 +1,6 @@
 # 164. A witness that has passed a caveat's checksum is shelved for good
 
-**Status:** open. No data is lost, and no answer is wrong.
+**Status:** open, though two of its causes are mended. No data is lost, and no answer is wrong.
 
 **Found by:** a tester of bug 98's fix, on real processes.
 
@@ -14,15 +14,41 @@ Such copies are the last witnesses, so a node keeps them even when it is short o
 
 ## Cause
 
-[A shelved copy can be compared](98-laggard-gets-a-damaged-copy.md) only at the index of a checksum. In each case that was traced, the third member had applied one to three entries beyond that before its snapshot arrived.
-They were in flight when it was paused. How it learns that they are committed was not settled. By reading, a spool that has lost a group's newest entries still sends the older ones. That cannot explain the run without a spool.
+[A shelved copy can be compared](98-laggard-gets-a-damaged-copy.md) only at the index of a checksum, and these stood beyond it. A trace of every message that moved a follower's commit index showed three ways there.
 
-In one more case the snapshot was not urgent, its comparison failed although the third member was present, and that member went on for a moment before it was paused.
+1. **The witness had led, and the second reading was missing.** It had applied entries that the next leader did not yet know to be committed, which is what that reading is for. But a node kept only 16 orders for
+   a reading, and one failure calls for one in many groups at once. In one run of 150 groups, the sender never took it in 14.
+2. **A probe committed the witness's log.** The spool remembers where a group's entries began, even after it has lost them, and a probe for that position was sent from this memory. A probe tells the follower that all up to there
+   is committed. So the witness applied the entries that had been in flight, and then needed a snapshot all the same. That happens with no spool too.
+3. **The witness caught up from the log, and was away again before it had been compared.** It then needs a snapshot, and stands where no checksum was read. This took absences of one to three seconds, of all three nodes in turn.
 
-## What was tried
+By reading there is a fourth: a spool that has lost a group's newest entries still sends the older ones. And in one of the tester's cases the snapshot was not urgent, its comparison failed although the third member was present,
+and that member went on for a moment before it was paused. [Bug 98's review](98-laggard-gets-a-damaged-copy.md#review) has one more cause, which is mended.
 
-The traces showed a second cause, which [is mended](98-laggard-gets-a-damaged-copy.md#review). For this one, a leader would have to tell a member that it cannot catch up of no commit beyond its caveats. That was not attempted.
+## Fix
+
+Of the first two. An order for a second reading is now *firm* (`state/appointments.rs`): a node keeps 1,024 of those, apart from the 16 others. And the spool answers no probe from memory once the first of the group's records is gone,
+so the leader turns to a snapshot at once. Nothing has changed in when a shelved copy is deleted.
+
+The case that first showed the bug was run with a spool of 64 KiB and with none. It left copies in one run of two before, in one of four with the first fix, and in none of nine with both.
+
+## What is left
+
+Twelve short pauses of all three nodes in turn still left copies in two runs of four: 121 and 45 of them, with 150 groups. The two groups that were traced had the third cause. Before the fixes it was one run of two.
+
+That was not attempted. Every follower is told what is committed as it catches up, and to withhold that until it has been compared would hold back a member that the group may need.
+A likelier way is for a witness to note its own checksum as its log passes a caveat's index. It would have to hear of the caveat first, and so far only snapshots carry them.
 
 ## Test
 
-`known-issues/plain/witness_passes_the_checksum.py`, which depends on timing. It showed the bug in one run of three.
+`firm_appointments_of_many_groups_are_all_kept_and_displace_no_others` and `not_even_the_start_is_read_of_entries_that_are_lost`, each of which fails without its fix. Both are of the store alone.
+`known-issues/plain/witness_passes_the_checksum.py` shows what is left, with the twelve short pauses. It depends on timing.
+
+## Cost
+
+A write searches the list of orders while one may be its group's, and that list can now be longer for the moment of a failover. This was not measured.
+A follower that holds more than its leader knows could say so in answer to the probe that is no longer sent. It now gets a snapshot that it did not need.
+
+## Review
+
+None yet.
