@@ -55,3 +55,8 @@ behind and back, for good, on one node, and beside a kill, a pause or a restart.
 - **The fix had a fault of its own.** During a jump of a day for 50 s, a hot group's outcomes filled the share for indexes on nodes of 256 MiB, and nothing would have freed it for a day.
   The group took 1,900 writes a second where it had taken 65,000, also once the clocks were right. The build before recovered at once. Hence the exception for hot groups, with which the same run had no refusal at all.
 - The test of that showed [bug 156](156-short-deadlines-after-a-jump.md).
+
+Another tester read that exception, and ran a hot group through [random jumps](156-short-deadlines-after-a-jump.md#review). No write ran twice or late.
+**It does not help where deadlines are long.** Outcomes whose deadlines have not passed when the jump ends must be kept, and can fill the share by themselves. With deadlines of 30 s and a jump of a day for 30 s,
+a group on nodes of 256 MiB took only 1,900 writes a second for all of the next 150 s. So did 0b2396f, for the 80 s that it was watched. Without a jump that load fills the share too, but the group got over it in about 50 s, and then filled it again.
+This is open: `nor_does_it_if_the_deadlines_outlast_the_jump` is expected to fail, and has no refusal if its jump is left out.

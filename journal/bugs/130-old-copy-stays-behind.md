@@ -33,3 +33,5 @@ The time is now kept across turns (`Replica::remind`). `a_lost_replica_of_a_grou
 
 On five real nodes with 1,000 groups, an old copy that lacked 300 replicas came back while its links were reset, with and without reads. It caught up every time, and the clients' record held.
 But it did so on 0b2396f too, so neither the bug nor the gap has been seen outside the simulator.
+
+Another tester read the mending beside the scheduler's timers, and found no fault. It was not run on real nodes again.

@@ -45,3 +45,6 @@ It now uses `asyncio.timeout`, and 10 runs of 10 ended. `a_link_to_a_name_ends_w
 
 A running Python client, with either of gRPC's resolvers, went on through a move of all three of a group's replicas and a restart. It did so too with both name servers down and nodes paused, and after two nodes had swapped addresses. Every counter was right.
 A new client's timeout covers its first lookup, as a command's does. With the system's resolver, the usual 5 s was too short.
+
+Another tester tried both mendings on named nodes, with quick lookups. A backup ended within 3 s whichever node was paused.
+Python clients were opened and closed 1,064 times, many with calls under way, while nodes were killed and paused. None hung or left a task, and no acknowledged write was missing.

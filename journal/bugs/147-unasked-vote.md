@@ -33,3 +33,5 @@ A tester found two gaps by reading, and showed each in a test that failed. Both 
 - A true vote was ignored if a new map waited behind a reply for the candidate's disk, which cost an election. That wait no longer counts as a write.
 
 The random test then ran for five minutes in all, on new cases, without a failure.
+
+Another tester read both mendings, and found no fault. In [bug 156's runs](156-short-deadlines-after-a-jump.md#review) about 1,000 terms were seen led, none by two nodes, and every group ended with one leader.

@@ -25,3 +25,10 @@ The time in entries is a second behind the leader's clock (`member/sweep.rs`). E
 ## Cost
 
 Outcomes are kept a second longer, and an idle group sweeps a second later. A group's `changed_unix_micros`, which only tells versions apart, is a second early.
+
+## Review
+
+Deadlines are judged by the leader's clock and never by an entry's time, so the lag can only keep an outcome longer. A hot group's index so holds one more second of its writes.
+
+Three real nodes ran a hot group and 23 quiet ones, twice through kills, stops and pauses, and once through random jumps of up to a day as well. There were 33,000 writes to keys of their own, with deadlines from 0.9 s ago to 3 s ahead, and as many copies.
+None ran twice or late, none was lost, and none that was refused ran. The hot group's counter was right after 6 million writes with ids. The restarts showed [bug 165](165-replay-takes-the-memory.md).

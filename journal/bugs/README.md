@@ -151,11 +151,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
 | 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
 | 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
-| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
-| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
-| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
-| 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed |
-| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
 | 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed in part |
 | 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
 | 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |
@@ -172,3 +167,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed |
 | 162 | [Small groups that arrived one at a time made a nearly empty node count as full](162-small-tables.md) | fixed |
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
+| 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed |
+| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
+| 165 | [A small node passes `--memory` as it restarts](165-replay-takes-the-memory.md) | open |

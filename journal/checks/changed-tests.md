@@ -829,6 +829,9 @@ A second reader's verdicts follow the table.
 - The test of the jump is stricter, as it says.
 - The merged test of the shares was **less strict**. It dropped the demand that entries, requests and the store leave a fifth, which the new shares broke from 24 GiB on. That test is back, with two more sizes, and the shares were mended. The test of the map is covered by the merged one.
 - The test that replaced the script was **less strict**. It now has the script's 900 connections from another host, at its pace, with its `Execute` and `ReadGroups` on every fourth, and its 150 keys for each writer. It fails on the build before the fix, and passed six times after it.
+
+A third reader compared those two mendings with what they replaced, from the diff. Both only add load or demands, but that the test no longer waits for each pipeline to open. The group fixture's new step of the clocks is 0 in every older test.
+
 ## Surrender, and format 7
 
 A second reader agrees with all four, from the diff. The second now waits longer than 12 s, which was only there to end an expected failure.
@@ -853,11 +856,13 @@ The new test fails when no caveat is entered, and demands more: the right value 
 
 ## A window that lapsed in a stall
 
-This change has had no second reader.
-
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | In `calls_that_queue_behind_a_window_are_done_or_busy`, the client's window never lapses. | Yes. After a stall of over a second the client rightly sent all that it held, and the test's server, unlike a node, refused none of it. | Its load, times and demands are the same. It still fails without [bug 142's fix](../bugs/142-python-collapses-behind-a-window.md), and passed 10 runs of 10 with a pause of 1.3 s. |
+
+**Second reading.** The test was wrong, and is as strict. With a pause of 1.3 s the old form failed 5 runs of 5, and the new one none. Both forms fail with the client from before the fix, and with one that sends a held copy in its last second.
+Both pass with one whose patience runs while a copy is held, so neither tests that part of the fix by itself. The test no longer shows that a window lasts from one reply to the next.
+
 ## With bugs 148 to 155
 
 The simulator's nodes now tell `recover` which copies are condemned, as real ones do. No oracle, limit or seed was changed.

@@ -167,6 +167,36 @@ fn a_short_jump_of_the_clocks_does_not_leave_a_hot_groups_index_full() {
     assert_eq!(group.versions().into_iter().flatten().count(), 100_000);
 }
 
+/// Bug 107.
+#[test]
+#[should_panic(expected = "the index is still full")]
+fn nor_does_it_if_the_deadlines_outlast_the_jump() {
+    let mut group = Group::with_limits(Limits { index_bytes: 2 * MIB, ..Limits::default() });
+    let write = |group: &mut Group, ids: std::ops::Range<u128>| {
+        for id in ids {
+            let request = Request {
+                account: "account".into(),
+                ops: vec![Op::add("n", 1, None)],
+                request_id: id.to_be_bytes().to_vec().into(),
+                deadline_unix_micros: group.now.0 + group.step_micros + 30_000_000,
+                ..Request::default()
+            };
+            group.turn(1, Some(Input::Request(Box::new(request), ())));
+            if id % 500 == 499 {
+                group.deliver_all();
+                group.wait(Duration::from_millis(5));
+            }
+        }
+    };
+    group.step_micros = 86_400_000_000;
+    write(&mut group, 0..80_000);
+    group.step_micros = 0;
+    pass(&mut group, 100);
+    group.replies.clear();
+    write(&mut group, 80_000..90_000);
+    assert_eq!(count_busy(&group), 0, "the index is still full");
+}
+
 #[test]
 fn a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left() {
     let mut group = with_a_large_value();
