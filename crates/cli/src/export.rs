@@ -15,6 +15,9 @@ pub(crate) struct Arguments {
     /// The node whose copy of --group is read
     #[arg(long, requires = "group")]
     node: Option<u32>,
+    // Gains the values of a copy that was replaced; there is nothing to measure. Off because that
+    // copy lacks later writes. Turn it on to settle a dispute:
+    // journal/bugs/98-laggard-gets-a-damaged-copy.md.
     /// Read a copy that the node has replaced and shelved. The oldest is 1
     #[arg(long, requires = "group", num_args = 0..=1, default_missing_value = "1", value_name = "N")]
     shelved: Option<u32>,

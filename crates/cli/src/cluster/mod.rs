@@ -64,6 +64,9 @@ enum Action {
     /// Delete the replaced copies that a node has shelved, since they may be the last without some damage
     DiscardShelved {
         node: u32,
+        // Gains use from a script; there is nothing to measure. Off because a shelved copy may be
+        // the only one with the right values. Turn it on only once a person has compared them:
+        // journal/bugs/98-laggard-gets-a-damaged-copy.md.
         /// Do not ask first
         #[arg(long)]
         yes: bool,
