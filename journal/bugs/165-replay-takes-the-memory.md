@@ -1,6 +1,6 @@
-# 165. A small node passes `--memory` as it restarts
+# 165. A small node passed `--memory` as it restarts
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a tester of [bug 156](156-short-deadlines-after-a-jump.md)'s fix, on real processes.
 
@@ -11,14 +11,24 @@ With small writes and many restarts it reached 557 MiB, and 0b2396f reached 650.
 
 ## Cause
 
-A start holds in memory every entry that the state store had not flushed, and the peak was about twice their size. Writes that overwrite each other hardly fill the store's buffer, so only a checkpoint brings a flush.
+A start holds in memory every entry that the state store had not flushed, and the peak was about twice their size. Writes that overwrite each other hardly fill the store's buffer, so only a checkpoint brought a flush.
 The log between checkpoints is a sixty-fourth of the disk, up to 256 MiB, whatever the memory (`store/options.rs`).
 
-## What was tried
+## Fix
 
-Capping that interval at the store's share of memory made the reproduction pass. But a checkpoint waits 2 s for its flush, so with a restart every 5 s the node still reached 309 MiB.
-The cap also changes when every small node makes checkpoints, and has not been through the fault tests, so it was left out. A whole fix would read the entries from the log as they are applied.
+The store also flushes, at once, when the log has grown by the size of the buffer since the last flush began (`note_logged` in `store/state/flusher.rs`). That size follows `--memory`.
+What a start has replayed counts too, so a series of short lives does not add up. A start already dropped the flushed entries as it read them.
+
+Capping the interval between checkpoints was tried first. But a checkpoint waits 2 s for its flush, so with a restart every 5 s the node still reached 309 MiB.
+
+This bounds only entries that have been applied, and only while flushes keep up. A log that an earlier release wrote is still replayed at its old cost, once.
 
 ## Test
 
-`known-issues/plain/replay_takes_the_memory.py` is expected to fail, on a disk of 16 GiB or more.
+`writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply`
+
+On real processes the first case now peaks at 97 to 131 MiB in three runs, and the one with ten restarts at 131. After 216 MB of writes spread over 3,000 groups, the peak was 177 MiB.
+
+## Cost
+
+At most one more flush for each buffer's worth of log, which is 16 MiB or more. Writes that fill the buffer bring their own flush sooner. The effect on latency was not measured.

@@ -112,13 +112,26 @@ pub(crate) struct Checkpointer {
     /// The last commit folded in.
     index: u64,
     bytes: u64,
+    /// What has been folded in since the last turn, or replayed before the first.
+    new_bytes: usize,
 }
 
 impl Checkpointer {
     pub(crate) fn new(state: State, stream: Arc<Stream>, options: &Options) -> Checkpointer {
-        let (groups, ballots, large, values) = Default::default();
+        let (groups, ballots, large, values, index, bytes, new_bytes) = Default::default();
         let interval = options.checkpoint_bytes;
-        Checkpointer { state, stream, interval, groups, ballots, large, values, index: 0, bytes: 0 }
+        Checkpointer {
+            state,
+            stream,
+            interval,
+            groups,
+            ballots,
+            large,
+            values,
+            index,
+            bytes,
+            new_bytes,
+        }
     }
 
     /// Takes up a saved record, if later records must be folded into it rather than replace it.
@@ -146,6 +159,7 @@ impl Checkpointer {
             let commit = self.stream.decode(&encoded, index);
             self.fold(index, commit.expect("a commit decodes as it was encoded"));
         }
+        self.state.note_logged(mem::take(&mut self.new_bytes));
         if self.bytes >= self.interval {
             self.save();
         } else if self.sweeps_due() > sweeps_before {
@@ -187,6 +201,7 @@ impl Checkpointer {
         for write in commit.writes {
             let cost = write.cost();
             self.bytes += cost as u64;
+            self.new_bytes += cost;
             match write {
                 Write::Record(group, record) => self.fold_record(group, record, cost),
                 Write::Values(values) => self.values.extend(values),

@@ -9,6 +9,7 @@ use super::{
 use crate::signal::{self, Signal};
 use std::{
     hint, mem,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -27,6 +28,8 @@ const IDLE_FLUSH_BYTES: usize = 8 << 20;
 #[derive(Default)]
 pub(super) struct Flusher {
     waiters: Signal<Waiters>,
+    /// The log's growth since a flush last began, or was called for on its account.
+    logged_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -54,6 +57,16 @@ impl State {
         waiters.deadline = Some(waiters.deadline.map_or(deadline, |other| other.min(deadline)));
         waiters.callbacks.push(Box::new(then));
         self.0.flusher.waiters.notify();
+    }
+
+    /// Flushes once the log has grown by as much as the buffer holds. A start keeps in memory all that
+    /// was applied since the last flush, and writes that overwrite each other hardly fill the buffer.
+    pub(crate) fn note_logged(&self, bytes: usize) {
+        let logged = &self.0.flusher.logged_bytes;
+        if logged.fetch_add(bytes, Relaxed) + bytes >= self.0.buffer.max_bytes() {
+            logged.store(0, Relaxed);
+            self.after_flush(Duration::ZERO, || ());
+        }
     }
 
     /// The number of the flush that large writes must wait for, if they must. It never waits.
@@ -102,6 +115,7 @@ impl State {
         let (buffer, stamp_key) = (&self.0.buffer, Key::Generation.encode());
         // This only keeps the stamp's place, since a stamp must be made after all that it covers.
         buffer.write(Key::Generation.owner(), |stripe| stripe.set(&stamp_key, Some(&[])));
+        self.0.flusher.logged_bytes.store(0, Relaxed);
         let frozen = buffer.freeze();
         let stamp = history::stamp(self.synced());
         let layers: Vec<_> = frozen.iter().map(|layer| &**layer).collect();

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use bytes::Bytes;
 use quillmark_model::*;
-use quillmark_store::Write;
+use quillmark_store::{Options, Write};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
 use tempfile::tempdir;
@@ -167,4 +167,25 @@ fn once_it_has_warmed_up_a_store_tells_that_a_key_is_new_without_reading_the_dis
     };
     let known = groups.filter(is_known).count();
     assert!(known >= 36, "only {known} of 40 groups");
+}
+
+#[test]
+fn writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply() {
+    let directory = tempdir().unwrap();
+    let options = Options { buffer_bytes: 1 << 20, checkpoint_bytes: u64::MAX, ..small() };
+    let node = Node::open_with(&directory, options.clone()).unwrap();
+    let (sender, flushed) = std::sync::mpsc::channel();
+    for index in 2..100 {
+        node.append(1, index, 100_000);
+        node.state.write(1, &applied(index), &[(b"key".to_vec(), Some(payload(index, 100)))]);
+        if index == 70 {
+            // This only watches for a flush.
+            let sender = sender.clone();
+            node.state.after_flush(100 * TIMEOUT, move || _ = sender.send(()));
+        }
+    }
+    flushed.recv_timeout(TIMEOUT).expect("the log's growth brings a flush");
+    drop(node);
+    let node = Node::open_with(&directory, options).unwrap();
+    assert!(node.recovered_tail(1).entries.len() < 30);
 }

@@ -94,6 +94,10 @@ impl Buffer {
     }
 
     /// The room that is then left takes the writes that are made during the flush.
+    pub(super) fn max_bytes(&self) -> usize {
+        self.max_bytes
+    }
+
     pub(super) fn needs_flush(&self) -> bool {
         self.active_bytes.load(Relaxed) >= self.flush_bytes()
     }
