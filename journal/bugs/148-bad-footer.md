@@ -45,3 +45,6 @@ With one bad footer on one node, 19 of 21 small clusters healed by themselves wi
 One of those was watched further, and had healed after about 70 s.
 
 I/O errors from the tables of all three nodes during start-up set nothing aside, and every key was there once they had passed. A limit of 100 descriptors was refused, with nothing set aside.
+
+The undoing was then run once more by another tester. With a bad footer in a table of data on all three nodes, none was set aside, and every key was there.
+With one in a table of their own records, all three still set their stores aside, as 0b2396f does.

@@ -30,3 +30,5 @@ The first case now passes: 400 moves left 185 tables. About 170 small groups wer
 
 A twin of [bug 157](157-files-that-share-a-key.md) was found by reading, and not shown on real processes. A stretch could begin or end with a file that shares a key with a damaged one.
 Its join would have failed for as long as that file stayed, and no other been tried. Such a file is now passed over: `a_file_that_shares_a_key_with_a_damaged_one_is_not_joined`.
+
+Another tester read that change, and found no fault: the whole chain of files that share keys with a damaged one is passed over, so no stretch can be widened into it. It was not attacked on real processes.

@@ -28,3 +28,10 @@ In both reruns on the crowded machine, every group took writes within 20 s of no
 ## Cost
 
 The next attempt waits for a cleanup, which takes seconds. If a damaged file holds the remains, it waits until that file is gone or the disk is no longer full.
+
+## Review
+
+No fault was found in the fix. The first case was run once more on a crowded machine, and every group took writes about 14 s after node 2's return. All 6,080 values were then read back without node 1.
+
+In three more runs node 2 was killed twice amid its snapshots. Its disk got its room back each time. Its groups then [waited for node 3](../../docs/guarantees.md#the-waits), as they must.
+In the one run that brought node 3 back, they served at once, and every value was right. The wait showed [needless snapshots](../checks/suspects.md), which 0b2396f sends too.

@@ -23,3 +23,10 @@ The reading of that copy fails, so the command goes on to another (`ledger/conte
 ## Cost
 
 Such a copy cannot be exported beyond that key.
+
+## Review
+
+The first case now passes. On four real nodes, one or two copies of each group were given a malformed key. Before and after a crash of all nodes, `export`, `accounts` and `backup` read the sound copies,
+scans were answered, and no node stopped. The backup was restored, and was equal. An export from the bad copy alone gives up after four of its timeouts, so the test takes over 20 s.
+
+Other stored records are still taken apart unchecked: [bug 167](167-malformed-record.md).

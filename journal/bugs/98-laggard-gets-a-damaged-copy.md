@@ -89,6 +89,7 @@ A tester who had not written the fix tried its second half on real processes, on
   command showed it again, as the manual says. It outlasted `recover`, and `discard-shelved` deleted it.
 - **A fault, mended.** A shelved copy that was found equal was deleted at once, before the others had heard of it. Under load a second snapshot often followed, and brought the caveat back, with no witness left. Caveats and shelved
   copies then stayed for good. An equal copy is now kept until no replica bears its caveats, or room is short. The test is `a_witness_that_needs_another_snapshot_before_the_others_have_heard_it_still_clears_them`. It depends on a race, and failed in two runs of three without this.
+  Another tester then killed three nodes in turn, six times, under load and with no spool. Up to 35 copies were shelved at once, and none was left at the end. No dispute was raised, and all 23,232 writes were read back. That was one run, with ample room.
 - **Also found:** [bug 163](163-remains-take-the-room.md), which is not this fix's doing, and [bug 164](164-witness-passes-the-checksum.md), which is.
 
 Not tried: the surrender of a last witness, and a disk that fills with last witnesses after the third node has been written off.

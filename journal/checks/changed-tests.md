@@ -870,7 +870,8 @@ The simulator's nodes now tell `recover` which copies are condemned, as real one
 A second reader found it as strict. It sets the field that `node/admin/revival.rs` sets, from the same facts, and the field only breaks a tie between equal logs and decides what the command reports.
 
 Later `damage_to_the_end_of_a_file_is_reported_or_spares_later_copies` was marked as expected to fail, with its body unchanged, since the part of [the fix](../bugs/148-bad-footer.md#review) that made it pass lost data.
-That has had no second reader.
+**Second reading: less strict, and rightly so.** It now demands only that the open bug shows, as it did in 10 runs of 10. It stops at a bad magic number, so the six other offsets go untested.
+It fails as it reads an older copy that has no key in the file, and so does not get to the later one. `a_bad_footer_costs_neither_the_log_nor_other_copies_and_goes_with_its_own` demands what the first fix broke.
 
 ## Full disks on a crowded machine
 

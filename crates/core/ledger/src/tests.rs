@@ -1,3 +1,4 @@
+mod damage;
 mod outcomes;
 mod scans;
 
