@@ -67,6 +67,8 @@ How the promises were checked, and what each check found.
 - [After the first fixes](checks/promises/first-fixes.md). Each of those promises, checked with real processes on 3 to 30 nodes.
 - [A second time](checks/promises/second-fixes.md). The same, with 240,000 replicas a node, a failing S3, and 30 minutes of `chaos`.
 - [A third time](checks/promises/third-fixes.md). The same, with relayed writes, evicted pipelines and surrendered copies.
+- [A fourth time](checks/promises/fourth-check.md). The same, with an exact model and crashes at calls of the file system. It found five bugs.
+- [A fifth time](checks/promises/fifth-check.md). The same, after the fixes of those and of bugs 127 to 162. It found one.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.
