@@ -51,4 +51,12 @@ A follower that holds more than its leader knows could say so in answer to the p
 
 ## Review
 
-None yet.
+A tester who wrote neither fix found no fault in them, on real processes.
+
+- **Catching up.** Three nodes with 150 groups, under load, had a node killed, paused, stopped, and killed again as it caught up, each for 8 s. With the default spool, and with one of 16 MiB, no snapshot was sent.
+  With 8 MiB and 4 MiB, which overflowed, and with no spool, no more were sent than by 0b2396f, to within a few in a hundred. `cluster wait` took about 3 s every time, and each run's 30,000 acknowledged writes were all read back.
+- **The case that first showed the bug** left no copy in ten runs: five as it was, two with no spool, and three with a scrub every 5 s. The twelve short pauses left six copies in one run of two.
+- Three runs of a minute under overlapping faults, checked against an exact model, broke no promise.
+- The two new tests wait for no thread or clock, and passed 20 times. They were not run again without their fixes.
+
+By reading, a group still has only one order, so an ordinary one for the same group displaces a firm one. The runs with a scrub did not show it. Second readings in more than 1,024 groups at once were not tried.

@@ -897,3 +897,12 @@ A second reader agrees, from the diff: no assertion or limit changed, and the sa
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` waits until the doubted node leads, and kills that node last. | Yes. If the undoubted node led, or was elected between the two kills, it repaired the condemned copy, and nothing was left to reinstate. That cause is from reading: the one failure was not reproduced. | Only the staging changed. |
+
+## A witness that passes the checksum
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `known-issues/plain/witness_passes_the_checksum.py` pauses all three nodes in turn, twelve times for 1 to 3 s. It paused two of them, four times for 4 s. | No. The old staging stopped showing [bug 164](../bugs/164-witness-passes-the-checksum.md) once two of its causes were mended, and the new one shows what is left. | Yes, as an expected failure. Its assertion, limits and load are the same, and it was `intermittent` before too. |
+
+**Second reading.** Agreed. With the fixes the old staging held in five runs of five, and the new one showed the bug in one of two.
+But the old staging is now run nowhere, so only two tests of the store guard the mended causes. Neither would notice if `scrub/caveats.rs` went back to an ordinary order.
