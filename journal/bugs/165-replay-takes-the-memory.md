@@ -1,6 +1,6 @@
 # 165. A small node passed `--memory` as it restarts
 
-**Status:** fixed.
+**Status:** fixed in part. One large write to each of many groups still shows it: see [the review](#review).
 
 **Found by** a tester of [bug 156](156-short-deadlines-after-a-jump.md)'s fix, on real processes.
 
@@ -17,7 +17,7 @@ The log between checkpoints is a sixty-fourth of the disk, up to 256 MiB, whatev
 ## Fix
 
 The store also flushes, at once, when the log has grown by the size of the buffer since the last flush began (`note_logged` in `store/state/flusher.rs`). That size follows `--memory`.
-What a start has replayed counts too, so a series of short lives does not add up. A start already dropped the flushed entries as it read them.
+What a start has replayed counts too, so a series of short lives does not add up. A start already dropped a group's flushed entries as it read more of that group's.
 
 Capping the interval between checkpoints was tried first. But a checkpoint waits 2 s for its flush, so with a restart every 5 s the node still reached 309 MiB.
 
@@ -32,3 +32,21 @@ On real processes the first case now peaks at 97 to 131 MiB in three runs, and t
 ## Cost
 
 At most one more flush for each buffer's worth of log, which is 16 MiB or more. Writes that fill the buffer bring their own flush sooner. The effect on latency was not measured.
+
+## Review
+
+A tester ran three real nodes with `--memory 256MiB`, and read each process's peak resident size. No cgroup limit was tried, and latency was not measured.
+
+**One large write to each of many groups still passes the limit.** Replay prunes a group only when a later record of that group comes, and does not sweep as a running node does.
+So each group's last large write is held until replay ends, flushed or not, up to a whole interval of the log. Each row is 240 MB of writes, and then two kills and starts of one node. Every value was read back.
+
+| Writes | Peak while running, MiB | Peaks as it restarted | With a trial patch that sweeps in replay |
+|---|---|---|---|
+| 83 of 240 kB to each of 12 groups | 75 | 132, 131 | |
+| One of 240 kB to each of 1,000 groups | 107 | 300, 300 | 131, 133 |
+| One of 80 kB to each of 3,000 groups | 109 | 306, 309 | 134, 132 |
+
+0b2396f reached 384 MiB on the second row, so the fix did not cause this. The trial patch is not part of the fix.
+
+The first reproduction passes, and fails on 0b2396f. Under large overwrites, one node or all three were killed 11 times: none of 7,919 acknowledged writes was lost, and the peak was 133 MiB.
+A minute of the checker of every operation, with kills and a stop, found nothing. The fix changed no existing test, beyond removing its expected failure.
