@@ -25,7 +25,7 @@ This bounds only entries that have been applied, and only while flushes keep up.
 
 ## Test
 
-`writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply`
+`writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply`. `known-issues/plain/restart_after_wide_writes.py` shows what is left, and is expected to fail.
 
 On real processes the first case now peaks at 97 to 131 MiB in three runs, and the one with ten restarts at 131. After 216 MB of writes spread over 3,000 groups, the peak was 177 MiB.
 
@@ -46,7 +46,8 @@ So each group's last large write is held until replay ends, flushed or not, up t
 | One of 240 kB to each of 1,000 groups | 107 | 300, 300 | 131, 133 |
 | One of 80 kB to each of 3,000 groups | 109 | 306, 309 | 134, 132 |
 
-0b2396f reached 384 MiB on the second row, so the fix did not cause this. The trial patch is not part of the fix.
+0b2396f reached 384 MiB on the second row, so the fix did not cause this. The trial patch is not part of the fix, since it decides what a start keeps, and has had neither a test nor a second reader.
+It has `Recovery` call `Checkpointer::sweep` after each folded commit that raises `sweeps_due`.
 
 The first reproduction passes, and fails on 0b2396f. Under large overwrites, one node or all three were killed 11 times: none of 7,919 acknowledged writes was lost, and the peak was 133 MiB.
 A minute of the checker of every operation, with kills and a stop, found nothing. The fix changed no existing test, beyond removing its expected failure.

@@ -93,11 +93,11 @@ impl Buffer {
         self.bytes() < self.flush_bytes() / 8 * 9
     }
 
-    /// The room that is then left takes the writes that are made during the flush.
     pub(super) fn max_bytes(&self) -> usize {
         self.max_bytes
     }
 
+    /// The room that is then left takes the writes that are made during the flush.
     pub(super) fn needs_flush(&self) -> bool {
         self.active_bytes.load(Relaxed) >= self.flush_bytes()
     }
