@@ -4,13 +4,14 @@
 use super::{
     lag::Lag,
     refill::{Pursuit, Refill},
+    voice::Voice,
 };
 use crate::{
     Budget, Delivery, EntriesOrder, SnapshotOrder, SpoolTask, Task, Turn, budget::BackgroundTask,
     consensus::Consensus,
 };
 use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Urgency};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
@@ -34,6 +35,7 @@ pub(super) struct Laggard {
     /// How often it has failed to answer while its disk was full.
     stalls: u8,
     wait: Wait,
+    voice: Voice,
     /// From when it has been sent all that the spool held until it has nearly caught up. Later
     /// entries are kept in memory, or it would for ever be one step behind.
     pursuit: Option<Box<Pursuit>>,
@@ -76,6 +78,7 @@ impl Laggard {
             retries: 0,
             stalls: 0,
             wait: Wait::Answer(now + FIRST_RETRY),
+            voice: Voice::Unheard,
             pursuit: None,
             refill: None,
         }
@@ -140,7 +143,14 @@ impl Laggard {
 
     pub(super) fn snapshot_ended(&mut self, now: Moment) {
         if matches!(self.wait, Wait::Snapshot { .. }) {
-            self.wait = Wait::Answer(self.back_off(now));
+            (self.wait, self.voice) = (Wait::Answer(self.back_off(now)), Voice::Unheard);
+        }
+    }
+
+    /// Notes any message from it. A snapshot that waited for one is then due.
+    pub(super) fn hear(&mut self, now: Moment) {
+        if mem::replace(&mut self.voice, Voice::Heard) == Voice::Probed && self.takes_appends() {
+            (self.wait, self.retries) = (Wait::Answer(now), 0);
         }
     }
 
@@ -150,13 +160,15 @@ impl Laggard {
         consensus: &Consensus,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        matches!(self.wait, Wait::Snapshot { .. }).then(|| {
-            let probe = consensus.probe_of_reach();
-            turn.send(consensus.id(), self.id, consensus.term(), probe, Urgency::Quiet);
-            let until = self.back_off(turn.now);
-            self.wait = Wait::Answer(until);
-            until
-        })
+        matches!(self.wait, Wait::Snapshot { .. }).then(|| self.probe(consensus, turn))
+    }
+
+    fn probe<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) -> Moment {
+        let probe = consensus.probe_of_reach();
+        turn.send(consensus.id(), self.id, consensus.term(), probe, Urgency::Quiet);
+        let until = self.back_off(turn.now);
+        self.wait = Wait::Answer(until);
+        until
     }
 
     pub(super) fn entries_ended<T>(
@@ -213,7 +225,7 @@ impl Laggard {
             Wait::Snapshot { .. } | Wait::Entries { .. } => return None,
             _ if !turn.is_present(self.id) => {
                 consensus.suspend(self.id);
-                (self.wait, self.retries) = (Wait::Return, 0);
+                (self.wait, self.retries, self.voice) = (Wait::Return, 0, Voice::Unheard);
                 return None;
             }
             Wait::Slot(at) if is_at_leisure && turn.now < at => {
@@ -321,6 +333,13 @@ impl Laggard {
     }
 
     fn order_snapshot<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
+        let is_under_way = matches!(self.wait, Wait::Snapshot { .. });
+        if !is_under_way && self.voice.may_be_silent(self.id, turn.world) {
+            // This try does not count for a full disk.
+            (self.voice, self.stalls) = (Voice::Probed, self.stalls.saturating_sub(1));
+            self.probe(consensus, turn);
+            return;
+        }
         let (from, to, term) = (consensus.id(), self.id, consensus.term());
         let is_urgent = self.blocks_group(consensus, turn);
         let order = SnapshotOrder { from, to, term, is_urgent, inherited: consensus.inherited() };

@@ -17,6 +17,7 @@ mod requests;
 mod retention;
 mod roles;
 mod sweep;
+mod voice;
 mod waiting;
 
 use crate::{

@@ -16,6 +16,12 @@ impl<T> Member<T> {
         }
         self.hold_back(&mut envelope, turn);
         let Envelope { from, term, .. } = envelope;
+        // Even a silent replica answers a doubt.
+        if envelope.body != Body::NotLeading
+            && let Some(laggard) = self.lasting.followers.laggard_mut(from)
+        {
+            laggard.hear(turn.now);
+        }
         match &envelope.body {
             Body::Doubt => return self.answer_doubt(from, term, turn),
             Body::NotLeading if term >= self.consensus.term() => {

@@ -15,6 +15,7 @@ mod needs;
 mod resignations;
 mod revivals;
 mod service;
+mod silences;
 mod slow_disks;
 mod surveys;
 mod twins;
