@@ -171,4 +171,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed in part |
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
 | 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | open |
+| 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
 | 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |

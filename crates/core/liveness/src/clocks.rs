@@ -15,6 +15,8 @@ const MAX_DOUBT_MICROS: u64 = 400_000;
 const STEP_MICROS: i64 = 250_000;
 /// Smaller changes of the agreed time are not worth a new view.
 const JITTER_MICROS: u64 = 20_000;
+/// Two sound clocks drift apart by less than one part in so many, even while one is slewed.
+const DRIFT_PARTS: u64 = 1_000;
 /// Clocks that are all set anew disagree for a moment, which is no reason to hand anything over.
 const WRONG_FOR: Duration = Duration::from_secs(2);
 /// How long they must agree again.
@@ -151,6 +153,8 @@ pub(crate) struct Clocks {
     /// Only what answers a heartbeat that was sent since then counts.
     stepped_at: Moment,
     last_agreed: Option<i64>,
+    /// When that was last brought up to date.
+    last_agreed_at: Moment,
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
     /// Since when the time has been ahead of `verdict.steady`.
@@ -187,15 +191,16 @@ impl Clocks {
         let mut all: Vec<_> = peers.clone().filter_map(|it| it.origin(own)).chain([own]).collect();
         all.sort_unstable();
         let measured = 1 + peers.clone().filter(|it| it.bounds.is_some()).count();
+        let of_majority = (all.len() > 1).then(|| majority(own, &all, measured)).flatten();
         let agreed = match all.len() {
             1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
             // A node that has just started has no time to keep to, so it takes that of one which has.
-            _ => self.agreement(own, &all, measured).or_else(|| {
+            _ => of_majority.or_else(|| self.kept(own, &all)).or_else(|| {
                 let mut kept = peers.filter(|it| it.is_borne_out && self.last_agreed.is_none());
                 kept.find_map(|it| it.origin(own))
             }),
         };
-        self.last_agreed = agreed.or(self.last_agreed);
+        agreed.into_iter().for_each(|it| self.follow(it, of_majority.is_some()));
         self.verdict.is_doubtful = self.last_agreed.is_none() && (is_cut_off || all.len() > 1);
         let is_overruled = agreed.is_some_and(|it| !agree(it, own));
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
@@ -209,19 +214,22 @@ impl Clocks {
         });
     }
 
-    /// The origin that most of `all` agree with. Failing that, a clock that has kept to the last such
-    /// is believed over those that have left it.
-    ///
-    /// To overrule `own` takes most of all that were `measured`. Those that may agree with it are not
-    /// in `all` if they are known only roughly, so a few wrong ones could be most of the rest.
-    fn agreement(&self, own: i64, all: &[i64], measured: usize) -> Option<i64> {
-        let has_majority = |&one: &i64| {
-            let voters = if agree(one, own) { all.len() } else { measured };
-            2 * all.iter().filter(|&&other| agree(one, other)).count() > voters
+    /// Without a majority, a clock that has kept to the last agreed time is believed over those that have left it.
+    fn kept(&self, own: i64, all: &[i64]) -> Option<i64> {
+        let last = self.last_agreed?;
+        [own].iter().chain(all).copied().find(|&one| agree(one, last))
+    }
+
+    /// One clock alone moves the agreed time no faster than clocks drift. Or it could take that
+    /// anywhere by small steps, and still count as having kept to it.
+    fn follow(&mut self, agreed: i64, has_majority: bool) {
+        let leeway = (self.now.0.saturating_sub(self.last_agreed_at.0) / DRIFT_PARTS) as i64;
+        let next = match self.last_agreed.filter(|_| !has_majority) {
+            Some(_) if leeway == 0 => return,
+            Some(last) => agreed.clamp(last.saturating_sub(leeway), last.saturating_add(leeway)),
+            None => agreed,
         };
-        let has_kept = |&one: &i64| self.last_agreed.is_some_and(|last| agree(one, last));
-        let of_majority = [own, all[all.len() / 2]].into_iter().find(has_majority);
-        of_majority.or_else(|| [own].iter().chain(all).copied().find(has_kept))
+        (self.last_agreed, self.last_agreed_at) = (Some(next), self.now);
     }
 
     /// A time that no other clock has ever borne out is not worth keeping to.
@@ -245,6 +253,18 @@ impl Clocks {
             self.verdict.trouble = trouble;
         }
     }
+}
+
+/// The origin that most of `all` agree with.
+///
+/// To overrule `own` takes most of all that were `measured`. Those that may agree with it are not
+/// in `all` if they are known only roughly, so a few wrong ones could be most of the rest.
+fn majority(own: i64, all: &[i64], measured: usize) -> Option<i64> {
+    let has_majority = |&one: &i64| {
+        let voters = if agree(one, own) { all.len() } else { measured };
+        2 * all.iter().filter(|&&other| agree(one, other)).count() > voters
+    };
+    [own, all[all.len() / 2]].into_iter().find(has_majority)
 }
 
 fn origin(unix_micros: u64, at: Moment) -> i64 {

@@ -187,6 +187,18 @@ fn of_two_clocks_the_one_that_did_not_jump_is_believed() {
 }
 
 #[test]
+fn a_clock_that_is_believed_for_keeping_its_time_may_drift_against_the_monotonic_one() {
+    let mut nodes = Nodes::new(&[0, 0]);
+    nodes.nodes[0].error = -30;
+    // By 500 parts in a million, and by two seconds in all.
+    for _ in 0..4_000 {
+        nodes.nodes[0].slept += SECOND / 2_000;
+        nodes.run(SECOND);
+        assert_eq!(nodes.error_of(0), 0);
+    }
+}
+
+#[test]
 fn clocks_that_have_never_agreed_are_reported_and_their_nodes_go_on_leading() {
     let nodes = Nodes::new(&[0, 30]);
     assert_eq!(nodes.troubles(), [Some(ClockTrouble::Disputed); 2]);

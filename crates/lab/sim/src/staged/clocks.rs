@@ -69,6 +69,23 @@ fn a_node_that_starts_with_a_wrong_clock_runs_nothing_late() {
     }
 }
 
+/// Each step is too small to tell from a clock that has kept its time.
+#[test]
+fn a_node_whose_clock_is_overruled_does_not_follow_one_neighbour_that_strays_step_by_step() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 12);
+        simulation.begin_absence(Absence::Down(3));
+        simulation.run_for(3 * SECOND);
+        simulation.machine(1).clock_error = -30 * SECOND as i64;
+        for _ in 0..5 {
+            simulation.run_for(SECOND);
+            simulation.machine(2).clock_error += 6 * SECOND as i64 / 10;
+            (0..12).for_each(|group| _ = simulation.begin_write(group, 1));
+        }
+        simulation.recover_unaided();
+    }
+}
+
 #[test]
 fn a_jump_of_all_clocks_does_not_let_a_repeated_command_run_again() {
     let mut simulation = Simulation::calm(0, 4, 4);
