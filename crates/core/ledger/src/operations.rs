@@ -7,6 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use prost::Message;
+use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
     Aborted, Add, Done, Entry, OpResult, Refusal, Request, Scan, aborted::Reason, limits, op::Kind,
     refusal, reply::Outcome,
@@ -37,7 +38,8 @@ pub(crate) fn run(
             }
         };
         attempt.result_bytes += result.encoded_len();
-        if attempt.result_bytes > RESULT_BYTES {
+        // A record of the map can be larger, and goes to no client.
+        if attempt.result_bytes > RESULT_BYTES && overlay.group != METADATA_GROUP {
             let refusal = Refusal::new(refusal::Reason::Invalid, "the results would exceed 1 MiB");
             return (Outcome::Refusal(refusal), Changes::new());
         }

@@ -31,7 +31,7 @@ impl<'a> Span<'a> {
 /// A stored copy with changes on top.
 pub(crate) struct Overlay<'a> {
     data: &'a dyn Data,
-    group: GroupId,
+    pub(crate) group: GroupId,
     copy: CopyId,
     changes: Changes,
     prefetch: RefCell<Prefetch>,

@@ -1,6 +1,7 @@
 //! A connection of its own for a snapshot, which would otherwise crowd a link.
 
 use crate::{
+    ITEM_LIMIT,
     connection::{Stream, read_more},
     wire::frame::{Deframer, Framer},
 };
@@ -21,8 +22,9 @@ pub struct Bulk {
 }
 
 impl Bulk {
-    /// The most bytes in one frame.
-    pub const FRAME_LIMIT: usize = 2 << 20;
+    /// The most bytes in one frame. An entry or a value is never split, so this must hold whatever
+    /// a link could bring to the other members.
+    pub const FRAME_LIMIT: usize = ITEM_LIMIT;
 
     pub(crate) fn new(
         stream: Stream,

@@ -68,3 +68,14 @@ fn the_scans_of_a_turn_step_over_each_deleted_key_only_once() {
     }
     assert!(store.1.get() <= 1_000, "{} steps", store.1.get());
 }
+
+#[test]
+fn a_record_of_the_map_can_be_read_whatever_its_size() {
+    let (data, mut cache) = (MemoryData::default(), Cache::default());
+    let mut ledger =
+        Ledger::open(&data, quillmark_model::METADATA_GROUP, CopyId::BOOTSTRAP, &[], &mut cache);
+    let write = request([Op::put("delta", vec![7; 3 << 20])]);
+    ledger.apply(&Batch::new(1, vec![write]), drop);
+    let found = last_result(ledger.read(&request([Op::scan("", "", 64)])));
+    assert_eq!(found.entries[0].value.len(), 3 << 20);
+}

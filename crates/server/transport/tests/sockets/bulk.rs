@@ -70,3 +70,12 @@ fn silence_times_out_in_either_direction() {
         assert_eq!(error.kind(), ErrorKind::TimedOut);
     });
 }
+
+#[test]
+fn a_frame_holds_the_largest_edit_of_the_map() {
+    let (dialer, acceptor) = plain_pair();
+    let (mut outgoing, mut incoming) = open(&dialer, &acceptor);
+    let edit = Bytes::from(vec![7; 12 << 20]);
+    let both = async { tokio::try_join!(outgoing.send(edit.clone()), incoming.receive()) };
+    assert!(dialer.runtime.block_on(both).unwrap().1 == edit);
+}
