@@ -29,3 +29,8 @@ Of two restored clusters, the first that is backed up gets the series, and the o
 
 The reproduction passes. Of two heirs whose backups overlapped, only one completed its own, and the other was refused with the file to make.
 That winner can be the abandoned cluster, if it completes a backup before the real one's first. `restore` then gives the ledger as it was restored, and the real cluster's backups fail aloud. Nothing in the series says which is the real one.
+
+That limit was judged again later. It loses no confirmed backup: none is changed or deleted, and each can be restored by `--id`. Nor does `restore` give anything but what the latest complete backup holds.
+It takes an operator who runs `backup` on the abandoned cluster, at the real one's location, and the real one's next backup then fails and names the file that gives it the series back.
+No rule could do better, since a drill and a real recovery are the same commands and leave the same files. [The manual](../../docs/backup.md) now says how to run a drill.
+But two backups that overlapped could both be confirmed, with the real one hidden. That is [bug 169](169-overlapping-backups.md).

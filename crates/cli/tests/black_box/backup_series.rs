@@ -4,7 +4,7 @@ use crate::backup::{export, files, populate, replace};
 use crate::backup_faults::{Running, id_in, verify};
 use crate::harness::{Cluster, GROUPS, scratch};
 use quillmark_client::Op;
-use std::fs;
+use std::{fs, path::Path};
 
 const BOOKMARK: &str = "quillmark/unfinished-restore";
 
@@ -118,4 +118,34 @@ async fn a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back
     let rolled_back = replace(drill, 3, GROUPS).await;
     rolled_back.shell(&format!("{restore} --id {id}")).await.succeeds();
     rolled_back.shell(&backup).await.succeeds();
+}
+
+#[tokio::test]
+async fn a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it() {
+    let (real, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
+    let path = directory.path().display();
+    let (backup, restore) = (format!("backup {path}"), format!("restore --no-wait {path}"));
+    real.client.put("shop", "owed", "30").await.unwrap();
+    real.shell(&backup).await.succeeds();
+    let drill = Cluster::launch(3, |it| it.groups = 1).await;
+    drill.shell(&restore).await.succeeds();
+    real.client.put("shop", "owed", "70").await.unwrap();
+
+    // Each has found the series open to it, and has only its manifest left to write.
+    let of_real = Running::until_sync(&mut real.command(&backup), "/manifest").await;
+    let of_drill = Running::until_sync(&mut drill.command(&backup), "/manifest").await;
+    let of_real = of_real.finish().await;
+    of_drill.finish().await.succeeds();
+    of_real.fails_with("would hide this one");
+
+    // The operator says which is real, and nothing that was confirmed is lost.
+    let refusal = format!("{:?}", real.shell(&backup).await);
+    let file = refusal.split_once("the empty file ").unwrap().1.split(['\\', '"']).next().unwrap();
+    fs::create_dir_all(Path::new(file).parent().unwrap()).unwrap();
+    fs::write(file, "").unwrap();
+    real.shell(&backup).await.succeeds();
+    drill.shell(&backup).await.fails_with("has been replaced since");
+    let restored = replace(drill, 3, 1).await;
+    restored.shell(&restore).await.succeeds();
+    assert_eq!(export(&restored).await, export(&real).await);
 }

@@ -4,7 +4,7 @@ use crate::{
     Reader, Repository, Tally, bookmark,
     repository::{index_name, manifest_name, plan_name},
     series::Place,
-    succession::{Candidate, ensure_may_add},
+    succession::{Candidate, ensure_may_add, ensure_not_overtaken},
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -63,6 +63,7 @@ pub async fn back_up(
     ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
     finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
+    ensure_not_overtaken(repository, &place.id, &cluster).await?;
     Ok(place.id.clone())
 }
 

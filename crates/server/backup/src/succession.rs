@@ -54,6 +54,30 @@ pub(crate) async fn ensure_may_add(repository: &Repository, cluster: &Candidate<
     )
 }
 
+/// For a `backup` that has just got its manifest, and may be confirmed only if no other cluster's can hide it.
+///
+/// Of two that overlap, the later looks for the earlier's manifest once it has written its plan, and
+/// the earlier looks here for that plan. So at least one of them fails.
+pub(crate) async fn ensure_not_overtaken(
+    repository: &Repository,
+    backup: &str,
+    cluster: &[u8],
+) -> Result<()> {
+    for later in repository.backups().await?.iter().rev().take_while(|it| *it != backup) {
+        match repository.read::<BackupPlan>(&plan_name(later)).await {
+            Ok(Some((plan, _))) if plan.cluster != cluster => bail!(
+                "another cluster has since begun backup {later} at {}, which would hide this one \
+                 from `restore`. Stop the backups of whichever does not hold the ledger, and back \
+                 up the other again",
+                repository.path_of("")
+            ),
+            Err(error) if error.is::<object_store::Error>() => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// The backup of another cluster that stands in the way, if any.
 async fn obstacle(repository: &Repository, cluster: &Candidate<'_>) -> Result<Option<String>> {
     // An unfinished backup counts only in a series that has no other.
