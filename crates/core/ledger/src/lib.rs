@@ -5,6 +5,7 @@
 
 mod batch;
 mod contents;
+mod distant;
 mod forgotten;
 mod format;
 mod keys;
@@ -24,13 +25,11 @@ pub use memory::MemoryData;
 
 use bytes::Bytes;
 use numbers::NumberNames;
-use outcomes::{Identity, Index, Outcomes, Recall};
+use outcomes::{Identity, Index, NEAR_MICROS, Outcomes, Recall};
 use overlay::Overlay;
 use prost::Message;
 use quillmark_model::{Change, CopyId, Data, GroupId};
-use quillmark_proto::{
-    Refusal, Reply, Request, limits::DEADLINE_AHEAD_MICROS, refusal::Reason, reply::Outcome,
-};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, reply::Outcome};
 use serde::{Deserialize, Serialize};
 
 const REUSED_ID: &str =
@@ -148,7 +147,8 @@ impl<'a> Ledger<'a> {
             outcomes.forget_before(batch.unix_micros, &mut first, overlay);
             return self.plan_sweep(&first, batch.unix_micros);
         }
-        let mut index = self.index.take().map_or_else(|| outcomes.index(overlay), |index| *index);
+        let cached = self.index.take().map(|index| *index);
+        let mut index = cached.unwrap_or_else(|| outcomes.index(batch.unix_micros, overlay));
         outcomes.forget_before(batch.unix_micros, &mut index, overlay);
         outcomes.check(&index, overlay);
         let version = self.summary.version;
@@ -159,6 +159,7 @@ impl<'a> Ledger<'a> {
             self.summary.changed_unix_micros = batch.unix_micros;
         }
         self.summary.outcomes.spill(&mut index, &mut self.overlay);
+        index.pack_distant(batch.unix_micros);
         self.plan_sweep(&index, batch.unix_micros);
         *self.index = (!index.is_empty()).then(|| Box::new(index));
     }
@@ -185,8 +186,6 @@ impl<'a> Ledger<'a> {
     /// One sweep is enough for all records, unless a clock that was far ahead left some. Nothing
     /// waits for those.
     fn plan_sweep(&mut self, index: &Index, now: u64) {
-        // No valid deadline is further off, though two leaders' clocks may differ a little.
-        const NEAR_MICROS: u64 = DEADLINE_AHEAD_MICROS + 5_000_000;
         let is_near = |deadline: &u64| deadline.saturating_sub(now) <= NEAR_MICROS;
         let last = Some(self.summary.resendable_until_unix_micros).filter(is_near);
         let time = |first| if first < now { 0 } else { last.unwrap_or(first) };

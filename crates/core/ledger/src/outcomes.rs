@@ -8,6 +8,7 @@
 //! one record, and finds them again through an index in memory.
 
 use crate::{
+    distant::{Distant, Outline},
     forgotten::Forgotten,
     format,
     keys::{self, Record},
@@ -35,6 +36,8 @@ const INLINE_REPLY_BYTES: usize = 64;
 const RECORD_BYTES: usize = 16 << 10;
 /// More outcomes than an entry can add, so that forgetting keeps up.
 const FORGOTTEN_PER_ENTRY: usize = 1024;
+/// No valid deadline is further off, though two leaders' clocks may differ a little.
+pub(crate) const NEAR_MICROS: u64 = DEADLINE_AHEAD_MICROS + 5_000_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
@@ -68,6 +71,8 @@ pub(crate) struct Index {
     records: BTreeMap<Record, Contents>,
     /// The fingerprint of an id, and the serial and deadline of the record to look in.
     outcomes: HashTable<(u32, u32, u64)>,
+    /// The other records. Where one is held has no bearing on any answer.
+    distant: Distant,
 }
 
 /// What it takes to forget a record without reading it.
@@ -105,27 +110,34 @@ impl Outcomes {
         self.forgotten.note_time(unix_micros);
     }
 
-    /// Reads all the records.
-    pub(crate) fn index(&self, overlay: &Overlay<'_>) -> Index {
-        self.index_while(overlay, |_, _| true)
+    /// Reads all the records, for an entry with this time.
+    pub(crate) fn index(&self, unix_micros: u64, overlay: &Overlay<'_>) -> Index {
+        self.index_while(overlay, |index, _, _| {
+            index.pack_distant(unix_micros);
+            true
+        })
     }
 
     /// Reads only those that an entry with this time forgets, and the next.
     pub(crate) fn index_first(&self, unix_micros: u64, overlay: &Overlay<'_>) -> Index {
-        self.index_while(overlay, |count, latest| {
+        self.index_while(overlay, |_, count, latest| {
             latest < unix_micros && count < FORGOTTEN_PER_ENTRY
         })
     }
 
-    /// `goes_on` is given the number of outcomes before a record, and its deadline.
-    fn index_while(&self, overlay: &Overlay<'_>, goes_on: impl Fn(usize, u64) -> bool) -> Index {
+    /// `goes_on` is given the index so far, the number of outcomes before a record, and its deadline.
+    fn index_while(
+        &self,
+        overlay: &Overlay<'_>,
+        goes_on: impl Fn(&mut Index, usize, u64) -> bool,
+    ) -> Index {
         let mut index = Index::default();
         if self.has_records() {
             let first = keys::outcomes((0, 0));
             overlay.scan(Span::ascending(&first, keys::OUTCOMES_END), &mut |key, value| {
                 let (record, count) = (keys::record_of(key), index.outcomes.len());
                 index.add(record, &decode(value));
-                goes_on(count, record.0)
+                goes_on(&mut index, count, record.0)
             });
         }
         index
@@ -147,17 +159,17 @@ impl Outcomes {
         });
         let mut count = 0;
         while count < FORGOTTEN_PER_ENTRY
-            && let Some((record @ (latest, _), contents)) = index.pop_before(unix_micros)
+            && let Some(outline) = index.pop_before(unix_micros)
         {
-            overlay.set(keys::outcomes(record), None);
-            self.forgotten.insert(contents.earliest_deadline..=latest, unix_micros);
+            overlay.set(keys::outcomes(outline.record()), None);
+            self.forgotten.insert(outline.deadlines(), unix_micros);
             self.records -= 1;
-            count += contents.fingerprints.len();
+            count += outline.outcomes as usize;
         }
     }
 
     pub(crate) fn check(&self, index: &Index, overlay: &Overlay<'_>) {
-        let is_whole = index.records.len() as u64 == self.records;
+        let is_whole = (index.records.len() + index.distant.len()) as u64 == self.records;
         assert!(is_whole || overlay.is_unreadable(), "the index of outcomes is stale");
     }
 
@@ -245,9 +257,25 @@ impl Index {
     }
 
     /// Removes a record whose deadlines have all passed, if there is one.
-    fn pop_before(&mut self, unix_micros: u64) -> Option<(Record, Contents)> {
-        let first = self.records.first_entry().filter(|first| first.key().0 < unix_micros)?;
-        let (record @ (latest, serial), contents) = first.remove_entry();
+    fn pop_before(&mut self, unix_micros: u64) -> Option<Outline> {
+        let first = self.first().filter(|first| first.0 < unix_micros)?;
+        match self.records.remove(&first) {
+            Some(contents) => Some(self.unhash(first, &contents)),
+            None => self.distant.pop_first(),
+        }
+    }
+
+    /// Shrinks what a jump of the clocks has left, or is leaving, given an entry's time.
+    pub(crate) fn pack_distant(&mut self, unix_micros: u64) {
+        let is_distant = |record: &Record| record.0.saturating_sub(unix_micros) > NEAR_MICROS;
+        while let Some(last) = self.records.last_entry().filter(|it| is_distant(it.key())) {
+            let (record, contents) = last.remove_entry();
+            let outline = self.unhash(record, &contents);
+            self.distant.add(outline, &contents.fingerprints);
+        }
+    }
+
+    fn unhash(&mut self, record @ (latest, serial): Record, contents: &Contents) -> Outline {
         for &print in &contents.fingerprints {
             let outcome =
                 self.outcomes.find_entry(spread(print), |&it| it == (print, serial, latest));
@@ -256,29 +284,35 @@ impl Index {
         if self.outcomes.len() < self.outcomes.capacity() / 8 {
             self.outcomes.shrink_to_fit(|it| spread(it.0));
         }
-        Some((record, contents))
+        Outline::new(record, contents.earliest_deadline, contents.fingerprints.len())
     }
 
     /// The records that may hold the outcome for `id`.
     fn candidates(&self, id: &RequestId) -> impl Iterator<Item = Record> {
         let print = fingerprint(id);
         let alike = self.outcomes.iter_hash(spread(print)).filter(move |it| it.0 == print);
-        alike.map(|&(_, serial, latest)| (latest, serial))
+        alike.map(|&(_, serial, latest)| (latest, serial)).chain(self.distant.candidates(print))
+    }
+
+    fn first(&self) -> Option<Record> {
+        let near = self.records.keys().next().copied();
+        near.into_iter().chain(self.distant.first().map(Outline::record)).min()
     }
 
     /// The time after which the first record can be forgotten.
     pub(crate) fn first_deadline(&self) -> Option<u64> {
-        self.records.first_key_value().map(|(&(latest, _), _)| latest)
+        self.first().map(|(latest, _)| latest)
     }
 
     /// Roughly the memory that it holds. The nodes of a tree are about half full.
     pub(crate) fn bytes(&self) -> usize {
         let records = (self.records.len() + 8) * 2 * size_of::<(Record, Contents)>();
-        records + self.outcomes.allocation_size() + self.outcomes.len() * size_of::<u32>()
+        let outcomes = self.outcomes.allocation_size() + self.outcomes.len() * size_of::<u32>();
+        records + outcomes + self.distant.bytes()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.first().is_none()
     }
 }
 

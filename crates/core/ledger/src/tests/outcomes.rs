@@ -118,3 +118,31 @@ fn a_write_of_an_earlier_restore_epoch_is_refused_whatever_the_time() {
     assert_eq!(reasons, [expired, expired, None, None]);
     assert_eq!(crate::revision(&group.summary).version, 3);
 }
+
+#[test]
+fn packing_changes_no_answer_through_any_jumps() {
+    const SECOND: u64 = 1_000_000;
+    let (mut keeping, mut rebuilding) = (Group::default(), Group::default());
+    let mut sent: Vec<(Request, Reply)> = Vec::new();
+    for entry in 0..600u64 {
+        let random = |salt: u64| account_hash(&(entry / 7 * 3 + salt).to_le_bytes());
+        // The leader's clock and the clients' jump apart or together, and the true time passes them.
+        let [time, shown] =
+            [0, 1].map(|it| (entry + [0, 0, 100, 300][random(it) as usize % 4]) * SECOND);
+        let new = (0..9).map(|it| deposit(u128::from(entry * 9 + it), shown + 30 * SECOND));
+        let old: Vec<_> = sent.iter().skip(entry as usize % 97).step_by(97).cloned().collect();
+        let requests: Vec<_> = old.iter().map(|it| it.0.clone()).chain(new).collect();
+        rebuilding.cache = Cache::default();
+        let replies = keeping.apply(time, requests.clone());
+        assert_eq!(replies, rebuilding.apply(time, requests.clone()));
+        assert_eq!(keeping.summary, rebuilding.summary);
+        for ((_, first), again) in old.iter().zip(&replies) {
+            let is_expired =
+                again.refusal().map(|it| it.reason()) == Some(refusal::Reason::Expired);
+            assert!(again == first || is_expired, "it ran twice");
+        }
+        let answered = requests.into_iter().zip(replies).skip(old.len());
+        sent.extend(answered.filter(|it| it.1.refusal().is_none()));
+    }
+    assert!(sent.len() > 1000);
+}

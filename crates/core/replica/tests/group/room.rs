@@ -167,9 +167,7 @@ fn a_short_jump_of_the_clocks_does_not_leave_a_hot_groups_index_full() {
     assert_eq!(group.versions().into_iter().flatten().count(), 100_000);
 }
 
-/// Bug 107.
 #[test]
-#[should_panic(expected = "the index is still full")]
 fn nor_does_it_if_the_deadlines_outlast_the_jump() {
     let mut group = Group::with_limits(Limits { index_bytes: 2 * MIB, ..Limits::default() });
     let write = |group: &mut Group, ids: std::ops::Range<u128>| {
