@@ -166,6 +166,8 @@ impl Monitor {
     /// Takes in the state of the local log.
     pub fn observe_disk(&mut self, disk: DiskReport) {
         let mut peers: Vec<_> = self.present().map(|(_, latest)| latest.recent_sync).collect();
+        // One that has only just started has too few syncs to tell.
+        peers.retain(|time| !time.is_zero());
         peers.sort_unstable();
         self.condition.observe(disk, peers.get(peers.len() / 2).copied(), self.now);
     }

@@ -166,3 +166,14 @@ fn an_empty_disk_is_not_taken_for_the_one_before_it() {
     let is_present = |id| pair.monitors[0].is_present(Disk { node: 2, id: DiskId(id) });
     assert_eq!([2, 9].map(is_present), [false, true]);
 }
+
+#[test]
+fn a_disk_is_not_slow_beside_one_that_has_yet_to_be_timed() {
+    let mut pair = Pair::connected();
+    let slow = DiskReport { recent_sync: Duration::from_millis(1100), ..DiskReport::default() };
+    for _ in 0..100 {
+        pair.monitors[0].observe_disk(slow);
+        pair.run(1);
+    }
+    assert_eq!(pair.opinion(2), Some(Willingness::Willing));
+}

@@ -120,6 +120,7 @@ pub struct Budget {
     background_tasks: [RateLimiter; 5],
     is_hurried: AtomicBool,
     strain: AtomicUsize,
+    recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
 }
 
@@ -229,6 +230,15 @@ impl Budget {
     /// What was last said of that.
     pub fn strain(&self) -> Strain {
         Strain::ALL[self.strain.load(Relaxed)]
+    }
+
+    /// Says how long the log's recent syncs took.
+    pub fn set_recent_sync(&self, time: Duration) {
+        self.recent_sync_micros.store(time.as_micros() as usize, Relaxed);
+    }
+
+    pub(crate) fn recent_sync(&self) -> Duration {
+        Duration::from_micros(self.recent_sync_micros.load(Relaxed) as u64)
     }
 
     /// Whether to ignore other leaders' entries for now. Only memory that frees itself may count:

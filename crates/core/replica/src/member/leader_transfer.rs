@@ -12,6 +12,9 @@ const TIMEOUT: Duration = Duration::from_millis(400);
 /// But on slow disks what is in flight needs longer. So the wait doubles, up to this often, each time
 /// that it has not sufficed for that, or for a transfer that a move or a repair cannot do without.
 const MAX_DOUBLINGS: u8 = 5;
+/// A successor asks for votes only after the sync under way and that of its own vote, and would lose if
+/// anything were proposed meanwhile. So it is given this many, at the pace of the leader's disk.
+const SUCCESSOR_SYNCS: u32 = 3;
 const BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Default, Clone, Copy)]
@@ -110,7 +113,10 @@ impl LeaderTransfer {
                     for body in [consensus.notice(to, 0), Body::TimeoutNow] {
                         turn.send(consensus.id(), to, consensus.term(), body, Urgency::Quiet);
                     }
+                    let syncs = turn.budget.recent_sync() * SUCCESSOR_SYNCS;
+                    let until = until.max(turn.now + syncs.min(TIMEOUT * (1 << MAX_DOUBLINGS)));
                     *self = LeaderTransfer::Asked { to, doublings, until };
+                    return Some(until);
                 }
                 Some(until)
             }

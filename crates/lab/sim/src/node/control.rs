@@ -76,6 +76,7 @@ impl Simulation {
         let time = self.event_queue.now();
         if self.process(node).tick_at.take_if(|at| *at <= time).is_some() {
             let (report, (now, unix_micros)) = (self.disk_report(node), self.clocks(node));
+            self.process(node).budget.set_recent_sync(report.recent_sync);
             self.process(node).coordinator.handle(Event::Disk(report), now, unix_micros);
             self.coordinate(node, Event::Tick);
         }

@@ -7,7 +7,8 @@ use crate::{
     world::Absence,
 };
 use quillmark_model::{Body, NodeId};
-use quillmark_placement::Command;
+use quillmark_placement::{Change, Command};
+use quillmark_replica::Role;
 
 impl Simulation {
     fn slow_down(&mut self, nodes: impl IntoIterator<Item = NodeId>, sync: Micros) {
@@ -119,5 +120,25 @@ fn a_leader_stops_holding_requests_for_a_successor_that_has_died() {
         simulation.begin_absence(Absence::Down(4));
         simulation.run_for(SECOND);
         assert!(simulation.oracle.history.is_complete(write), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_lead_is_handed_back_in_one_election_on_slow_disks_while_a_client_writes() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        let first = simulation.nodes_of(0)[0];
+        let status = |it: &Simulation| it.replica(first, 0).unwrap().status();
+        simulation.demand_writes(0);
+        simulation.command_at(first, Change::Drain(first).into());
+        simulation.await_state("it has handed over", |it| status(it).role == Role::Follower);
+        simulation.slow_down(1..=3, 1100 * MILLISECOND);
+        (0..40).for_each(|_| simulation.demand_slow_writes());
+        let before = status(&simulation);
+        assert_eq!(before.role, Role::Follower);
+        simulation.command_at(first, Change::Resume(first).into());
+        (0..60).for_each(|_| simulation.demand_slow_writes());
+        let after = status(&simulation);
+        assert_eq!((after.role, after.term), (Role::Leader, before.term + 1), "seed {seed}");
     }
 }

@@ -100,6 +100,7 @@ impl Driver {
             is_store_strained,
         };
         self.node.budget.set_disk_headroom(headroom_bytes);
+        self.node.budget.set_recent_sync(health.recent_sync);
         self.handle(Event::Disk(disk));
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());
