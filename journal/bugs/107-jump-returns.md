@@ -1,6 +1,6 @@
 # 107. After all clocks have jumped ahead, writes are refused when the true time gets there
 
-**Status:** fixed for jumps of under a minute. For longer ones, and for a hot group, it is open, and no complete fix is possible.
+**Status:** fixed for jumps of under a minute, as far as memory allows. For longer ones it is open, and no complete fix is possible.
 
 **Found by** the review of commit 7c70588, as a suspect. A developer then reproduced it.
 
@@ -16,9 +16,20 @@ The writes that were made during the jump have deadlines that come round again, 
 
 **Short jumps.** A group forgets by the time in its entries, which its leader chooses. That time now follows a step ahead only once the step has lasted for 60 s by the monotonic clock (`liveness/clocks.rs`).
 Until then it goes on from where it was. So after a shorter jump the outcomes are still there when their deadlines come round, and are forgotten only then. Deadlines are judged as before.
-The ledger is unchanged, and is safe whatever time an entry has, so no write can run twice by this. No format changes.
+The ledger is unchanged, and is safe whatever time an entry has, so no write can run twice by this.
 
-It does not help a group that is led, during the jump, by a node that started during it. Nor does it help a hot group while its leader's indexes of outcomes take over a sixteenth of their share of memory (`member/sweep.rs`).
+**A node that starts during the jump** has seen no step. So while a step is on probation, each heartbeat comes with a note that gives the time without it, and how long the probation has left.
+A node that has had a time of its own for less long than the probation has lasted takes it up. If every node is down at once during the jump, none can: nothing on a disk tells clocks that are 300 s ahead from a cluster that was off for 300 s.
+
+**Hot groups.** What is kept through a jump stays in the group's index until the true time gets there. Outcomes whose deadlines are over 65 s from an entry's time are now packed into sorted runs (`ledger/distant.rs`).
+There they take 8 bytes each and 24 a record, where they took 24 to 80 and 96. They are found and forgotten exactly as before, so no answer changes.
+
+- An index that filled its share during a jump gives most of it back at the first entry afterwards, so `BUSY` ends.
+- They are out of the hash table, which doubles when it is over half full and has had many removals, and shrinks only when nearly empty. That is the likely cause of `BUSY` that once began 80 s after a jump.
+- A hot group still forgets by the jumped time while its leader's indexes take over a sixteenth of their share (`member/sweep.rs`), but that now holds several times as many outcomes: about 700,000 with 1 GiB.
+
+Some such bound there must be, by the argument below: each outcome that is kept takes room for as long as the jump was wide. To move it from memory to the disk would take a second index there, by id, and a read for every write.
+For the same reason a long series of jumps, each of which fills the index, can still use up its share.
 
 **Long jumps.** No fix can be complete. Suppose that a group of at most B bits never runs a write twice, whatever the clocks do, and runs every new write that comes in time while the clocks are right.
 
@@ -37,12 +48,18 @@ Since the fix of [bug 54](54-wrong-clock.md) a jump of a minority of the nodes' 
 
 `writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed` used to be an expected failure, and now passes with jumps of 10 and 50 s. Also `the_time_of_entries_follows_a_step_ahead_only_once_it_has_lasted`.
 `a_short_jump_of_the_clocks_does_not_leave_a_hot_groups_index_full` fails without the exception for hot groups.
+`they_do_so_even_if_the_nodes_restarted_in_turn_during_the_jump` fails without the note. `nor_does_it_if_the_deadlines_outlast_the_jump` was an expected failure until outcomes were packed.
+`packing_changes_no_answer_through_any_jumps` resends writes through random jumps, to a copy that keeps its index and to one that rebuilds it for each entry.
+On real nodes of 256 MiB, with deadlines of 30 s and a jump of a day for 30 s, a hot group took 27,000 writes a second as soon as the clocks were right, where 670c927 stayed at 1,900.
+That load fills the share with no jump too, so it then got `BUSY` in spells.
 `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` is expected to fail.
 
 ## Cost
 
 After a step ahead of over a second, right or wrong, outcomes are kept for up to a minute longer, and each group that is written meanwhile gets one more sweep. If the clocks come back, they are kept until the group is written after their deadlines.
 They count towards the memory for indexes, of which hot groups can so lose a small part until then.
+Meanwhile each write with an id searches the packed runs too, and the first entry after a jump packs all that was left, in one turn.
+The note makes the peer protocol 7. A node of protocol 6 still links, and ignores it. A cluster that this build founds names 7 in its map, which earlier builds refuse.
 
 ## Review
 
@@ -59,4 +76,4 @@ behind and back, for good, on one node, and beside a kill, a pause or a restart.
 Another tester read that exception, and ran a hot group through [random jumps](156-short-deadlines-after-a-jump.md#review). No write ran twice or late.
 **It does not help where deadlines are long.** Outcomes whose deadlines have not passed when the jump ends must be kept, and can fill the share by themselves. With deadlines of 30 s and a jump of a day for 30 s,
 a group on nodes of 256 MiB took only 1,900 writes a second for all of the next 150 s. So did 0b2396f, for the 80 s that it was watched. Without a jump that load fills the share too, but the group got over it in about 50 s, and then filled it again.
-This is open: `nor_does_it_if_the_deadlines_outlast_the_jump` is expected to fail, and has no refusal if its jump is left out.
+That led to the packing, which came after these reviews, as did the note.

@@ -4,7 +4,7 @@ use crate::{
     joining::boots::Roll,
     recovery::{Answer, Page},
 };
-use quillmark_liveness::Heartbeat;
+use quillmark_liveness::{Heartbeat, Probation};
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId};
 use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,8 @@ pub(crate) enum Body {
     /// A node that was given up on asks whether the receiver can be reached.
     Ping,
     Pong,
+    /// The sender's clock has stepped ahead lately. A node of protocol 6 ignores this.
+    Probation(Probation),
 }
 
 /// Ties an answer to its question, across restarts.
@@ -148,10 +150,11 @@ mod tests {
     /// node 2, and then disk 7.
     const END: &str = "e8070308010201e80702d00f0107";
 
-    /// Each line is a note of protocols 5 and 6. A new version gets a sample of its own.
+    /// Each line is a note of protocol 5, or one that 7 has added. A new version gets a sample of its own.
     #[test]
-    fn notes_of_protocol_5_are_still_understood() {
-        for line in include_str!("../tests/samples/notes-5.hex").lines() {
+    fn notes_of_protocol_5_and_later_are_still_understood() {
+        let added = include_str!("../tests/samples/probation-7.hex").lines();
+        for line in include_str!("../tests/samples/notes-5.hex").lines().chain(added) {
             let line = &format!("{line}{END}");
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
             let bytes: Vec<u8> = (0..line.len()).step_by(2).map(byte).collect();

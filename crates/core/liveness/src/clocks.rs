@@ -35,6 +35,15 @@ pub(crate) struct Reading {
     answers: Option<(u64, u64)>,
 }
 
+/// A step ahead that a node does not yet trust. A node that has started since did not see it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probation {
+    /// The time without that step.
+    steady_unix_micros: u64,
+    /// For how much longer it will keep to that.
+    left: Duration,
+}
+
 /// What is known of the clock of one boot of a neighbour.
 #[derive(Debug, Default)]
 pub(crate) struct PeerClock {
@@ -157,8 +166,10 @@ pub(crate) struct Clocks {
     last_agreed_at: Moment,
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
-    /// Since when the time has been ahead of `verdict.steady`.
-    ahead_since: Option<Moment>,
+    /// Until when it keeps to `verdict.steady`, while the time is ahead of that.
+    probation_until: Option<Moment>,
+    /// Since when it has had a time to keep to, and so would have seen a step.
+    watching_since: Option<Moment>,
     pub(crate) verdict: TimeOfDay,
 }
 
@@ -236,12 +247,30 @@ impl Clocks {
     fn steady(&mut self) {
         let time = self.verdict.unix_micros(self.now, self.unix_micros);
         let is_ahead = self.verdict.steady_unix_micros(self.now, time) < time;
-        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(self.now));
-        self.ahead_since.take_if(|since| self.now - *since >= STEP_PROBATION);
-        if self.ahead_since.is_none() && self.last_agreed.is_some() {
+        let until = self.probation_until.unwrap_or(self.now + STEP_PROBATION);
+        self.probation_until = (is_ahead && self.now < until).then_some(until);
+        if self.probation_until.is_none() && self.last_agreed.is_some() {
+            self.watching_since.get_or_insert(self.now);
             let new = origin(time, self.now);
             let is_same = |old: &i64| old.abs_diff(new) <= STEP_MICROS as u64;
             self.verdict.steady = self.verdict.steady.filter(is_same).or(Some(new));
+        }
+    }
+
+    pub(crate) fn probation(&self) -> Option<Probation> {
+        let left = self.probation_until? - self.now;
+        let steady_unix_micros = self.now.0.saturating_add_signed(self.verdict.steady?);
+        Some(Probation { steady_unix_micros, left })
+    }
+
+    /// Takes up a neighbour's probation, if it began too early for this node to see the step.
+    pub(crate) fn join(&mut self, Probation { steady_unix_micros, left }: Probation) {
+        let Some(lasted) = STEP_PROBATION.checked_sub(left) else { return };
+        let has_missed_it = self.watching_since.is_none_or(|since| self.now - since < lasted);
+        if has_missed_it && self.probation_until.is_none() {
+            self.watching_since.get_or_insert(self.now);
+            self.verdict.steady = Some(origin(steady_unix_micros, self.now));
+            self.probation_until = Some(self.now + left);
         }
     }
 

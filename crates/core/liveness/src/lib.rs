@@ -13,7 +13,7 @@ mod monitor;
 mod peer;
 mod strain;
 
-pub use clocks::{ClockTrouble, TimeOfDay};
+pub use clocks::{ClockTrouble, Probation, TimeOfDay};
 pub use fitness::{DiskReport, Duty, Fitness};
 pub use gate::Gate;
 pub use heartbeat::Heartbeat;

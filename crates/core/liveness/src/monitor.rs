@@ -2,7 +2,7 @@
 
 use crate::{
     ClockTrouble, DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
-    SUSPICION, Sighting, TimeOfDay,
+    Probation, SUSPICION, Sighting, TimeOfDay,
     clocks::{Clocks, PeerClock},
     fitness::Condition,
     heartbeat::Report,
@@ -180,6 +180,16 @@ impl Monitor {
     /// What this node takes the time to be.
     pub fn time_of_day(&self) -> TimeOfDay {
         self.clocks.verdict
+    }
+
+    /// What the neighbours should be told with each heartbeat, if anything.
+    pub fn probation(&self) -> Option<Probation> {
+        self.clocks.probation()
+    }
+
+    /// Takes that in.
+    pub fn hear_of_probation(&mut self, probation: Probation) {
+        self.clocks.join(probation);
     }
 
     /// Takes in a heartbeat.

@@ -9,8 +9,8 @@ pub type ProtocolVersion = u16;
 ///
 /// Two nodes connect if their ranges overlap. Versions 4 and 5 are left out, because a node that speaks
 /// them lacks rules on which the others' safety rests.
-pub const PROTOCOL_VERSIONS: RangeInclusive<ProtocolVersion> = 6..=6;
+pub const PROTOCOL_VERSIONS: RangeInclusive<ProtocolVersion> = 6..=7;
 
 /// The versions that a stored map may name. A map names the newest at its bootstrap, and a cluster
-/// that began with version 4 speaks 6 once its nodes have been upgraded.
+/// that began with version 4 speaks a later one once its nodes have been upgraded.
 pub const MAP_PROTOCOL_VERSIONS: RangeInclusive<ProtocolVersion> = 4..=*PROTOCOL_VERSIONS.end();

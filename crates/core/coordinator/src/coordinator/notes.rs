@@ -79,6 +79,7 @@ impl Coordinator {
             (Body::Heartbeat(_), _) => {}
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
+            (Body::Probation(probation), _) => self.monitor.hear_of_probation(probation),
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),
             (Body::Pong, _) => self.metadata_client.reach.hear(from),

@@ -29,6 +29,9 @@ impl Coordinator {
         self.seek_map(&liveness_snapshot);
         self.publish(liveness_snapshot);
         for (to, heartbeat) in heartbeats {
+            if let Some(probation) = self.monitor.probation() {
+                self.outbox.send(to, Body::Probation(probation));
+            }
             self.outbox.send(to, Body::Heartbeat(heartbeat));
             if !destroyed.is_empty() {
                 self.outbox.send(to, Body::Destroyed(destroyed.clone()));

@@ -150,9 +150,14 @@ fn a_node_that_starts_with_a_wrong_clock_and_finds_no_majority_runs_nothing_late
 
 /// All clocks are 300 s ahead for so many seconds, and the true time then passes what they showed.
 fn jump_and_return(seed: u64, seconds: Micros) {
+    jump_and_return_beside(seed, seconds, |_| {});
+}
+
+fn jump_and_return_beside(seed: u64, seconds: Micros, fault: impl Fn(&mut Simulation)) {
     let mut simulation = Simulation::calm(seed, 3, 1);
     let showed = simulation.event_queue.now() + 300 * SECOND;
     simulation.set_all_clocks(300 * SECOND as i64);
+    fault(&mut simulation);
     for _ in 0..seconds {
         simulation.run_for(SECOND);
         simulation.demand_writes(0);
@@ -170,6 +175,19 @@ fn jump_and_return(seed: u64, seconds: Micros) {
 #[test]
 fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
     (0..SEEDS).for_each(|seed| [10, 50].into_iter().for_each(|it| jump_and_return(seed, it)));
+}
+
+#[test]
+fn they_do_so_even_if_the_nodes_restarted_in_turn_during_the_jump() {
+    for seed in 0..SEEDS {
+        jump_and_return_beside(seed, 30, |simulation| {
+            for node in simulation.nodes() {
+                simulation.run_for(3 * SECOND);
+                simulation.halt(node);
+                simulation.start(node);
+            }
+        });
+    }
 }
 
 #[test]
