@@ -1,6 +1,6 @@
 # 158. A node that changed its address before it had joined was not reached
 
-**Status:** fixed for a node that `cluster add` has listed.
+**Status:** fixed.
 
 **Found by** the simulator, and confirmed on real processes by the tester of bugs 127 to 130.
 
@@ -21,21 +21,31 @@ A file outranks the map for a node that has never moved, so that a link can go t
 
 The reservation of an id now holds a hash of both addresses. A node that asks from another peer address than was reserved is answered there, and one that joins at any other address is recorded as having moved.
 
-A node that was listed by hand, or with `--id` while the cluster did not answer, has no reservation. A file that gives another address for it cannot be told from one that names a proxy, so it is obeyed, and must be corrected, as
-[the manual](../../docs/operations.md#changing-a-nodes-address) says. The same goes for the nodes that found a cluster.
+A node that was listed by hand, or with `--id` while the cluster did not answer, has no reservation, and nor have the nodes that found a cluster. No record tells its old address from a proxy, so each node finds out by dialing
+(`joining/stale.rs`). It passes its file's entry by, for the address that the map or the node itself gives, if any of these holds:
+
+- Nothing takes the connection.
+- What takes it hangs up, for three seconds in which the node itself is heard. A proxy hangs up too, but only while its node is down.
+- Another cluster answers there, or the map has another running node there.
+
+If nothing answers at the other address either, the two take turns. A node's client address comes from the map whenever its peer address does.
 
 ## Test
 
 `a_node_that_moves_before_it_has_joined_is_reached_by_those_whose_files_list_it`, on real processes, and `a_node_that_joins_at_other_addresses_than_were_reserved_has_moved`.
 The first fails without the fix. Both cases above passed three times with it.
+`so_is_one_that_was_listed_by_hand` and `a_cluster_is_founded_though_the_other_files_have_a_founders_old_address` run on real processes, and fail without the second part.
 
 ## Cost
 
 `Reservation` in `admin.proto` has a new field. Nothing changed on the disk or between nodes. A reservation tells client addresses apart by 32 bits, where it had 48, and peer addresses by 16.
 One that an earlier version made still holds, and its node counts as having moved, so a proxy that a file names for it is passed by.
 
+A stale entry costs a second or a few after each start. A proxy that stops listening is passed by, for as long as the node's own address works. A file can no longer name a proxy for a node's client port alone.
+Something at the old address that takes connections and then keeps silent is still obeyed, since that is just what a proxy does when its link is cut.
+
 ## Review
 
-What is left was confirmed on real nodes. Node 4 was listed by hand and joined at other addresses, and once the others had restarted with the first file, 9 of 12 groups did not serve.
+Before the second part of the fix, what was left was confirmed on real nodes. Node 4 was listed by hand and joined at other addresses, and once the others had restarted with the first file, 9 of 12 groups did not serve.
 With every file corrected, as the manual says, all served. A founding node that had moved kept `init` waiting, and `status` named it. A node reads its file only as it starts, so the manual now also says to restart.
-`known-issues/plain/moved_before_joining.py` shows the first case, and is expected to fail. The fix for reserved ids was read, and not attacked.
+The fix for reserved ids was read, and not attacked.

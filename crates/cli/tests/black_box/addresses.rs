@@ -52,7 +52,7 @@ impl AnyClient {
     }
 }
 
-fn start(file: &ClusterFile, id: u32, directory: &Path) -> Child {
+pub(crate) fn start(file: &ClusterFile, id: u32, directory: &Path) -> Child {
     let path = directory.join(format!("edited-{id}.toml"));
     fs::write(&path, file.to_toml()).unwrap();
     let mut command = Command::new(QUILLMARK);

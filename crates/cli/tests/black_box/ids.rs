@@ -1,9 +1,11 @@
 //! No two nodes have one id.
 
-use crate::harness::{Cluster, GROUPS, TIMEOUT, quillmark, run, until};
+use crate::addresses::start;
+use crate::harness::{Cluster, GROUPS, TIMEOUT, quillmark, run, scratch, until};
 use quillmark_client::NodeConnection;
 use quillmark_proto::GetStatusRequest;
 use std::fs;
+use tokio::net::TcpListener;
 
 #[tokio::test]
 async fn two_copies_of_the_file_give_two_ids_to_nodes_that_have_yet_to_start() {
@@ -61,4 +63,45 @@ async fn a_node_that_moves_before_it_has_joined_is_reached_by_those_whose_files_
     until("it has its share", async || cluster.status(4, &[]).await.replicas > 0).await;
     cluster.shell("cluster wait").await.succeeds();
     assert!(cluster.shell("status").await.succeeds().contains(&cluster.address(4)));
+}
+
+#[tokio::test]
+async fn so_is_one_that_was_listed_by_hand() {
+    let mut cluster = Cluster::start(3).await;
+    assert_eq!(cluster.nodes.add_node().await.unwrap(), 4);
+    cluster.nodes.wait_node_ready(4, TIMEOUT).await.unwrap();
+    until("it has its share", async || cluster.status(4, &[]).await.replicas > 0).await;
+    cluster.shell("cluster wait").await.succeeds();
+
+    // Its old peer address is vacant, or belongs to something that hangs up.
+    let squatter = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let squatted = squatter.local_addr().unwrap().to_string();
+    tokio::spawn(async move { while squatter.accept().await.is_ok() {} });
+    for (node, peer) in (1..).zip(["127.0.0.1:2".into(), squatted]) {
+        let mut file = cluster.nodes.file().clone();
+        (file.nodes[3].client, file.nodes[3].peer) = ("127.0.0.1:1".into(), peer);
+        fs::write(cluster.nodes.cluster_file_path(), file.to_toml()).unwrap();
+        cluster.restart(node).await;
+        let is_found = async || {
+            let nodes = cluster.inspect(node).await.nodes;
+            nodes[3].health == "healthy" && nodes[3].client_address == cluster.address(4)
+        };
+        until("it is found", is_found).await;
+    }
+    cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_cluster_is_founded_though_the_other_files_have_a_founders_old_address() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.nodes.kill_all().await.unwrap();
+    let (path, right) = (cluster.nodes.cluster_file_path(), cluster.nodes.file().clone());
+    let mut old = right.clone();
+    (old.nodes[2].client, old.nodes[2].peer) = ("127.0.0.1:1".into(), "127.0.0.1:2".into());
+    let directory = scratch();
+    let files = (1..).zip([&old, &old, &right]);
+    let _nodes: Vec<_> = files.map(|(id, file)| start(file, id, directory.path())).collect();
+    for line in ["init", "cluster wait --timeout 50s"] {
+        run(quillmark(line).arg("--cluster").arg(&path)).await.succeeds();
+    }
 }

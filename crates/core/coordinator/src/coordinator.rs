@@ -234,6 +234,9 @@ impl Coordinator {
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
             Event::ControlMessage { from, bytes } => self.read_note(from, &bytes),
             Event::LinkReset(node) => self.monitor.link_reset(node),
+            Event::DialFailed { node, address, failure } => {
+                self.addresses.note_failure(node, &address, failure);
+            }
             Event::Sealed { group, epoch } => self.metadata_client.seal(group, epoch, self.now),
             Event::Unwitnessed { group, round } => {
                 self.metadata_client.witnesses.wait(group, round);

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
 use quillmark_model::{
-    BootId, ClusterId, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId, ReadRound, Stamp,
-    Urgency,
+    BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId,
+    ReadRound, Stamp, Urgency,
 };
 use quillmark_placement::{Command, Location};
 use quillmark_proto::{Reply, Request};
@@ -45,6 +45,8 @@ pub enum Event {
     ControlMessage { from: NodeId, bytes: Bytes },
     /// The connection with this node closed, or was refused.
     LinkReset(NodeId),
+    /// This node was not found at that address.
+    DialFailed { node: NodeId, address: String, failure: DialFailure },
     /// The state of the log. Give it before each tick.
     Disk(DiskReport),
     /// An [`Action::Store`] is durable.

@@ -68,3 +68,12 @@ pub enum Urgency {
     /// Nobody is waiting: it rides along with other traffic, or goes after a few milliseconds.
     Lazy,
 }
+
+/// How an attempt to connect to a peer has failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DialFailure {
+    /// Nothing took the connection.
+    Vacant,
+    /// Something did, and then closed it or turned out not to be that peer.
+    HungUp,
+}

@@ -161,11 +161,13 @@ impl Node {
     }
 
     /// This node's file comes before the map, so that it can name a proxy, except for another node
-    /// that has moved.
+    /// that has moved, or whose link goes through none.
     pub(crate) fn client_address(&self, node: u32) -> Option<String> {
         let view = self.view.load();
         let record = view.as_ref().and_then(|view| view.map().node(node));
-        let is_outdated = node != self.settings.id && record.is_some_and(|record| record.moved);
+        let is_outdated = node != self.settings.id
+            && record
+                .is_some_and(|it| it.moved || self.transport.dials_at(node, &it.location.peer));
         let listed = self.settings.cluster.node(node).filter(|_| !is_outdated);
         listed.map(|entry| &entry.client).or(record.map(|it| &it.location.client)).cloned()
     }

@@ -35,7 +35,20 @@ pub(crate) type Stream = Box<dyn Duplex>;
 
 /// Connects to `address`, and succeeds once the node that `hello` names has accepted.
 pub(crate) async fn dial(address: &str, hello: Hello, options: &Options) -> io::Result<Stream> {
-    let socket = timeout(options.stall_timeout, connect(address)).await??;
+    greet(reach(address, options).await?, hello, options).await
+}
+
+/// The first half of a [`dial`].
+pub(crate) async fn reach(address: &str, options: &Options) -> io::Result<TcpStream> {
+    timeout(options.stall_timeout, connect(address)).await?
+}
+
+/// The second.
+pub(crate) async fn greet(
+    socket: TcpStream,
+    hello: Hello,
+    options: &Options,
+) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
     tune(SockRef::from(&socket), hello.purpose, options)?;
     timeout(options.handshake_timeout, introduce(socket, hello, options)).await?

@@ -1,12 +1,13 @@
 //! A link's task: it dials, writes, and redials.
 
 use crate::{
-    connection::{Stream, dial},
+    connection::{Stream, greet, reach},
     outgoing::{Link, ReturnPath, Writer},
     reader::read_frames,
     shared::Shared,
     wire::hello::{Hello, Purpose},
 };
+use quillmark_model::DialFailure;
 use std::{
     io::{self, ErrorKind},
     sync::{Arc, OnceLock},
@@ -32,10 +33,9 @@ pub(crate) fn flush(link: &Arc<Link>, shared: &Arc<Shared>) {
 
 /// Runs for as long as the link has traffic.
 async fn run(link: Arc<Link>, shared: Arc<Shared>) {
-    let hello = Hello { purpose: Purpose::Link, from: shared.node, to: link.peer };
     loop {
         shared.metrics.dials.add(1);
-        match dial(&link.address, hello, &shared.options).await {
+        match dial(&link, &shared).await {
             Ok(stream) => {
                 link.note_connected();
                 if let Err(error) = carry(&link, stream, &shared).await {
@@ -48,6 +48,16 @@ async fn run(link: Arc<Link>, shared: Arc<Shared>) {
             return;
         }
     }
+}
+
+/// Connects, and tells the node if a failure casts doubt on the address.
+async fn dial(link: &Link, shared: &Shared) -> io::Result<Stream> {
+    let report = |failure| shared.inbound().dial_failed(link.peer, &link.address, failure);
+    let socket = reach(&link.address, &shared.options).await;
+    let socket = socket.inspect_err(|_| report(DialFailure::Vacant))?;
+    let hello = Hello { purpose: Purpose::Link, from: shared.node, to: link.peer };
+    let stream = greet(socket, hello, &shared.options).await;
+    stream.inspect_err(|it| _ = is_refusal(it).then(|| report(DialFailure::HungUp)))
 }
 
 /// Whether the other end answered a dial, as opposed to silence or trouble on this machine.

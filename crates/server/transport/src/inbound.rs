@@ -2,7 +2,7 @@
 
 use crate::Bulk;
 use bytes::Bytes;
-use quillmark_model::{Envelope, NodeId, Stamp};
+use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
 
 /// The node, as its links see it. No method may block.
 pub trait Inbound: Send + Sync + 'static {
@@ -18,6 +18,10 @@ pub trait Inbound: Send + Sync + 'static {
     /// Our connection to `peer` broke or was refused, and messages may be lost. Not called for an
     /// idle close, or for a dial that nobody answers.
     fn reset(&self, peer: NodeId);
+
+    /// `peer` was not found at `address`. Not called if something there took the connection, and
+    /// then kept silent.
+    fn dial_failed(&self, _peer: NodeId, _address: &str, _failure: DialFailure) {}
 
     /// `from` called [`Transport::open_bulk`](crate::Transport::open_bulk). Drop the stream to
     /// refuse it.

@@ -90,6 +90,11 @@ impl Transport {
         });
     }
 
+    /// Whether that is where `peer` is dialed.
+    pub fn dials_at(&self, peer: NodeId, address: &str) -> bool {
+        self.0.links.load().get(&peer).is_some_and(|link| link.address == address)
+    }
+
     /// A [`queue`](Self::queue) and a [`flush`](Self::flush).
     pub fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
         self.queue(messages);

@@ -160,6 +160,7 @@ impl Coordinator {
             // leads to another cluster only if that one answers, which it does as this one does here.
             return self.announce(from);
         }
+        self.addresses.note_stranger(from);
         if self.strangers.get(&from) == Some(&cluster) || self.settings.file.node(from).is_none() {
             return;
         }

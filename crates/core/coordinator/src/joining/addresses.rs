@@ -1,11 +1,13 @@
 //! Where to reach other nodes.
 //!
 //! The file comes before the map, so that it can route a link through a proxy. But files are not
-//! kept up to date, so once a node has moved, only its own word and the map's count.
+//! kept up to date, so once a node has moved, only its own word and the map's count. The same goes for
+//! an entry that has proved [stale](super::stale), since a move before a node has joined leaves no record.
 
+use super::stale::StaleEntries;
 use crate::{Action, message::Body, outbox::Actions};
 use quillmark_config::ClusterFile;
-use quillmark_model::{Moment, NodeId};
+use quillmark_model::{DialFailure, Moment, NodeId};
 use quillmark_placement::Map;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +26,8 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Once in this many reviews, a member that has never been heard is called at the file's address.
 const REVIEWS_PER_CALL: usize = 5;
+/// How many entries that differ from the map are tried out in one review.
+const MAX_TRIED_AT_ONCE: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct Addresses {
@@ -40,6 +44,9 @@ pub(crate) struct Addresses {
     heard: BTreeSet<NodeId>,
     /// The one node for which it is the file's turn in any case.
     calling: Option<NodeId>,
+    stale: StaleEntries,
+    /// The nodes whose entries have been tried out.
+    tried: BTreeSet<NodeId>,
     reviews: usize,
     next_review: Moment,
     table: BTreeMap<NodeId, String>,
@@ -56,6 +63,8 @@ impl Addresses {
             tries_file: false,
             heard: BTreeSet::new(),
             calling: None,
+            stale: StaleEntries::default(),
+            tried: BTreeSet::new(),
             reviews: 0,
             next_review: Moment(0),
             table: BTreeMap::new(),
@@ -82,7 +91,10 @@ impl Addresses {
         now: Moment,
         outbox: &mut Actions,
     ) {
-        self.heard.extend(self.listed.contains_key(&node).then_some(node));
+        if let Some(listed) = self.listed.get(&node) {
+            self.heard.insert(node);
+            (*listed != address).then(|| self.stale.hear(node));
+        }
         if self.calling.take_if(|called| *called == node).is_some() {
             self.update(outbox);
         }
@@ -90,7 +102,10 @@ impl Addresses {
             Some(mapped) => *mapped != address,
             None => {
                 moved
-                    || !self.listed.contains_key(&node)
+                    || self
+                        .listed
+                        .get(&node)
+                        .is_none_or(|it| self.stale.contains(node) && *it != address)
                     || self.map.as_ref().is_some_and(|map| map.expects_elsewhere(node, &address))
             }
         };
@@ -107,6 +122,19 @@ impl Addresses {
         if self.table.get(&node) != Some(&address) {
             tracing::info!(node, address, "a node has a new address");
             self.update(outbox);
+        }
+    }
+
+    pub(crate) fn note_failure(&mut self, node: NodeId, address: &str, failure: DialFailure) {
+        if let Some(listed) = self.listed.get(&node) {
+            self.stale.note_failure(node, failure, listed == address);
+        }
+    }
+
+    /// A node of another cluster has answered for `node`.
+    pub(crate) fn note_stranger(&mut self, node: NodeId) {
+        if let Some(address) = self.table.get(&node).cloned() {
+            self.note_failure(node, &address, DialFailure::Vacant);
         }
     }
 
@@ -150,11 +178,25 @@ impl Addresses {
             claims.retain(|_, (_, at)| now - *at < CLAIM_TIMEOUT);
         }
         self.tries_file = self.is_misplaced() && !self.tries_file;
-        if before != (self.claims.len(), self.hearsay.len(), self.tries_file) {
+        if self.stale.review() || before != (self.claims.len(), self.hearsay.len(), self.tries_file)
+        {
             self.update(outbox);
         }
         self.introduce(outbox);
         self.call_stray(outbox);
+        self.try_entries(outbox);
+    }
+
+    /// A node that is no neighbour may not be dialed for hours, and clients would be sent to its old
+    /// address meanwhile.
+    fn try_entries(&mut self, outbox: &mut Actions) {
+        let differs = |node| self.mapped(node).is_some_and(|it| self.table.get(&node) != Some(it));
+        let untried = self.listed.keys().copied().filter(|it| !self.tried.contains(it));
+        let doubtful = untried.filter(|&node| node != self.node && differs(node));
+        for node in doubtful.take(MAX_TRIED_AT_ONCE).collect::<Vec<_>>() {
+            self.tried.insert(node);
+            outbox.send(node, Body::Announce);
+        }
     }
 
     /// A member may have moved unrecorded, and all that it knew may have moved since. Then only the
@@ -201,9 +243,15 @@ impl Addresses {
 
     fn update(&mut self, outbox: &mut Actions) {
         let mut table = self.listed.clone();
-        for (&node, record) in self.map.iter().flat_map(|map| map.nodes()) {
+        let records = || self.map.iter().flat_map(|map| map.nodes());
+        let running = records().filter(|(_, it)| !it.is_missing() && !it.is_gone());
+        let in_use: BTreeSet<_> = running.map(|(_, it)| &it.location.peer).collect();
+        for (&node, record) in records() {
             let tries_file = self.tries_file || self.calling == Some(node);
-            if record.moved && !tries_file || !table.contains_key(&node) {
+            // If it is in use by this very node, the file and the map agree.
+            let is_taken = self.listed.get(&node).is_some_and(|it| in_use.contains(it));
+            let is_outdated = record.moved || is_taken || self.stale.contains(node);
+            if is_outdated && !tries_file || !table.contains_key(&node) {
                 table.insert(node, record.location.peer.clone());
             }
         }

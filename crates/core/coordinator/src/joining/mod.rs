@@ -5,3 +5,4 @@ pub(crate) mod boots;
 pub(crate) mod bootstrap;
 pub(crate) mod identity;
 pub(crate) mod reach;
+mod stale;

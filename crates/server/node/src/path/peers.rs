@@ -3,7 +3,7 @@
 use crate::{Node, snapshots};
 use bytes::Bytes;
 use quillmark_coordinator::Event;
-use quillmark_model::{Envelope, NodeId, Stamp};
+use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
 use quillmark_transport::{Bulk, Inbound};
 use quillmark_wiring::{self as wiring, Io};
 use std::sync::Arc;
@@ -28,6 +28,10 @@ impl Inbound for Peers {
 
     fn reset(&self, peer: NodeId) {
         self.0.control.tell(Event::LinkReset(peer));
+    }
+
+    fn dial_failed(&self, node: NodeId, address: &str, failure: DialFailure) {
+        self.0.control.tell(Event::DialFailed { node, address: address.into(), failure });
     }
 
     fn bulk(&self, from: NodeId, stream: Bulk) {

@@ -1,0 +1,77 @@
+//! Which entries of the file lead nowhere.
+//!
+//! An entry that differs from the node's own word may name a proxy, or an address that the node left
+//! before it had joined. Only dialing tells them apart. A proxy takes the connection, and is obeyed
+//! even if it then holds everything back.
+
+use quillmark_model::{DialFailure, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A proxy hangs up while its node is down. So that counts only if the node was heard meanwhile, in
+/// this many reviews running.
+const HANG_UPS: u8 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct StaleEntries {
+    stale: BTreeSet<NodeId>,
+    /// Since the last review: how each node's last dial failed, and whether that was at the file's address.
+    failed: BTreeMap<NodeId, (DialFailure, bool)>,
+    heard: BTreeSet<NodeId>,
+    hang_ups: BTreeMap<NodeId, u8>,
+}
+
+impl StaleEntries {
+    pub(super) fn contains(&self, node: NodeId) -> bool {
+        self.stale.contains(&node)
+    }
+
+    pub(super) fn hear(&mut self, node: NodeId) {
+        self.heard.insert(node);
+    }
+
+    pub(super) fn note_failure(&mut self, node: NodeId, failure: DialFailure, is_listed: bool) {
+        self.failed.insert(node, (failure, is_listed));
+    }
+
+    /// Returns whether anything has changed. Where neither address answers, the two take turns.
+    pub(super) fn review(&mut self) -> bool {
+        for node in std::mem::take(&mut self.heard) {
+            let earlier = self.hang_ups.remove(&node).unwrap_or(0);
+            if self.failed.get(&node) == Some(&(DialFailure::HungUp, true)) {
+                self.hang_ups.insert(node, HANG_UPS.min(earlier + 1));
+            }
+        }
+        let mut has_changed = false;
+        for (node, (failure, is_listed)) in std::mem::take(&mut self.failed) {
+            if !is_listed {
+                has_changed |= self.stale.remove(&node);
+            } else if failure == DialFailure::Vacant || self.hang_ups.get(&node) == Some(&HANG_UPS)
+            {
+                self.hang_ups.remove(&node);
+                has_changed |= self.stale.insert(node);
+            }
+        }
+        has_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_that_hangs_up_is_passed_by_only_if_its_node_keeps_being_heard() {
+        let is_stale_after = |reviews: &[(bool, bool)]| {
+            let mut entries = StaleEntries::default();
+            for &(is_heard, has_hung_up) in reviews {
+                is_heard.then(|| entries.hear(4));
+                has_hung_up.then(|| entries.note_failure(4, DialFailure::HungUp, true));
+                entries.review();
+            }
+            entries.contains(4)
+        };
+        let restart = [(true, true), (false, true), (false, true), (true, true), (true, false)];
+        assert!(!is_stale_after(&restart.repeat(5)));
+        assert!(is_stale_after(&[(true, true); 3]));
+    }
+}
