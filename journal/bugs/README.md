@@ -111,7 +111,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
 | 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
 | 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
-| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | fixed for jumps of under a minute, except in hot groups; no complete fix is possible |
+| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | fixed for jumps of under a minute, as far as memory allows; no complete fix is possible |
 | 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
 | 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
 | 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
@@ -161,7 +161,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 155 | [`recover` reported success for a group that it had revived from a condemned copy](155-condemned-survivor-beside-a-sound-one.md) | fixed |
 | 156 | [After a jump of the clocks, writes with short deadlines were refused until the true time got there](156-short-deadlines-after-a-jump.md) | fixed |
 | 157 | [A bad block beside a sound file stopped all cleanup for good](157-files-that-share-a-key.md) | fixed |
-| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed for a node that `cluster add` has listed |
+| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed |
 | 159 | [A second of read errors on three disks stopped a group until a restart](159-passing-read-errors.md) | fixed |
 | 160 | [A node never saw the disk of `state/` or `log/` fill, if that was a disk of its own](160-part-on-its-own-disk.md) | fixed |
 | 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed |
@@ -173,3 +173,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | open |
 | 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
 | 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |
+| 168 | [A large record of the map could be neither sent nor read](168-large-record-of-the-map.md) | fixed |
+| 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |
+| 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed |

@@ -906,3 +906,12 @@ A second reader agrees, from the diff: no assertion or limit changed, and the sa
 
 **Second reading.** Agreed. With the fixes the old staging held in five runs of five, and the new one showed the bug in one of two.
 But the old staging is now run nowhere, so only two tests of the store guard the mended causes. Neither would notice if `scrub/caveats.rs` went back to an ordinary order.
+
+## Clocks that jump, and stale addresses
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `nor_does_it_if_the_deadlines_outlast_the_jump` is no longer expected to fail. | No. That part of [bug 107](../bugs/107-jump-returns.md) is fixed. | Yes. Its body is the same. |
+| `jump_and_return` in the simulator takes a fault, which is none for the tests that it had. | No. | Yes. |
+| `known-issues/plain/moved_before_joining.py` gave way to `so_is_one_that_was_listed_by_hand`. | No. [Bug 158](../bugs/158-moved-before-joining.md) is fixed. | Yes. It also demands the right client address, and tries an old address that hangs up. |
+| The transport's tests expect a hello of protocols 6 to 7, and take 8 for one that is too new. | No. Protocol 7 is new. | Yes. |
