@@ -26,7 +26,7 @@ There they take 8 bytes each and 24 a record, where they took 24 to 80 and 96. T
 
 - An index that filled its share during a jump gives most of it back at the first entry afterwards, so `BUSY` ends.
 - They are out of the hash table, which doubles when it is over half full and has had many removals, and shrinks only when nearly empty. That is the likely cause of `BUSY` that once began 80 s after a jump.
-- A hot group still forgets by the jumped time while its leader's indexes take over a sixteenth of their share (`member/sweep.rs`), but that now holds several times as many outcomes: about 700,000 with 1 GiB.
+- A hot group still forgets by the jumped time while its leader's indexes take over a sixteenth of their share (`member/sweep.rs`), but that now holds several times as many outcomes: by calculation, up to about 700,000 with 1 GiB.
 
 Some such bound there must be, by the argument below: each outcome that is kept takes room for as long as the jump was wide. To move it from memory to the disk would take a second index there, by id, and a read for every write.
 For the same reason a long series of jumps, each of which fills the index, can still use up its share.
