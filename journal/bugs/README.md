@@ -168,7 +168,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 162 | [Small groups that arrived one at a time made a nearly empty node count as full](162-small-tables.md) | fixed |
 | 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed |
 | 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
-| 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed in part |
+| 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed |
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
 | 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | open |
 | 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |

@@ -195,7 +195,17 @@ impl Checkpointer {
         }
     }
 
-    pub(crate) fn fold(&mut self, index: u64, commit: Commit) {
+    /// Folds in a commit that a start has read, and sweeps as often as a running node does. Nothing is
+    /// applied meanwhile, so it drops only what the state store has made durable.
+    pub(crate) fn replay(&mut self, index: u64, commit: Commit) {
+        let sweeps_before = self.sweeps_due();
+        self.fold(index, commit);
+        if self.sweeps_due() > sweeps_before {
+            self.sweep();
+        }
+    }
+
+    fn fold(&mut self, index: u64, commit: Commit) {
         self.index = index;
         self.bytes += COMMIT_COST as u64;
         for write in commit.writes {

@@ -105,7 +105,7 @@ impl Recovery {
     ) -> Result<(), OpenError> {
         stream.replay(self.checkpoint + 1..=stream.last(), |index, mut commit| {
             commit.writes.retain(|write| self.replay_write(index, write));
-            checkpointer.fold(index, commit);
+            checkpointer.replay(index, commit);
         })?;
         for (group, record) in checkpointer.records() {
             let stored = self.found.groups.entry(group).or_default();

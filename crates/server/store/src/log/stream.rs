@@ -3,7 +3,7 @@
 //! A lane has one commit in flight at most, and a commit counts only once all before it are synced.
 //! After a crash the stream therefore ends at its first gap.
 
-use super::{Commit, disk::Faults, lane::Lane, spares::Spares};
+use super::{Commit, Write, disk::Faults, lane::Lane, spares::Spares};
 use crate::{
     OpenError, Options,
     directory::{Anchors, Directory},
@@ -15,7 +15,9 @@ use std::{
     thread,
 };
 
-const READ_AHEAD: usize = 64;
+/// A lane's reader hands over commits until they are this many, or this large. It is two such batches ahead at most.
+const BATCH_COMMITS: usize = 32;
+const BATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct Stream {
     lanes: Vec<Lane>,
@@ -84,23 +86,38 @@ impl Stream {
     ) -> Result<(), OpenError> {
         thread::scope(|scope| {
             let start_reader = |first: u64| {
-                let (sender, commits) = mpsc::sync_channel(READ_AHEAD);
+                let (sender, batches) = mpsc::sync_channel(1);
                 let mut indexes = (first..=*indexes.end()).step_by(self.lanes.len());
                 scope.spawn(move || {
-                    indexes.all(|index| {
-                        let (lane, place) = self.locate(index);
-                        sender.send(lane.read(place)).is_ok()
-                    })
+                    while let batch = self.read_batch(&mut indexes)
+                        && !batch.is_empty()
+                        && sender.send(batch).is_ok()
+                    {}
                 });
-                commits
+                batches.into_iter().flatten()
             };
-            let readers: Vec<_> =
+            let mut readers: Vec<_> =
                 indexes.clone().take(self.lanes.len()).map(start_reader).collect();
-            for (index, commits) in indexes.clone().zip(readers.iter().cycle()) {
-                visit(index, commits.recv().expect("a reader sends all its commits")?);
+            for (index, lane) in indexes.clone().zip((0..readers.len()).cycle()) {
+                visit(index, readers[lane].next().expect("a reader sends all its commits")?);
             }
             Ok(())
         })
+    }
+
+    /// Reads the next few of `indexes`, which must all be in one lane.
+    fn read_batch(&self, indexes: impl Iterator<Item = u64>) -> Vec<Result<Commit, OpenError>> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for index in indexes.take(BATCH_COMMITS) {
+            let (lane, place) = self.locate(index);
+            let commit = lane.read(place);
+            bytes += commit.iter().flat_map(|it| &it.writes).map(Write::cost).sum::<usize>();
+            batch.push(commit);
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        batch
     }
 
     pub(super) fn encode(&self, commit: &Commit, index: u64) -> Bytes {
