@@ -44,6 +44,22 @@ extern "C" fn fdatasync(descriptor: i32) -> i32 {
     unsafe { libc::syscall(libc::SYS_fdatasync, descriptor) as i32 }
 }
 
+/// Whether to fail every sync of a directory that holds files of the log.
+static FAILS_LOG_DIRECTORY: AtomicBool = AtomicBool::new(false);
+
+/// Takes the place of the C library's too.
+#[expect(unsafe_code, reason = "the log engine syncs its directory by itself")]
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: i32) -> i32 {
+    let path = std::path::PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    if FAILS_LOG_DIRECTORY.load(Relaxed) && path.is_dir() && !files(path, ".raftlog").is_empty() {
+        nix::errno::Errno::EIO.set();
+        return -1;
+    }
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::syscall(libc::SYS_fsync, descriptor) as i32 }
+}
+
 /// Runs `victim` in a child process, which must die with `message`. Returns the directory that it left.
 fn assert_fatal(message: &str, victim: impl FnOnce(&Path)) -> TempDir {
     const VICTIM: &str = "QUILLMARK_TEST_VICTIM";
@@ -98,6 +114,21 @@ fn the_kernel_fails_a_sync() {
         fail_where([(libc::SYS_fdatasync, vec![]), (libc::SYS_fsync, vec![])]);
         node.append(1, 2, 10);
     });
+}
+
+/// The log engine would panic. It syncs the directory when it begins a new file.
+#[test]
+fn a_failed_sync_of_the_directory_of_the_log() {
+    let directory = assert_fatal("could not sync the log's directory", |directory| {
+        // No checkpoint comes, so that nothing else has a reason to sync it.
+        let options = Options { checkpoint_bytes: 1 << 30, ..small() };
+        let node = Node::open_with(directory, options).unwrap();
+        node.append(1, 2, 10);
+        FAILS_LOG_DIRECTORY.store(true, Relaxed);
+        (3..30).for_each(|index| node.append(1, index, 100 << 10));
+    });
+    let node = Node::open(&directory);
+    assert_eq!(node.recovered_tail(1).entries[0], tail(2, 10).entries[0]);
 }
 
 /// The log engine would take it for the end of the log, and the rest for damage.

@@ -5,6 +5,7 @@ mod disk;
 mod inspection;
 mod job;
 mod lane;
+mod panics;
 mod queue;
 mod receipt;
 mod spares;

@@ -3,7 +3,7 @@
 //! A lane has one commit in flight at most, and a commit counts only once all before it are synced.
 //! After a crash the stream therefore ends at its first gap.
 
-use super::{Commit, Write, disk::Faults, lane::Lane, spares::Spares};
+use super::{Commit, Write, disk::Faults, lane::Lane, panics, spares::Spares};
 use crate::{
     OpenError, Options,
     directory::{Anchors, Directory},
@@ -28,6 +28,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
+        panics::stop_if_directory_fails();
         let faults = Arc::new(Faults::default());
         let open_lane = |number: u64| {
             let path = directory.lane(number);
