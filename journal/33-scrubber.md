@@ -61,6 +61,7 @@ snapshot that covers its whole log. It must first take one entry of its leader's
 
 A read that met a bad block used to stop the node, and so did compaction, at every restart. Now a failed read condemns that one copy, and no answer is given from it.
 The file cannot be mended, since RocksDB can neither skip a block nor drop part of a file without reading it. So compaction treats its level as taken, and merges above and below it.
+Since [bug 44](bugs/44-bad-block-costs-too-much.md) the store wraps RocksDB's reader of files, and does rewrite such a file.
 Rebuilding the whole node by itself was rejected: two nodes that did so at once would cost their groups a majority.
 
 ## The price

@@ -23,7 +23,7 @@ that double, up to an hour. So a file that was only briefly unreadable also stop
 
 ## Cost
 
-Beside a file that [can never be rewritten](44-bad-block-costs-too-much.md#what-is-left), `cleanups_pending` stays above 0, and each purge reads that file as far as its bad block.
+Beside a file that [cannot yet be rewritten](44-bad-block-costs-too-much.md#limits), `cleanups_pending` stays above 0, and each purge reads that file again.
 
 ## Review
 

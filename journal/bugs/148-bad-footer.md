@@ -1,6 +1,6 @@
 # 148. A bad bit in a file's footer made later copies unreadable, and they counted as sound
 
-**Status:** fixed in part. See "What is left".
+**Status:** fixed.
 
 **Found by:** a tester of the operator's tools, on real processes.
 
@@ -16,26 +16,33 @@ And a census asked only the replica, which knows nothing of a copy until a reque
 
 ## Fix
 
-- Start-up opens the tables, and notes the first that does not open as damaged. Cleanup [drops it](44-bad-block-costs-too-much.md) once the copies within its range have been replaced.
+- **A file that does not open is given a stand-in** (`state/tables.cc`), which RocksDB takes for an open one. So a detour can skip it. Every read that needs the file tries to open it again, and fails if that does, so nothing that the file hides can show,
+  and an error that passes costs nothing. A detour now tells files by their numbers. Their counts of entries, by which it did, could be equal.
+- Start-up notes every such file as damaged. Cleanup then finds the copies within its range, [has their groups scrubbed](44-bad-block-costs-too-much.md#fix), and drops the file once they have been replaced.
+  The scrubber's rules decide, so a copy goes only if a readable one can replace it. Nothing is set aside.
 - A store that has met damage tries the scans of each new copy as it installs it, and marks the copy if they fail.
 - A census counts no copy as caught up that the store has marked or condemned.
 
-## What is left
-
-While the file is there, it can still fail the scans of copies that have no key in it. Those are replaced again and again, and their groups count as short of a copy.
-A copy within its range is replaced only once a request or the scrubber has failed on it, or room is short, so on a large node that can take days.
-`damage_to_the_end_of_a_file_is_reported_or_spares_later_copies` shows it, and is expected to fail. To set the store aside cured this, but lost data: see the review.
+The first two came later. Until then such a file still failed the scans of copies that had no key in it, and those were replaced again and again.
 
 ## Test
 
-`a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound` fails without the fix, and `a_bad_footer_costs_neither_the_log_nor_other_copies_and_goes_with_its_own` with its first form.
+`damage_to_the_end_of_a_file_is_reported_or_spares_later_copies` was expected to fail, and passes unchanged. `a_bad_footer_costs_only_the_copies_in_its_range_and_each_of_them_once` and, on real nodes,
+`the_same_bad_footer_on_two_nodes_is_mended_without_a_request` fail without the later parts.
+`a_file_that_could_not_be_opened_for_a_while_loses_nothing` and `files_that_none_of_the_three_nodes_could_open_for_a_while_lose_nothing` have the error pass.
+
+`a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound` fails without the third part, and `a_bad_footer_costs_neither_the_log_nor_other_copies_and_goes_with_its_own` with the fix's first form.
 `a_group_with_a_bad_copy_is_short_of_it` covers the count, but no test leads from a marked copy to `cluster wait` on real nodes.
 
 ## Cost
 
-A new copy that is marked is replaced at once, so while the file stays the node takes snapshots without a pause: about 50 a second, with eight small groups. Health still cannot know of damage that nothing has read.
+The wrapper is 280 lines of C++ that use RocksDB's inner headers, and refuses to compile against another version. Every read of a file takes one more virtual call, which was not measured. No format changed.
+
+Every copy within the file's range is replaced once, even one that had no key in it, since the file's filter cannot be read either. Health still cannot know of damage that nothing has read.
 
 ## Review
+
+This was before the stand-in.
 
 The fix first had start-up set the store aside if any table did not open. That lost data. Three real nodes were killed, and each had a bit flipped in the footer of one table of data.
 All three set their stores aside, and `status` suggested `init`. The build of 0b2396f, staged alike, was healthy within 15 s and had every key. That part was undone, and the same staging then kept every key too.

@@ -1,6 +1,6 @@
 # 44. One bad block filled the disk, cost the whole store, or condemned every later copy
 
-**Status:** fixed in part. See "What is left".
+**Status:** fixed. See "Limits".
 
 **Found by:** the review of commit 7c70588.
 
@@ -22,28 +22,21 @@ If that fails too, the error stands.
 
 A merge whose error names no file now marks its inputs as damaged, where it ended the process. That was found by reading, and has no test.
 
-Two more parts came later.
+A file's filter also names the copies that it holds, and a detour keeps out of the files that hold nothing of its copy.
 
-- **The file is rewritten once the copy with the bad block has been replaced.** At that copy's first key, the rewrite seeks past it (`state/compaction/steering.rs`). Only a copy that is
-  durably listed as garbage is passed over, so nothing that a live copy has deleted or overwritten can come back. The new file is sound, and merges go through its level again.
-- **A file's filter also names the copies that it holds,** and a detour keeps out of the files that hold nothing of its copy.
+**A damaged file is salvaged** (`state/salvage.rs`). The store reads which copies have a record, current, shelved or on its way in, and leaves out those that are durably listed as garbage. The file is then rewritten in its own level,
+through a reader that seeks each of those copies and stops at its end (`state/tables.cc`). Nothing between them is read, so it does not matter where the bad block lies. Every key and deletion of a wanted copy is kept, or else the rewrite fails and changes nothing.
 
-A fourth part deals with a file that this rewrite cannot get through.
+**The copies that fail it are replaced** (`scrub/vacate.rs`). The node has their groups scrubbed out of turn, whatever their size and however much room there is. The scrubber condemns only a copy that it cannot read either, and never a group's last.
 
-- **It is dropped unread once no wanted copy lies within its range of keys** (`state/stuck.rs`). RocksDB drops all other files within that range with it. So the store first reads which copies have a record, current or on its way in, and lets no file in meanwhile.
-- **If room is short, the node has the copies in that range replaced,** one at a time (`scrub/vacate.rs`). A new copy has a higher number, and so lies beyond it. The group's three copies must first be found equal.
-  The old one is condemned only for this boot, and is kept whole until the new one is in place.
+Salvage took the place of two earlier parts. One had a compaction's filter skip the old copy, which needed a readable value of it ahead of the bad block. The other dropped the file with all others in its range,
+and so, once room was short, had every small copy in that range replaced. That could take days, and left out large groups.
 
-## What is left
-
-The rewrite needs a readable value of the old copy ahead of the bad block, and must land on a readable block. So it fails if the bad block is that copy's first in the file, or may also hold keys of a live copy.
-That is rare in a large run, and usual in the file of a flush, where a block holds many groups. While there is room such a file stays, the runs beneath it free only whole copies, and its copies count in `cleanups_pending`.
-`a_file_whose_first_block_is_bad_is_freed_of_that_copy` shows that, and is expected to fail. It stays even when room is short if a copy in its range is larger than an eighth of the reserve, since another might not fit beside that.
-
-RocksDB can drop a file unread only together with all others within its range of keys, which for a flush is the whole store. To forge an empty block, or an edit of the manifest, was judged a greater risk to the data than the space is worth.
-A made-up key just ahead of the file, at which a rewrite could skip, cannot be brought to the file's level without a read of the bad block.
+## Limits
 
 A copy that has keys in a damaged file, and begins or ends next to the bad block, is still replaced. Nothing can tell that the block held none of its keys.
+
+The file stays for as long as a copy that cannot be read from it is wanted: while its group has a node down or no readable copy, or while it is shelved or half received. The runs beneath it then free only whole copies.
 
 ## Test
 
@@ -51,22 +44,24 @@ A copy that has keys in a damaged file, and begins or ends next to the bad block
 
 So do `what_a_damaged_file_holds_of_destroyed_copies_is_freed`, `runs_beneath_a_bad_block_are_merged_again_once_its_copy_is_replaced` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`, without the later parts.
 
-For the fourth: `a_file_whose_first_block_is_bad_goes_once_no_wanted_copy_is_within_its_range`, and on real nodes `a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room`.
+For salvage: `a_file_whose_first_block_is_bad_is_freed_of_that_copy`, which was expected to fail, `a_file_whose_first_block_is_bad_goes_once_the_copies_in_that_block_have` and
+`a_file_goes_with_the_copies_that_cannot_be_read_wherever_it_is_damaged`, which compares the rest with a model. `a_damaged_file_is_rewritten_with_the_copies_that_are_arriving` guards what is kept.
+On real nodes there is `a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room`.
 
 ## Cost
 
-A scan that needs the detour lists all files twice. RocksDB tells a filter no table's name, so tables outside the range are told apart by their counts of entries and deletions. A file that cannot be opened at all is not skipped,
-which is [bug 148](148-bad-footer.md).
+A scan that needs the detour lists all files. A file that cannot be opened at all is [bug 148](148-bad-footer.md), whose cost in C++ this shares.
 
 Each filter has one more key for each copy in its file. Files of earlier builds have none until they are merged.
 
-RocksDB's C interface lets no filter skip, so the store now has seventy lines of C++, which are compiled against RocksDB's headers. The speed of compaction with them was not measured.
-
-The range of a small flush may hold every copy on the node. To replace them takes about a second each, so days on a full node, and each group that it leads changes its leader twice. To replace the disk is then quicker.
+Each try at a salvage holds up flushes while it reads the records of all copies, and then seeks once for each copy in the file's range. That was not measured on a full node.
+RocksDB's check that a compaction has read every entry is left out for that one rewrite.
 
 ## Review
 
-This was of the first part alone. The trial under [bug 43](43-bad-block-stops-flushes.md#review) found no wrong scan, and the reproduction held. Two tests, which pass now, showed what was left:
+All of this was before salvage. The later parts are the filter that skipped and the filters of copies, and the fourth is the dropping of a whole range.
+
+The first review was of the first part alone. The trial under [bug 43](43-bad-block-stops-flushes.md#review) found no wrong scan, and the reproduction held. Two tests, which pass now, showed what was left:
 `what_a_damaged_file_holds_of_destroyed_copies_is_freed` and `a_bad_block_does_not_cost_a_copy_whose_neighbours_share_its_file`.
 A copy whose keys begin just after a bad block, in the same file, was also seen to be condemned.
 

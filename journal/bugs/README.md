@@ -48,7 +48,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 41 | [A failed link between zones had running nodes fenced, and stopped groups](41-fence-stops-a-majority.md) | fixed |
 | 42 | [On slow disks, elections and moves never ended](42-slow-disks.md) | fixed |
 | 43 | [One bad block made flushes fatal](43-bad-block-stops-flushes.md) | fixed |
-| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed in part |
+| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed |
 | 45 | [Data that was set aside filled the disk, so the rebuild never ended](45-set-aside-fills-the-disk.md) | fixed |
 | 46 | [Deleting data left the disk full](46-deletes-leave-the-disk-full.md) | fixed |
 | 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed |
@@ -151,7 +151,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
 | 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
 | 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
-| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed in part |
+| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed |
 | 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
 | 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |
 | 151 | [After two failed mounts, `status` gave a count that was about to rise, and then named no way out](151-second-interim-disk.md) | fixed |
@@ -176,3 +176,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 168 | [A large record of the map could be neither sent nor read](168-large-record-of-the-map.md) | fixed |
 | 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |
 | 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed |
+| 175 | [A failed sync of the log's directory was a panic](175-sync-of-the-directory.md) | fixed |

@@ -915,3 +915,11 @@ But the old staging is now run nowhere, so only two tests of the store guard the
 | `jump_and_return` in the simulator takes a fault, which is none for the tests that it had. | No. | Yes. |
 | `known-issues/plain/moved_before_joining.py` gave way to `so_is_one_that_was_listed_by_hand`. | No. [Bug 158](../bugs/158-moved-before-joining.md) is fixed. | Yes. It also demands the right client address, and tries an old address that hangs up. |
 | The transport's tests expect a hello of protocols 6 to 7, and take 8 for one that is too new. | No. Protocol 7 is new. | Yes. |
+## With the salvage of damaged files
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `damage_to_the_end_of_a_file_is_reported_or_spares_later_copies` and `a_file_whose_first_block_is_bad_is_freed_of_that_copy` are no longer expected to fail. The second also reads the other copy. | No. Bugs [148](../bugs/148-bad-footer.md) and [44](../bugs/44-bad-block-costs-too-much.md) are fixed. | Stricter. |
+| `a_file_whose_first_block_is_bad_goes_once_no_wanted_copy_is_within_its_range` became `a_file_whose_first_block_is_bad_goes_once_the_copies_in_that_block_have`. | It demanded that the file stay until sound copies in its range had been replaced, which was the bug. | It demands that the file stay while a wanted copy has keys in the bad block, and that all others keep every value. The disk need not be short of room. |
+| `a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound` damages the new copy's own file. | It relied on two files with equal counts of entries, which a detour now tells apart. | Its assertions are the same. |
+| `known-issues/plain/restart_after_wide_writes.py` is removed. | No. [Bug 165](../bugs/165-replay-takes-the-memory.md) is fixed. | `a_start_keeps_only_the_unflushed_of_one_large_write_to_each_of_many_groups` takes its place. |

@@ -1,13 +1,18 @@
 //! Compiles the little that must be said to RocksDB in C++.
 
-const SOURCE: &str = "src/state/compaction/steering.cc";
+const SOURCES: [&str; 2] = ["src/state/compaction/steering.cc", "src/state/tables.cc"];
 
 fn main() {
     let rocksdb = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
     let mut build = cc::Build::new();
-    // The standard and `NDEBUG` are RocksDB's own. So compiled, it never asks an object for its type.
-    // Without type information this links whether or not the library has any.
+    // The standard and the definitions are RocksDB's own. So compiled, it never asks an object for its
+    // type. Without type information this links whether or not the library has any.
     build.cpp(true).std("c++20").define("NDEBUG", "1").flag("-fno-rtti");
-    build.include(format!("{rocksdb}/rocksdb/include")).file(SOURCE).compile("steering");
-    println!("cargo:rerun-if-changed={SOURCE}");
+    build.define("ROCKSDB_PLATFORM_POSIX", None).define("OS_LINUX", None);
+    // As the system's, so that they bring no warnings.
+    for headers in ["rocksdb/include", "rocksdb"] {
+        build.flag(format!("-isystem{rocksdb}/{headers}"));
+    }
+    build.files(SOURCES).compile("extensions");
+    SOURCES.iter().for_each(|source| println!("cargo:rerun-if-changed={source}"));
 }

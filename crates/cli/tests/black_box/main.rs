@@ -20,6 +20,7 @@ mod descriptors;
 mod disputes;
 mod examples;
 mod exit_codes;
+mod footers;
 mod formats;
 mod full_disk;
 mod full_disk_snapshots;

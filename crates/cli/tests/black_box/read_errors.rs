@@ -10,7 +10,7 @@ use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 use tokio::time::timeout;
 
 /// Where the node's tables hold `value`.
-fn places(cluster: &Cluster, node: u32, value: &[u8]) -> Vec<(PathBuf, u64)> {
+pub(crate) fn places(cluster: &Cluster, node: u32, value: &[u8]) -> Vec<(PathBuf, u64)> {
     let files = fs::read_dir(cluster.path(&format!("node-{node}/state"))).unwrap().flatten();
     let tables = files.map(|it| it.path()).filter(|it| it.extension() == Some("sst".as_ref()));
     Vec::from_iter(tables.filter_map(|table| {

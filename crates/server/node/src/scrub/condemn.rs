@@ -160,21 +160,6 @@ pub(crate) async fn surrender(
     is_stored.await.is_ok()
 }
 
-/// Has the sound copy that `applied` describes replaced, if two other voters have sound ones. Returns
-/// whether it will be. It is kept whole until then, and a restart puts it back in service.
-pub(super) async fn renew(node: &Node, group: GroupId, applied: &Applied) -> bool {
-    let _doubt = node.scrubber.doubts.raise(group, applied.copy);
-    let others = others(node, group, applied.replica);
-    let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
-    let sound = described.iter().flatten().filter(|it| is_voters_sound_copy(it) && !it.is_doubted);
-    let is_current = || node.state.applied(group).is_some_and(|it| it.copy == applied.copy);
-    let is_renewed = sound.count() >= 2 && block_in_place(is_current);
-    if is_renewed && node.state.condemn(group, applied.copy) {
-        quillmark_wiring::snapshots::condemn(node, group, applied.replica);
-    }
-    is_renewed
-}
-
 /// How far a replica has applied and logged, and an index that its group has committed.
 #[derive(Clone, Copy)]
 struct Progress {

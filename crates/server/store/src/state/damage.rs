@@ -2,10 +2,15 @@
 //!
 //! A read that meets one marks its copy as unreadable, and the replica then has that replaced,
 //! unless no other copy can replace it and it proves readable after all.
-//! Merges leave such a file where it is, until cleanup has rewritten it without reading the copies
-//! that were replaced. None of this is stored: a restart finds it out again.
+//! Merges leave such a file where it is, until cleanup has salvaged the copies that are
+//! still wanted. None of this is stored: a restart finds it out again.
 
-use super::{State, compaction::File, detour::Detour, merge::Direction};
+use super::{
+    State,
+    compaction::File,
+    detour::Detour,
+    merge::{Cursor, Direction},
+};
 use crate::{OpenError, anchor::with_names};
 use parking_lot::{Mutex, RwLock};
 use quillmark_model::{CopyId, GroupId, section};
@@ -13,7 +18,6 @@ use std::{
     collections::BTreeSet,
     fs,
     io::ErrorKind,
-    ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -24,9 +28,9 @@ pub(super) struct Damage {
     unreadable: Mutex<BTreeSet<GroupId>>,
     /// The names of those that a compaction or an ingestion could not read.
     files: Mutex<BTreeSet<String>>,
-    /// The numbers that each file spans which the last purge could not rewrite.
-    pub(super) stuck: Mutex<Vec<RangeInclusive<u64>>>,
-    /// Every ingestion shares it, so that none can come between a look at the copies and a deletion.
+    /// The copies that the last purge wanted of those files, and could not read.
+    pub(super) in_the_way: Mutex<BTreeSet<(GroupId, CopyId)>>,
+    /// Every ingestion shares it, so that none can come in the midst of a look at the copies.
     pub(super) ingesting: RwLock<()>,
     /// Held while an ingestion works around one.
     pub(super) propping: Mutex<()>,
@@ -108,8 +112,8 @@ impl State {
         }
     }
 
-    /// Marks a new copy at once if it cannot be scanned, so that it never passes for a sound one. Its
-    /// own files are new, but a scan begins in every run, and a detour cannot skip every damaged file.
+    /// Marks a new copy at once if it cannot be scanned, so that it never passes for a sound one. This
+    /// disk has failed a read before, and may have spoilt these files too.
     pub(super) fn check_new_copy(&self, group: GroupId, copy: CopyId) {
         if self.0.damage.read_errors.load(Relaxed) == 0 && self.damaged_files() == 0 {
             return;
@@ -127,18 +131,22 @@ impl State {
     /// A file that cannot be opened is only noted. The rest of the store may hold a group's last
     /// copy, and the log its last writes.
     pub(super) fn check_files_are_whole(&self) -> Result<(), OpenError> {
-        for file in self.0.database.live_files()? {
+        let files = Vec::from_iter(self.0.database.live_files()?.into_iter().map(File::from));
+        for file in &files {
             let name = file.name.trim_start_matches('/');
             match fs::metadata(self.0.database.path().join(name)) {
-                Ok(metadata) if metadata.len() == file.size as u64 => {}
+                Ok(metadata) if metadata.len() == file.bytes => {}
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
                 _ => {
                     return Err(OpenError::damaged(format_args!("{name} is missing or cut short")));
                 }
             }
         }
-        if let Err(error) = Detour::open_every_file(self) {
-            self.blame_file(&error);
+        // Those that did not open have no entries.
+        for file in files.iter().filter(|file| file.entries == 0) {
+            if let Some(Err(error)) = Detour::within(self, file).as_ref().map(Cursor::item) {
+                self.note_damaged(file.name.clone(), &error);
+            }
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! Scans that keep out of files which cannot hold their range.
 //!
 //! RocksDB's iterator reads a block of every run, even one that lies far outside its bounds. So a
-//! bad block at either end of a file would fail the scans of any number of copies that have no key in
-//! that file. A scan that fails is therefore taken up again by a [`Detour`], which skips such files.
+//! bad block at either end of a file, or a bad footer, would fail the scans of any number of copies that
+//! have no key in it. A scan that fails is therefore taken up again by a [`Detour`], which skips such files.
 //! It knows them by their first and last keys, and by their filters, which name the copies that they hold.
 
 #![expect(unsafe_code, reason = "the Rust crate's iterator cannot be given a filter of tables")]
@@ -13,19 +13,15 @@ use super::{
     keys::{COPY_PREFIX_BYTES, number_in},
     merge::{Cursor, Direction, Pair},
     table_writer::checked,
+    tables::number_asked,
 };
 use librocksdb_sys as sys;
 use rocksdb::{AsRawPtr, DBAccess};
 use rustc_hash::FxHashSet;
 use std::{ffi::c_void, ops::Range, ptr::null, slice};
 
-/// How often the files may change while a detour is being opened.
-const ATTEMPTS: usize = 20;
-
-/// A filter is not told a table's name, so tables are known by their counts of entries and deletions.
-type Counts = FxHashSet<(u64, u64)>;
-/// `None` stands for all tables.
-type Skipped = Option<Counts>;
+/// The numbers of files.
+type Skipped = FxHashSet<u64>;
 
 /// A snapshot of RocksDB that a detour can read.
 pub(super) struct Moment(State, *const sys::rocksdb_snapshot_t);
@@ -63,40 +59,15 @@ impl<'a> Detour<'a> {
         range: Range<&'a [u8]>,
         direction: Direction,
     ) -> Option<Detour<'a>> {
-        let list = || {
-            let files = state.0.database.live_files().ok()?.into_iter().map(File::from);
-            let is_needed = |file: &File| *file.first < *range.end && *file.last >= *range.start;
-            Some(files.partition::<Vec<_>, _>(is_needed))
-        };
-        for _ in 0..ATTEMPTS {
-            let (needed, others) = list()?;
-            let skipped = skippable(&needed, &others);
-            let detour = Detour::new(state, moment, range.clone(), direction, Some(skipped));
-            // An iterator keeps the files that it began with, and one that has gone never returns.
-            if list()?.0 == needed {
-                // SAFETY: the iterator is alive, and has its bounds.
-                match direction {
-                    Direction::Ascending => unsafe {
-                        let (key, bytes) = (range.start.as_ptr().cast(), range.start.len());
-                        sys::rocksdb_iter_seek(detour.iterator, key, bytes)
-                    },
-                    Direction::Descending => unsafe {
-                        sys::rocksdb_iter_seek_to_last(detour.iterator)
-                    },
-                }
-                return Some(detour);
-            }
-        }
-        None
+        let is_needed = |file: &File| *file.first < *range.end && *file.last >= *range.start;
+        let skipped = others(state, is_needed)?;
+        Some(Detour::new(state, moment, range, direction, skipped))
     }
 
-    /// Opens every file, and reads no keys. RocksDB opens a file before it asks whether to skip it,
-    /// so no detour leads around one that fails here.
-    pub(super) fn open_every_file(state: &State) -> Result<(), String> {
-        let detour = Detour::new(state, None, &[][..]..&[u8::MAX], Direction::Ascending, None);
-        // SAFETY: the iterator is alive.
-        unsafe { sys::rocksdb_iter_seek_to_first(detour.iterator) };
-        detour.item().map(drop)
+    /// Starts at the beginning of `file`, and keeps out of all others.
+    pub(super) fn within(state: &'a State, file: &'a File) -> Option<Detour<'a>> {
+        let skipped = others(state, |it| it.name == file.name)?;
+        Some(Detour::new(state, None, &file.first[..]..&[u8::MAX], Direction::Ascending, skipped))
     }
 
     fn new(
@@ -111,14 +82,18 @@ impl<'a> Detour<'a> {
         // SAFETY: the detour keeps all that the options point to, and frees the iterator first.
         unsafe {
             let options = sys::rocksdb_readoptions_create();
-            let counts = (&raw const *skipped).cast_mut().cast();
-            sys::rocksdb_readoptions_set_table_filter(options, counts, None, Some(is_wanted));
+            let numbers = (&raw const *skipped).cast_mut().cast();
+            sys::rocksdb_readoptions_set_table_filter(options, numbers, None, Some(is_wanted));
             let (lower, upper) = (start.as_ptr().cast(), end.as_ptr().cast());
             sys::rocksdb_readoptions_set_iterate_lower_bound(options, lower, start.len());
             sys::rocksdb_readoptions_set_iterate_upper_bound(options, upper, end.len());
             sys::rocksdb_readoptions_set_prefix_same_as_start(options, is_within_copy.into());
             sys::rocksdb_readoptions_set_snapshot(options, moment.map_or(null(), |it| it.1));
             let iterator = sys::rocksdb_create_iterator(state.0.database.as_raw_ptr(), options);
+            match direction {
+                Direction::Ascending => sys::rocksdb_iter_seek(iterator, lower, start.len()),
+                Direction::Descending => sys::rocksdb_iter_seek_to_last(iterator),
+            }
             Detour { iterator, options, _borrowed: (state, start..end, moment, skipped) }
         }
     }
@@ -132,15 +107,10 @@ fn is_within_copy(&Range { start, end }: &Range<&[u8]>, direction: Direction) ->
         && (first == last || ends_with_copy && matches!(direction, Direction::Ascending))
 }
 
-/// The counts that `others` have, and that no file which is `needed` can have.
-fn skippable(needed: &[File], others: &[File]) -> Counts {
-    let counts = |files: &[File]| files.iter().map(|it| (it.entries, it.deletions)).collect();
-    // RocksDB lists no entries for a table whose counts it could not read.
-    if needed.iter().any(|file| file.entries == 0) {
-        return Counts::default();
-    }
-    let (others, needed): (Counts, Counts) = (counts(others), counts(needed));
-    &others - &needed
+/// The present files that are not needed. Any that comes later is read.
+fn others(state: &State, is_needed: impl Fn(&File) -> bool) -> Option<Skipped> {
+    let files = state.0.database.live_files().ok()?.into_iter().map(File::from);
+    Some(files.filter(|file| !is_needed(file)).map(|file| file.number()).collect())
 }
 
 unsafe extern "C" fn is_wanted(
@@ -148,12 +118,8 @@ unsafe extern "C" fn is_wanted(
     table: *const sys::rocksdb_table_properties_t,
 ) -> u8 {
     // SAFETY: the set outlives the iterator, and the properties outlive this call.
-    unsafe {
-        let entries = sys::rocksdb_table_properties_num_entries(table);
-        let deletions = sys::rocksdb_table_properties_num_deletions(table);
-        let skipped = (*skipped.cast::<Skipped>()).as_ref();
-        skipped.is_some_and(|counts| !counts.contains(&(entries, deletions))).into()
-    }
+    let (skipped, number) = unsafe { (&*skipped.cast::<Skipped>(), number_asked(table)) };
+    number.is_none_or(|number| !skipped.contains(&number)).into()
 }
 
 impl Cursor for Detour<'_> {

@@ -33,7 +33,7 @@ impl State {
         soiled.sort_by_key(|(_, file)| Reverse(file.level));
         let mixed = soiled.iter().filter(|(_, file)| coverage(from_ref(file), &numbers) < 1.0);
         let rate = mixed.map(|(_, file)| file.bytes as f64).sum::<f64>() / PURGE_SECONDS;
-        let (mut left, mut spans) = (Numbers::new(), Vec::new());
+        let (mut left, mut in_the_way) = (Numbers::new(), BTreeSet::new());
         for (table, file) in soiled {
             let chain = || bound_to(&compaction.files(table), file).to_vec();
             if let whole = chain()
@@ -50,22 +50,19 @@ impl State {
             while let inputs = chain()
                 && !inputs.is_empty()
             {
-                // Once a file is known to be damaged, its rewrite passes over these copies unread.
-                let is_last_try = self.has_damage(&inputs);
-                if self.compact(&Vec::from_iter(&inputs), file.level, u64::MAX, speed)? {
-                    break;
-                } else if is_last_try {
-                    self.drop_if_vacant(&inputs, &numbers);
+                if self.has_damage(&inputs) {
+                    in_the_way.extend(self.salvage(&inputs, &numbers, speed)?);
                     if !chain().is_empty() {
                         left.extend(numbers.range(span(&inputs)));
-                        spans.push(span(&inputs));
                     }
+                    break;
+                } else if self.compact(&Vec::from_iter(&inputs), file.level, u64::MAX, speed)? {
                     break;
                 }
                 compaction.wait_for_steps()?;
             }
         }
-        *self.0.damage.stuck.lock() = spans;
+        *self.0.damage.in_the_way.lock() = in_the_way;
         let left = Arc::new(left);
         compaction.filters.drop_copies(Arc::clone(&left));
         Some(left)
@@ -83,7 +80,7 @@ impl State {
 }
 
 /// The first and last key of `files`, which are neighbours.
-pub(super) fn ends(files: &[File]) -> (&[u8], &[u8]) {
+fn ends(files: &[File]) -> (&[u8], &[u8]) {
     (&files[0].first, &files[files.len() - 1].last)
 }
 

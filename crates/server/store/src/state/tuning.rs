@@ -1,7 +1,7 @@
 //! RocksDB's settings. They serve a posting that reads nothing, and the log's syncs on the same disk.
 
 use super::compaction::{BOTTOM, Filters, LEVELS, allow_steering};
-use super::keys::COPY_PREFIX_BYTES;
+use super::{keys::COPY_PREFIX_BYTES, tables::wrap_tables};
 use crate::files::REQUEST_BYTES;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Error, LogLevel, Options,
@@ -47,6 +47,7 @@ pub(super) fn options(
     files.set_cache_index_and_filter_blocks(true);
     files.set_pin_top_level_index_and_filter(true);
     options.set_block_based_table_factory(&files);
+    wrap_tables(&mut options);
     options.set_compression_type(DBCompressionType::Lz4);
 
     // This would gain an early stop at any damage, and there is nothing to measure. Off because a

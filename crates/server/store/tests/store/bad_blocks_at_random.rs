@@ -16,6 +16,43 @@ fn no_key_returns_or_goes_missing_as_a_damaged_file_is_rewritten() {
     (0..4).for_each(trial);
 }
 
+#[test]
+fn a_file_goes_with_the_copies_that_cannot_be_read_wherever_it_is_damaged() {
+    (0..6).for_each(salvage);
+}
+
+fn salvage(seed: u64) {
+    let (directory, random) = (tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
+    let mut expected = BTreeMap::from_iter((0..2 * GROUPS).map(|group| (group, Contents::new())));
+    let options = || Options { reserve_bytes: [16 << 20, 1 << 30][seed as usize % 2], ..small() };
+    let node = Node::open_with(&directory, options()).unwrap();
+    (0..4).for_each(|_| write_run(&node, &mut expected, random));
+    drop(node);
+    let mut tables = files(directory.path().join("state"), ".sst");
+    tables.retain(|table| table.metadata().unwrap().len() > 30_000);
+    let table = &tables[random.random_range(0..tables.len())];
+    let bytes = table.metadata().unwrap().len() as usize;
+    let places = [0..1_000, 0..bytes, bytes - 2_500..bytes];
+    flip_byte(table, random.random_range(places[seed as usize % 3].clone()));
+
+    let node = Node::open_with(&directory, options()).unwrap();
+    let mut is_spared = true;
+    for group in 0..2 * GROUPS {
+        if !is_read_rightly(&node, group, &expected[&group], random, seed) {
+            node.state.destroy(group);
+            expected.remove(&group);
+            is_spared = false;
+        }
+    }
+    // A merge may have left the table behind, and not every byte matters.
+    eventually(|| node.state.cleanups_pending() == 0 && (is_spared || !table.exists()));
+    drop(node);
+    let node = Node::open_with(&directory, options()).unwrap();
+    for (&group, contents) in &expected {
+        assert!(is_read_rightly(&node, group, contents, random, seed), "seed {seed}: {group}");
+    }
+}
+
 fn trial(seed: u64) {
     let (directory, random) = (tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
     let mut expected = BTreeMap::from_iter((0..GROUPS).map(|group| (group, Contents::new())));

@@ -97,6 +97,15 @@ impl Node {
         staged
     }
 
+    /// The same, and logs it, so that a restart keeps it until it is installed.
+    pub(crate) fn stage_for_good(&self, from: GroupId, to: GroupId) -> Applied {
+        let staged = self.stage(from, to);
+        let restore = Some(Box::new(staged.clone()));
+        let record = Tail { restore, entries: Vec::new(), ..tail(3, 0) };
+        self.sync(Write::Record(to, LogRecord::Tail(record)));
+        staged
+    }
+
     /// Makes the state store durable.
     pub(crate) fn flush(&self) {
         let (sender, flushed) = mpsc::channel();

@@ -31,7 +31,7 @@ impl Filters {
         *self.unwanted.lock() = numbers;
     }
 
-    pub(super) fn unwanted(&self) -> Arc<BTreeSet<u64>> {
+    fn unwanted(&self) -> Arc<BTreeSet<u64>> {
         Arc::clone(&self.unwanted.lock())
     }
 }

@@ -27,9 +27,7 @@ impl State {
 
         pace::SPEED.set(speed);
         let names = files.iter().map(|file| &file.name[..]);
-        let is_damaged = files.iter().any(|file| self.0.damage.has_file(&file.name));
         let steering = Steering {
-            skipped: if is_damaged { compaction.filters.unwanted() } else { Arc::default() },
             room: Arc::clone(&self.0.room),
             floor_bytes: self.room().compaction_floor_bytes(),
             has_stopped: false,

@@ -1,4 +1,4 @@
-// Gives a compaction filter two decisions that RocksDB's C interface lacks. See steering.rs.
+// Gives a compaction filter a decision that RocksDB's C interface lacks. See steering.rs.
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/options.h>
@@ -9,12 +9,8 @@ using rocksdb::CompactionFilter;
 using rocksdb::CompactionFilterFactory;
 using rocksdb::Slice;
 
-// As in steering.rs.
-struct Course {
-  enum : unsigned char { kGoOn, kSkip, kStop } turn;
-  char skip_until[9];
-};
-using Steer = void (*)(const char* key, size_t key_bytes, Course* course);
+// Returns whether to stop.
+using Steer = bool (*)();
 
 class Filter : public CompactionFilter {
  public:
@@ -23,17 +19,8 @@ class Filter : public CompactionFilter {
 
   Decision FilterV2(int level, const Slice& key, ValueType type, const Slice& value,
                     std::string* new_value, std::string* skip_until) const override {
-    Course course{};
-    steer_(key.data(), key.size(), &course);
-    switch (course.turn) {
-      case Course::kSkip:
-        skip_until->assign(course.skip_until, sizeof course.skip_until);
-        return Decision::kRemoveAndSkipUntil;
-      case Course::kStop:
-        return Decision::kIOError;
-      default:
-        return inner_->FilterV2(level, key, type, value, new_value, skip_until);
-    }
+    if (steer_()) return Decision::kIOError;
+    return inner_->FilterV2(level, key, type, value, new_value, skip_until);
   }
 
   const char* Name() const override { return inner_->Name(); }
