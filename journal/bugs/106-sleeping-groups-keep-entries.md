@@ -27,3 +27,6 @@ Such entries reach the spool sooner. Sleeping groups can still exceed the budget
 ## Review
 
 The change was read and its test was run, and nothing was found. The bound holds because a group looks at the node's total after it has counted its own entries. It was not attacked further.
+
+A later tester slowed one member's syncs to 0.4 s, and then to 3 s, on real nodes of 256 MiB, and wrote about 150 MB to 14 of its groups.
+Their leader's entries took up to 17 MiB meanwhile, and under 0.1 MiB once the writes had stopped, with the rest in the spool. The member caught up, and all copies were equal.

@@ -27,3 +27,6 @@ None.
 ## Review
 
 By reading only. The paths that try here, relay and persist all turn an unanswered read into a refusal, and only a read is refused for the size of its results.
+
+A later tester sent about 39,000 reads by `Execute`, with deadlines from 50 ms, to eight real nodes that were killed, paused and cut off. Fifteen times one node was also flooded with large writes for a group without a majority.
+Some reads got `BUSY`, and none `OUTCOME_UNKNOWN`. It is not known whether any was left unanswered by a node that had no room to look further, which is the very path of this bug.

@@ -27,3 +27,6 @@ None.
 ## Review
 
 Read, and its test rerun. Nothing was found.
+
+A later tester, on seven real nodes, paused the rebalancer before a retirement and in the middle of one, and retired a dead node, one that came back, and one that was cut off from its peers only.
+The command never hung, and no key changed. For the last of those it exits 1 and blames the pause, though a repair then empties the node all the same.

@@ -27,3 +27,6 @@ After about five such losses in a row, each under full load, bug 105 is back unt
 ## Review
 
 By reading alone, no fault was found. The fix changes only when new requests are refused. No real node was driven to the bound.
+
+A later tester paused the other members of a real node's groups in turn, under writes of 120 kB, so that three sets of groups lost their majority one after another. The node had 256 MiB.
+Its entries grew by about 5 MiB each time, to 16 MiB, its sound groups still took large writes, and all of that was freed afterwards, with no acknowledged write missing. Three losses do not reach the bound.

@@ -37,3 +37,7 @@ And a [verdict on a copy](14-damaged-copy-returns.md) is in no log, so a store t
 which costs one sync. Test: `a_state_store_from_before_a_verdict_is_reported`, which fails without that.
 
 The reproductions held, and so did `chaos` with power cuts and failed syncs.
+
+A later tester aimed faults at each system call of a change of manifest, on three real nodes with ext4 and XFS on emulated disks that tear unsynced writes. There were 60 faults at roll-overs under load, and about 150 at starts.
+Most were power cuts, and the rest were kills or failed calls that a cut then followed. No directory was set aside, and every answer and every copy was right.
+Disks that ran out of inodes, up to four of four at once, only stopped their nodes until some were freed, though `No space left on device` was all the warning that they gave.

@@ -28,3 +28,6 @@ None on fast links. A right node that has only ever had slow ones reports a disp
 ## Review
 
 A second reader read the change and ran the tests of the monitors, which pass. It only raises the number of clocks that it takes to overrule a node's own. No attack was staged, and the test was not run without the fix.
+
+A later tester ran five real nodes with a round trip of 0.6 s between them, and two clocks 30 s behind. Those jumped, or were wrong from a start before, with or after the others, also with restarts of the right ones.
+No write ran late, though writes did with three wrong clocks. Where the wrong two started first, the next node still went by their time half a minute later, when they no longer did. It was reported and led nothing, and [the guarantees](../../docs/guarantees.md#5-overload-is-refused-and-late-requests-are-dropped) allow for it.

@@ -31,3 +31,6 @@ By reading, the large copies of two candidates that cannot reach each other can 
 ## Review
 
 A second reader only read the change and its tests, and found no fault. It widens who may send a copy and who may ask for one, and touches no rule for votes or floors. Nothing was run or staged.
+
+A later tester, on four real nodes, had a disk acknowledge writes with one other member alone, and go back to before it had its replicas. That member was killed as the old disk learned of them, which left a candidate that lacked the writes.
+In 12 runs the empty voter took the candidate's copy, but elected nobody with it, also after either was restarted. No read gave the old value, and all had the new one once the holder was back.

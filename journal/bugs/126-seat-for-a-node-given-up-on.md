@@ -28,3 +28,6 @@ None.
 
 A second reader saw the test fail without the fix, and the tests of placement pass with it. The callers were only read, and no fault was found. The metadata group already dropped such a node, the survey tallied only nodes that stay,
 and the rebalancer already counted it as gone. Where it would be the third node, the metadata group keeps the members that it has until [the node is taken back](82-given-up-on-again-and-again.md). That case was not staged.
+
+A later tester had a node of a real cluster of nine given up on, ten times, while it could still reach a few others ([bug 82](82-given-up-on-again-and-again.md#review)).
+The map came to rest every time, so the metadata group did not take such a node in and drop it by turns. It was not looked at whether any of them had been unfenced.

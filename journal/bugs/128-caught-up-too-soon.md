@@ -36,3 +36,5 @@ None. A leader that gets no turn, and has no entry in flight, is still said to s
 
 A tester asked for `status` 40 times on three real nodes, under writes of 20 kB on a crowded machine, and it raised no false alarm. With syncs of 6 s on each node in turn, it reported groups as short of a copy.
 A leader that alone gets no turn could not be staged on real nodes.
+
+A later tester cut a follower off on three real nodes, wrote to its group, and asked for the cluster's health 0.6 or 1 s afterwards. In 26 rounds of 26 it reported groups as short of a copy. Those leaders had their turns.

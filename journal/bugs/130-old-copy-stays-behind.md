@@ -35,3 +35,6 @@ On five real nodes with 1,000 groups, an old copy that lacked 300 replicas came 
 But it did so on 0b2396f too, so neither the bug nor the gap has been seen outside the simulator.
 
 Another tester read the mending beside the scheduler's timers, and found no fault. It was not run on real nodes again.
+
+A later tester brought back an old copy that lacked 25 replicas, and the last writes of the rest, among four real nodes. For 12 s, 3 to 20% of its larger packets reset their links, and the groups were idle or only read.
+In 8 runs of 8 it had caught up by the time the resets ended, and no read gave an old value, also once another node was killed. So the reminder was probably not needed there either.

@@ -28,3 +28,6 @@ None. A replica whose log reaches as far as the snapshot has the deletes already
 ## Review
 
 The rule was read, and no way round it was found. The race was not staged. The rule held up no surrender in twelve stagings by hand, nor in the runs of `surrender.rs` beside them.
+
+A later tester added 30 to 200 ms to each sync of a real leader, and sent a stream of deletes until the full follower surrendered. Within half a second the leader's power was cut, and the third disk was destroyed.
+In 8 runs of 8 the group served again, with every acknowledged delete and every key that was to stay. The follower lagged by a thousand entries each time, so the race itself was still not met.

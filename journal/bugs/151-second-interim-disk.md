@@ -31,3 +31,7 @@ The old disks are more often put back one at a time.
 ## Review
 
 The change was read, and its test, which uses real nodes, passed five runs of five on a crowded machine. No other staging was tried.
+
+A later tester failed two or three mounts on three to five real nodes under load, and put the disks back as the manual said, at random moments, about 25 times. No write was found lost, but **the manual's steps had two gaps.**
+While groups move to the second interim disk of three nodes, putting back the disk that failed first stops them, and the steps go round in a circle until the other is put back first.
+And while any group was moving, `cluster wait` said only that, and named neither the groups that could not serve nor the disk that they awaited.

@@ -27,3 +27,6 @@ None.
 ## Review
 
 The change was read, and no fault was found. The header only changes the reason for a refusal, so a retired node gains nothing by sending it. It was not tried on real nodes.
+
+A later tester retired one of five real nodes with TLS while its peer links were cut, so that it ran on unaware for 25 s, and then retired another in the usual way.
+Meanwhile about 3,000 relays through them were refused as `NOT_LEADER`, and plain calls and listings as `UNAVAILABLE`. None got `DENIED`.

@@ -29,3 +29,6 @@ None. While the first node is paused, such a call still waits 250 ms for its pro
 ## Review
 
 A second reader ran the case that showed it again, on 24 nodes, and it held. Nothing else was tried.
+
+A later tester sent about 39,000 writes without ids, and as many reads, through any of eight real nodes, while those were killed, paused and partly cut off from each other.
+Every acknowledged write ran once, none that was refused ran, and no read was stale. The run judged the answers, and not how soon they came.

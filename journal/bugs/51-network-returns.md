@@ -30,3 +30,6 @@ A repair begins no sooner than about 6 s after a death, or 4 s after a change of
 ## Review
 
 A second reader read the change and reran the staging with 21 processes, which held. The partial cuts that were tried against [bug 41](41-fence-stops-a-majority.md#review) ran this code too.
+
+A later tester cut every link among nine real nodes for 12 s, under load and with a `--repair-after` of 8 s, and gave them back in random order, at once or over up to 3 s.
+In five such outages no node was given up on, and the cluster was healthy within seconds. No answer was wrong.

@@ -31,3 +31,6 @@ None.
 
 A second reader reran the staging, which held, and planted a node that ignores the fence's age, which the oracle caught. They also read the clause against `cluster recover`, where a lost edit might have lifted the fence.
 That command takes the newest map of every current disk, the fenced one included, so a lifting that any survivor acted on is kept.
+
+A later tester, on nine real nodes under load, killed a member of a group, moved another of its replicas 4.5 s later, and killed and started the target within 1.2 s of that.
+In three tries the group served within 1.4 s, with the first node still dead, and no write was lost. The target was not chosen to be a stranger to the dead node.

@@ -27,3 +27,6 @@ None.
 ## Review
 
 A second reader ran both cases that showed it as they were first written, for Rust and for Python. They held. Nothing else was tried.
+
+A later tester had two or three of five real nodes exchange their addresses, 14 times in a row, under one running Python client.
+Each time it had written to all of its 60 accounts within 3 s of the cluster's being healthy. Each of 15,801 acknowledged writes ran once, and none ran that was reported as not run. The Rust client was not tried so.

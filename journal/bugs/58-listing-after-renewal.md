@@ -27,3 +27,6 @@ That listing waits for a new connection.
 ## Review
 
 Its three reproductions were run again, and held. Nothing else was staged.
+
+A later tester renewed the certificates of five real nodes six times, and revoked the old ones, with the reloads in random order. Three callers listed accounts through any node meanwhile.
+All 230 listings succeeded, and each had every account exactly once.

@@ -27,3 +27,6 @@ The new format of [bug 1](01-stored-replies.md).
 ## Review
 
 The change was read, for replicas that replay entries of both formats, and nothing was found. It was not attacked further.
+
+A later tester restarted three real nodes 98 times with their clocks 1 to 900 days ahead, in four spells, so that each step had an election and writes with ids. Between the spells the clocks were right, and a node was killed.
+No new write was refused, and none ran twice when it was resent. The build before the fix was not run through this.

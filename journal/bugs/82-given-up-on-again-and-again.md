@@ -32,3 +32,6 @@ It does not wait if fewer than three others are left.
 
 By reading, `Unfence` is refused wherever `Join` is for the same disk, is sent only after the map is confirmed, and ends the same marks. No new attack was staged.
 A node that was given up on also stays empty for a dead node that the map does not show as missing, as when all that node's neighbours died with it.
+
+A later tester cut one of nine real nodes off from five to seven of the others for 40 s, under load and with a `--repair-after` of 8 s, ten times.
+Each time it was given up on and emptied, and the map's version then stood still for the last 25 s of the cut. It was taken back within seconds of the cut's end, and no answer was wrong.

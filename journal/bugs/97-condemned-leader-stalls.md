@@ -36,3 +36,6 @@ Until it is repaired, a condemned replica holds its entries in memory beyond its
 
 It was read, and not attacked with new cases. No fault was found. The probe is an ordinary append that carries no commit index, and `hold` drops only what every member has, so neither bears on safety.
 The simulator's new excuse is judged in [the changed tests](../checks/changed-tests.md#where-the-simulator-had-been-narrowed).
+
+A later tester, on three real nodes, cut a follower off for 1 to 40 writes, garbled and condemned the leader's copy, and then cut off the third member in place of that follower.
+In 26 rounds of 26 the group answered within a second, with the last write and without the damage. All copies ended equal.
