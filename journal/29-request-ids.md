@@ -31,7 +31,7 @@ tell a jump from a day without writes, and so is always full of gaps.
 | Close the oldest | Six writes during the jump push its gap out. |
 | Close the one with the least length for its distance from now | Failed `writes_resume_after_the_clock_jumps_ahead_and_back`: a jump of 400 days makes the gap left by an earlier, shorter jump look stale. |
 | The same, but measured also from the last time at which the clock was behind a forgotten deadline | Failed seed 2467 of the simulator, in which clocks jump 22 times in 19 s. |
-| **That, with room for 48 gaps once the clock has been seen to go back** | Chosen. The extra room runs down again after the true time has passed the jump. |
+| **That, with room for 48 gaps once the clock has been seen to go back** | Chosen. The extra room runs down again after the true time has passed the jump. A jump that the entries' times do not show is [made known by a backdated one](bugs/172-short-jumps-close-the-gap.md). |
 
 A gap takes ten bytes of the group's summary. What remains:
 

@@ -172,6 +172,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
 | 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | open |
 | 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
+| 172 | [After several short jumps of the clocks, one more could stop a group's writes with ids](172-short-jumps-close-the-gap.md) | fixed |
 | 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |
 | 168 | [A large record of the map could be neither sent nor read](168-large-record-of-the-map.md) | fixed |
 | 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |

@@ -39,6 +39,12 @@ impl Forgotten {
         }
     }
 
+    /// A time that would make room for the extra gaps again, if half of that room has run down.
+    pub(crate) fn time_that_makes_room(&self) -> Option<u64> {
+        let time = self.latest.checked_sub((MIN_GAP_SECONDS + 1) * MICROS_PER_SECOND)?;
+        (time > 0 && self.extra_gaps < MAX_EXTRA_GAPS / 2).then_some(time)
+    }
+
     /// Adds `deadlines`, and perhaps others: those least likely to be used, if the time is `now`.
     pub(crate) fn insert(&mut self, deadlines: RangeInclusive<u64>, now: u64) {
         let [first, last, latest, now] = [*deadlines.start(), *deadlines.end(), self.latest, now]

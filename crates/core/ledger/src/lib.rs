@@ -93,6 +93,7 @@ pub struct Ledger<'a> {
     /// The latest format of any entry that has been applied.
     format: u8,
     sweep_after: Option<u64>,
+    backdate: Option<u64>,
     index: &'a mut Option<Box<Index>>,
 }
 
@@ -111,7 +112,7 @@ impl<'a> Ledger<'a> {
             _ => Summary::decode(summary),
         };
         let (overlay, index) = (Overlay::new(data, group, copy), &mut cache.outcomes);
-        Ledger { overlay, summary, format, sweep_after: None, index }
+        Ledger { overlay, summary, format, sweep_after: None, backdate: None, index }
     }
 
     /// Reads ahead what `requests` need, if the store has it all in memory, and says whether it has.
@@ -161,6 +162,10 @@ impl<'a> Ledger<'a> {
         self.summary.outcomes.spill(&mut index, &mut self.overlay);
         index.pack_distant(batch.unix_micros);
         self.plan_sweep(&index, batch.unix_micros);
+        let ahead = self.summary.resendable_until_unix_micros.saturating_sub(batch.unix_micros);
+        if ahead > NEAR_MICROS && !batch.requests.is_empty() {
+            self.backdate = self.summary.outcomes.time_that_makes_room();
+        }
         *self.index = (!index.is_empty()).then(|| Box::new(index));
     }
 
@@ -168,6 +173,14 @@ impl<'a> Ledger<'a> {
     /// should be applied to forget them.
     pub fn sweep_after(&self) -> Option<u64> {
         self.sweep_after
+    }
+
+    /// The time for a batch without requests that should be applied now, if any.
+    ///
+    /// The group keeps outcomes from a jump of the clocks that its entries' times have not shown. Each
+    /// such jump will leave a gap, and only an entry whose time goes back makes room for many.
+    pub fn backdate(&self) -> Option<u64> {
+        self.backdate
     }
 
     /// Answers a request that does not write.

@@ -106,6 +106,10 @@ impl Outcomes {
         self.records > 0
     }
 
+    pub(crate) fn time_that_makes_room(&self) -> Option<u64> {
+        self.forgotten.time_that_makes_room()
+    }
+
     pub(crate) fn note_time(&mut self, unix_micros: u64) {
         self.forgotten.note_time(unix_micros);
     }

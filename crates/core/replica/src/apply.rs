@@ -68,6 +68,8 @@ pub enum Outcome<T> {
     Oversized(Box<Request>, Oversized, T),
     /// To be returned as [`Input::SweepAfter`](crate::Input::SweepAfter).
     SweepAfter(u64),
+    /// To be returned as [`Input::Backdate`](crate::Input::Backdate).
+    Backdate(u64),
     /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
     Unreadable(ReplicaId),
     /// See [`Task::SendSnapshot`].
@@ -243,6 +245,7 @@ impl Applier {
     }
 
     fn plan<T>(&mut self, sweep: Sweep, emit: &mut dyn FnMut(Outcome<T>)) {
+        sweep.backdate.into_iter().for_each(|time| emit(Outcome::Backdate(time)));
         self.is_sweep_planned &= !sweep.has_passed;
         if let Some(time) = sweep.after.filter(|_| !self.is_sweep_planned) {
             self.is_sweep_planned = true;

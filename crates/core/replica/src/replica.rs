@@ -219,6 +219,7 @@ impl<T> Replica<T> {
             }
             (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
             (Input::SweepAfter(time), Occupant::Awake(member)) => member.plan_sweep(time, turn),
+            (Input::Backdate(time), Occupant::Awake(member)) => member.backdate = Some(time),
             (Input::Witnessed(round), Occupant::Awake(member)) => member.witnessed(round),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
@@ -238,7 +239,7 @@ impl<T> Replica<T> {
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
-            (Input::Resume(_), _) => {}
+            (Input::Resume(_) | Input::Backdate(_), _) => {}
             (Input::SnapshotEnded(_) | Input::EntriesEnded(..) | Input::SweepAfter(_), _) => {}
             (Input::Charge(_) | Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }

@@ -34,6 +34,8 @@ pub enum Input<T> {
     Charge(usize),
     /// The group keeps outcomes, which can be forgotten after this time by the wall clock.
     SweepAfter(u64),
+    /// The group needs a sweep with this earlier time, which tells it that the clocks have jumped.
+    Backdate(u64),
     /// The metadata group has answered this boot since it was asked about this round of reads.
     Witnessed(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.

@@ -85,6 +85,7 @@ fn pass_on<I: Io>(
             let mail = Mail::signal(group, Input::SweepAfter(time));
             io.post([Mail { handling: Handling::Lazy, ..mail }]);
         }
+        Outcome::Backdate(time) => _ = io.post([Mail::signal(group, Input::Backdate(time))]),
         Outcome::Unreadable(id) => snapshots::condemn(io, group, id),
         Outcome::SendSnapshot(order) => io.send_snapshot(group, order),
         Outcome::Enforced(version) => io.tell(Event::Enforced { group, version }),

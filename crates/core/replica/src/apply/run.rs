@@ -31,6 +31,7 @@ pub(super) struct Sweep {
     /// Whether it held an entry without requests, which ends any earlier plan.
     pub(super) has_passed: bool,
     pub(super) after: Option<u64>,
+    pub(super) backdate: Option<u64>,
 }
 
 /// The answer to a write that is committed, but whose outcome this copy cannot tell.
@@ -125,7 +126,7 @@ pub(super) fn run_together<T>(
     if reply_bytes + oversized_bytes > PREPAID_REPLY_BYTES {
         emit(Outcome::Charge(reply_bytes + oversized_bytes));
     }
-    let sweep = Sweep { has_passed, after: ledger.sweep_after() };
+    let sweep = Sweep { has_passed, after: ledger.sweep_after(), backdate: ledger.backdate() };
     if is_condemned() {
         emit(Outcome::Unreadable(applied.replica));
     } else if applied.position != before {

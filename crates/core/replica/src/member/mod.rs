@@ -43,6 +43,8 @@ pub(crate) struct Member<T> {
     requests: Requests<T>,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
+    /// The time for a sweep that the applier has asked for. If this is lost, the next write asks again.
+    pub(crate) backdate: Option<u64>,
     /// The move that has been reported as done since waking.
     reported: Option<MapVersion>,
 }
@@ -110,6 +112,7 @@ impl Parked {
             lasting,
             requests: Requests::default(),
             reviewing: false,
+            backdate: None,
             reported: None,
         }
     }

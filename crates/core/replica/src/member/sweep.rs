@@ -59,6 +59,9 @@ impl<T> Member<T> {
 
     /// Proposes a sweep if one is due, and otherwise returns when to wake for it.
     pub(super) fn sweep(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
+        if let Some(time) = self.backdate.take() {
+            self.consensus.propose(Batch::new(time, Vec::new()).to_bytes());
+        }
         if self.lasting.sweep_at.take_if(|at| *at <= turn.now).is_some() {
             let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS);
             self.consensus.propose(Batch::new(time, Vec::new()).to_bytes());

@@ -341,6 +341,7 @@ impl Group {
                 Outcome::Oversized(request, by, ()) => {
                     returned.push(Input::Oversized(request, by, ()))
                 }
+                Outcome::Backdate(time) => returned.push(Input::Backdate(time)),
                 Outcome::SweepAfter(time) => returned.push(Input::SweepAfter(time)),
                 Outcome::Charge(_) | Outcome::Enforced(_) => {}
             },

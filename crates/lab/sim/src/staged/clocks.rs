@@ -177,6 +177,25 @@ fn writes_go_on_when_the_true_time_reaches_what_all_clocks_once_showed() {
     (0..SEEDS).for_each(|seed| [10, 50].into_iter().for_each(|it| jump_and_return(seed, it)));
 }
 
+/// The entries' times show none of the short jumps, and the long one has all their outcomes forgotten at once.
+#[test]
+fn writes_go_on_after_several_short_jumps_and_a_long_one() {
+    let mut simulation = Simulation::calm(0, 3, 1);
+    let write_for = |simulation: &mut Simulation, error: Micros, seconds: Micros| {
+        simulation.set_all_clocks(error as i64);
+        for _ in 0..seconds {
+            simulation.run_for(SECOND);
+            simulation.demand_writes(0);
+        }
+    };
+    for days in 0..8 {
+        write_for(&mut simulation, DAY << days, 3);
+        write_for(&mut simulation, 0, 3);
+    }
+    write_for(&mut simulation, 400 * DAY, 70);
+    write_for(&mut simulation, 0, 3);
+}
+
 #[test]
 fn they_do_so_even_if_the_nodes_restarted_in_turn_during_the_jump() {
     for seed in 0..SEEDS {
