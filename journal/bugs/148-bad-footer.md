@@ -34,6 +34,8 @@ The first two came later. Until then such a file still failed the scans of copie
 `a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound` fails without the third part, and `a_bad_footer_costs_neither_the_log_nor_other_copies_and_goes_with_its_own` with the fix's first form.
 `a_group_with_a_bad_copy_is_short_of_it` covers the count, but no test leads from a marked copy to `cluster wait` on real nodes.
 
+The first reproduction now holds with each of its four tables. The trial under [bug 44](44-bad-block-costs-too-much.md#test) had bad footers too.
+
 ## Cost
 
 The wrapper is 280 lines of C++ that use RocksDB's inner headers, and refuses to compile against another version. Every read of a file takes one more virtual call, which was not measured. No format changed.

@@ -48,6 +48,9 @@ For salvage: `a_file_whose_first_block_is_bad_is_freed_of_that_copy`, which was 
 `a_file_goes_with_the_copies_that_cannot_be_read_wherever_it_is_damaged`, which compares the rest with a model. `a_damaged_file_is_rewritten_with_the_copies_that_are_arriving` guards what is kept.
 On real nodes there is `a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room`.
 
+The random test also passed 240 more seeds. On three real nodes under puts, deletes and kills, a bit was flipped in a file of two nodes at once, fourteen times: in its first block, its last kilobyte, or anywhere.
+Every file went, every key read back right, and the scrubber found no dispute. The first reproduction held twice more.
+
 ## Cost
 
 A scan that needs the detour lists all files. A file that cannot be opened at all is [bug 148](148-bad-footer.md), whose cost in C++ this shares.
