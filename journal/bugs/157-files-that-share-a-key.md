@@ -37,3 +37,6 @@ The trial that found the bug was run again with it: see [bug 44](44-bad-block-co
 
 A second reader ran it once more, with 38 files damaged under 24,000 writes. Every file went within about 20 s, no answer was wrong, and all copies ended equal. One node set its directory aside as damaged, and was rebuilt.
 It is not known whether any of those files shared a key. The joining of small tables had [a twin](162-small-tables.md#review) of this bug.
+
+A later tester found tables that share a key by reading the manifests of three real nodes, under overwrites and slow exports. A bit was flipped in one of such a pair, and every copy on that node was then condemned.
+In 33 trials of 33 the file was gone, and no cleanup pending, within 11 s. In 22 of them the node had met the damage. No answer was wrong, and all copies ended equal.
