@@ -5,6 +5,8 @@ use crate::{
     scrub::{await_all_alike, digests, holders, total},
 };
 use quillmark_proto::{ExamineCopyRequest, InjectFaultRequest};
+use std::time::Duration;
+use tokio::time::sleep;
 
 /// With no spool, a member that has been away needs a snapshot.
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
@@ -121,6 +123,56 @@ async fn the_second_snapshot_may_be_urgent_too() {
     stage.write().await;
     stage.await_dispute(3).await;
     stage.assert_shelved_value_is_right(3).await;
+}
+
+#[tokio::test]
+async fn a_witness_that_caught_up_from_the_log_and_was_away_again_still_shows_that_it_differs() {
+    let mut stage = Stage::new(3, true).await;
+    // Nothing is written meanwhile, so node 3 lacks no entry.
+    stage.leave_behind(2).await;
+    digests(&stage.cluster, &[1, 3], stage.group).await;
+    stage.cluster.pause(3).await;
+    let is_alone = async || stage.cluster.inspect(1).await.counters["peers_down"] == 2;
+    until("both are missed", is_alone).await;
+    stage.cluster.nodes.resume(2).unwrap();
+    stage.await_snapshot(2).await;
+    stage.cluster.nodes.resume(3).unwrap();
+    until("it is heard", async || total(&stage.cluster, "peers_down").await == 0).await;
+    stage.cluster.client.put(stage.account.clone(), "another", "value").await.unwrap();
+    digests(&stage.cluster, &[1, 2, 3], stage.group).await;
+
+    stage.leave_behind(3).await;
+    stage.cluster.restart(3).await;
+    stage.await_snapshot(3).await;
+    stage.await_dispute(3).await;
+    stage.assert_shelved_value_is_right(3).await;
+}
+
+/// Pauses each node for its time, with no gap between, while every group is written to.
+async fn pauses_leave_nothing_shelved(pauses: impl IntoIterator<Item = (u32, u64)>) {
+    let mut cluster = Cluster::start_with(3, &["--spool-size=64KiB"]).await;
+    let load = Load::heavy_everywhere(&cluster);
+    load.advance().await;
+    for (node, millis) in pauses {
+        cluster.pause(node).await;
+        sleep(Duration::from_millis(millis)).await;
+        cluster.nodes.resume(node).unwrap();
+    }
+    load.finish().await;
+    cluster.shell("cluster wait").await.succeeds();
+    until("no copy is shelved", async || total(&cluster, "state_shelved_copies").await == 0).await;
+    assert_eq!(total(&cluster, "scrub_disputed_total").await, 0, "a false alarm");
+}
+
+#[tokio::test]
+async fn long_pauses_of_two_nodes_in_turn_leave_nothing_shelved() {
+    pauses_leave_nothing_shelved([2, 3, 2, 3].map(|node| (node, 4000))).await;
+}
+
+#[tokio::test]
+async fn short_pauses_of_all_nodes_in_turn_leave_nothing_shelved() {
+    let times = [1000, 2600, 1400, 1200, 3000, 1100, 1800, 1000, 2200, 1300, 1600, 1000];
+    pauses_leave_nothing_shelved([2, 3, 1].into_iter().cycle().zip(times)).await;
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ pub use ids::{
 };
 pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
-pub use message::{Body, DialFailure, Envelope, Urgency};
+pub use message::{Body, DialFailure, Envelope, Landmark, Urgency};
 pub use position::Position;
 pub use protocol::{MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion};
 pub use stamp::Stamp;

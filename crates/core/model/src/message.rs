@@ -45,6 +45,16 @@ pub enum Body {
     Doubt,
     /// The sender does not lead in this term, or in an earlier one.
     NotLeading,
+    /// Where the receiver's copy is to be read. It is for the receiver's node, and replicas ignore it.
+    Landmarks(Vec<Landmark>),
+}
+
+/// An index at which a caveat has a checksum, or is going to have one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Landmark {
+    pub caveat: u64,
+    pub index: u64,
 }
 
 impl Envelope {

@@ -142,10 +142,16 @@ impl Applier {
                     emit(Outcome::Replies(pass_over(task, budget)));
                 }
                 first @ (Task::Apply { .. } | Task::Read(_)) => {
-                    let awaited = data.awaited_index(group);
-                    let run = std::iter::successors(Some(first), |previous| match previous {
-                        Task::Apply { index, .. } if Some(*index) == awaited => None,
-                        _ => tasks.next_if(|it| matches!(it, Task::Apply { .. } | Task::Read(_))),
+                    let mut last = None;
+                    let run = std::iter::successors(Some(first), |previous| {
+                        if let Task::Apply { index, .. } = previous {
+                            last = Some(*index);
+                        }
+                        // Asked only once the next task is there, as an order may come just before it.
+                        let is_awaited = || last.is_some() && data.awaited_index(group) == last;
+                        tasks.next_if(|it| {
+                            matches!(it, Task::Apply { .. } | Task::Read(_)) && !is_awaited()
+                        })
                     });
                     let load =
                         || data.applied(group).expect("a copy is installed before it is used");

@@ -70,6 +70,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let links = single_threaded("links")?;
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, links.handle().clone())?;
+    crate::scrub::landmarks::start(&node);
     let poller = links.handle().clone();
     let workers = start_workers(&node, links)?;
     let appliers =

@@ -39,5 +39,7 @@ pub use options::Options;
 pub use recovery::Recovered;
 pub use room::Room;
 pub use spool::Spool;
-pub use state::{Caveat, ChunkBuilder, Origin, Shelved, SnapshotReader, Staging, State};
+pub use state::{
+    Caveat, ChunkBuilder, Draft, Origin, Passage, Reading, Shelved, SnapshotReader, Staging, State,
+};
 pub use store::Store;

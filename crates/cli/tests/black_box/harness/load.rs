@@ -32,6 +32,12 @@ impl Load {
         Load::start(cluster, accounts, 200, Duration::from_millis(20))
     }
 
+    /// Enough on every group to overflow a small spool at once.
+    pub(crate) fn heavy_everywhere(cluster: &Cluster) -> Load {
+        let accounts = |group| ["one", "two", "three"].map(|name| account_in(group, name));
+        Load::start(cluster, (0..GROUPS).flat_map(accounts), 2000, Duration::from_millis(10))
+    }
+
     /// More bytes in flight than one group admits.
     pub(crate) fn saturating(cluster: &Cluster, group: u64) -> Load {
         let accounts = (0..256).map(|writer| account_in(group, &format!("hot{writer}")));

@@ -104,7 +104,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
             }
         }
         Body::TimeoutNow => MessageType::MsgTimeoutNow,
-        Body::Behind { .. } | Body::Doubt | Body::NotLeading => return None,
+        Body::Behind { .. } | Body::Doubt | Body::NotLeading | Body::Landmarks(_) => return None,
     };
     Some(message)
 }

@@ -3,6 +3,7 @@
 use super::Waiter;
 use crate::{
     Node,
+    scrub::landmarks,
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
@@ -103,7 +104,10 @@ impl Io for Node {
     }
 
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
-        self.transport.queue(messages);
+        self.transport.queue(messages.into_iter().flat_map(|(envelope, urgency)| {
+            let herald = landmarks::herald(self, &envelope);
+            herald.into_iter().chain([envelope]).map(move |it| (it, urgency))
+        }));
         self.wakeup.ring_for_output();
     }
 

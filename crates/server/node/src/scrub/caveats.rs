@@ -5,22 +5,26 @@
 //!
 //! A witness that needs a snapshot itself is first brought to the index of that checksum, which its own
 //! log reaches if it helped to commit it. The store then *shelves* it, and `settle` compares it.
+//! One that catches up from the log is read as it passes that index: see [`landmarks`](super::landmarks).
 
 use super::{
     digest::{Pace, checksum},
+    landmarks::{add_later_checksums, await_readings},
     spread::Check,
 };
 use crate::Node;
-use quillmark_model::{Applied, Body, CopyId, Data, Envelope, GroupId, Position, ReplicaId};
+use quillmark_model::{
+    Applied, Body, CopyId, Data, Envelope, GroupId, Landmark, Position, ReplicaId,
+};
 use quillmark_proto::Digest;
 use quillmark_replica::SnapshotOrder;
 use quillmark_store::{Caveat, SnapshotReader, Unreadable};
 use quillmark_wiring::{snapshots::Header, spool};
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 use tokio::{
     sync::oneshot,
     task::block_in_place,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,8 +33,6 @@ const POLL: Duration = Duration::from_millis(50);
 const STANDSTILL: Duration = Duration::from_secs(3);
 /// How long it then waits for others to share a flush.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(100);
-const LATER_POLL: Duration = Duration::from_millis(500);
-const LATER_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Gives the copy that is about to be sent the caveat that it deserves, if any, and stores that.
 pub(crate) async fn enter(
@@ -41,6 +43,8 @@ pub(crate) async fn enter(
     copy: &mut SnapshotReader,
 ) -> Result<(), Unreadable> {
     let (SnapshotOrder { from, to, inherited, .. }, applied) = (order, copy.applied().clone());
+    await_readings(node, group).await;
+    add_later_checksums(node, group, applied.copy);
     let index = match check {
         Check::Equal => return Ok(()),
         Check::Needless => 0,
@@ -49,16 +53,25 @@ pub(crate) async fn enter(
     // An order that is repeated adds no other.
     let id = xxh3_64([from.0, to.0, index].map(u64::to_le_bytes).as_flattened());
     let mut caveat = Caveat { id, from, to, checksums: Vec::new(), later_index: 0 };
+    let mut _draft = None;
     if check == Check::Impossible && !has(&node.state.caveats(group, applied.copy), id) {
+        // While the replica has no turn, so that it tells no member of a later commit first.
+        let mut draft = |committed: u64| {
+            caveat.later_index = inherited.max(committed);
+            order_later_reading(node, group, &caveat, index);
+            node.state.draft_caveat(group, &caveat, index)
+        };
+        let drafted =
+            block_in_place(|| node.replicas.inspect(group, |it| draft(it.status().applied)));
+        _draft = Some(drafted.unwrap_or_else(|| draft(0)));
         let pace = (!order.is_urgent).then_some(Pace::Awaited);
         caveat.checksums.push((applied.position, checksum(node, copy, pace, &|| ()).await?));
-        caveat.later_index = inherited;
         copy.seek(&[]);
-        read_later(node, group, std::slice::from_ref(&caveat), index);
     }
     let (stored, is_stored) = oneshot::channel();
     let add = |all: &mut Vec<Caveat>| all.extend((!has(all, id)).then_some(caveat));
     node.state.amend_caveats(group, applied.copy, add, || _ = stored.send(()));
+    add_later_checksums(node, group, applied.copy);
     if is_stored.await.is_err() {
         // The node is stopping.
         std::future::pending::<()>().await;
@@ -66,32 +79,12 @@ pub(crate) async fn enter(
     Ok(())
 }
 
-/// Has this node's copy read at the later index of one of `caveats`, if that lies beyond `index`.
-/// It is there that a witness can be compared which was the leader before.
-fn read_later(node: &Arc<Node>, group: GroupId, caveats: &[Caveat], index: u64) {
-    let Some(caveat) = caveats.iter().rfind(|it| it.later_index > index) else { return };
-    let (node, id, index) = (node.clone(), caveat.id, caveat.later_index);
-    let (deliver, mut delivered) = oneshot::channel();
-    block_in_place(|| node.state.snapshot_firmly_at(group, index, |copy| drop(deliver.send(copy))));
-    tokio::spawn(async move {
-        let until = Instant::now() + LATER_TIMEOUT;
-        let is_ahead = || node.state.applied(group).is_some_and(|it| it.position.index < index);
-        let mut copy = loop {
-            match timeout(LATER_POLL, &mut delivered).await {
-                Ok(copy) => break copy.ok()??,
-                Err(_) if Instant::now() < until && block_in_place(is_ahead) => {}
-                Err(_) => block_in_place(|| node.state.snapshot_now(group)),
-            }
-        };
-        let applied = Some(copy.applied().clone()).filter(|it| it.position.index == index)?;
-        let sum = checksum(&node, &mut copy, Some(Pace::Awaited), &|| ()).await.ok()?;
-        let add = |all: &mut Vec<Caveat>| {
-            let caveat = all.iter_mut().find(|it| it.id == id && it.checksums.len() == 1);
-            caveat.into_iter().for_each(|it| it.checksums.push((applied.position, sum)));
-        };
-        node.state.amend_caveats(group, applied.copy, add, || ());
-        Some(())
-    });
+/// Has this node's copy read at the caveat's later index, if that lies beyond `index`. It is there that
+/// a witness can be compared which was ahead of the snapshot, as one may be that was the leader before.
+fn order_later_reading(node: &Node, group: GroupId, caveat: &Caveat, index: u64) {
+    if caveat.later_index > index {
+        node.state.order_reading(group, Landmark { caveat: caveat.id, index: caveat.later_index });
+    }
 }
 
 /// For the receiver of a snapshot with `caveats`: has its own copy apply its log as far as one of their
@@ -113,13 +106,20 @@ pub(crate) fn bring_up(node: &Node, header: &Header, caveats: &[Caveat]) -> Opti
     };
     let witnessed = witnessed_by(node, group, &own, caveats);
     let positions = witnessed.iter().flat_map(|it| &it.checksums).map(|it| it.0);
-    let previous = positions.filter(is_within_reach).max_by_key(|it| it.index)?;
-    // The leader could have sent this itself, since its copy has applied that entry.
-    let body = Body::Append { previous, entries: Vec::new(), commit: previous.index, settled: 0 };
+    let mut positions = Vec::from_iter(positions.filter(is_within_reach));
+    positions.sort_by_key(|it| Reverse(it.index));
+    positions.dedup();
     let from = header.applied.replica;
-    let append = Envelope { group, from, to, term, body };
-    (previous != own.position && spool::deliver(node, from.node(), stamp, append))
-        .then_some(own.position.index)
+    let mut is_on_its_way = false;
+    // Each in turn, since its log may have an entry of its own in place of a later one.
+    for previous in positions.into_iter().take_while(|&it| it != own.position) {
+        // The leader could have sent this itself, since its copy has applied that entry.
+        let (entries, commit) = (Vec::new(), previous.index);
+        let body = Body::Append { previous, entries, commit, settled: 0 };
+        let append = Envelope { group, from, to, term, body };
+        is_on_its_way |= spool::deliver(node, from.node(), stamp, append);
+    }
+    is_on_its_way.then_some(own.position.index)
 }
 
 /// Hands a snapshot that is durable as `copy` to its replica, once it bears its `caveats`, and the
@@ -141,7 +141,9 @@ pub(crate) async fn deliver(node: Arc<Node>, header: Header, copy: CopyId, cavea
         node.state.after_flush(FLUSH_TIMEOUT, || _ = flushed.send(()));
         let Ok(()) = is_flushed.await else { return };
     }
-    read_later(&node, group, &caveats, header.applied.position.index);
+    for caveat in caveats.iter().filter(|it| it.checksums.len() == 1) {
+        order_later_reading(&node, group, caveat, header.applied.position.index);
+    }
     let (stored, is_stored) = oneshot::channel();
     node.state.amend_caveats(group, copy, |all| *all = caveats, || _ = stored.send(()));
     if is_stored.await.is_ok() {
@@ -173,7 +175,7 @@ pub(super) enum Testimony {
 /// Compares `copy`, which bears none of `caveats`, with their checksum at its position.
 pub(super) async fn hear(node: &Node, mut copy: SnapshotReader, caveats: &[Caveat]) -> Testimony {
     let position = copy.applied().position;
-    if caveats.iter().flat_map(|it| &it.checksums).all(|it| it.0 != position) {
+    if !has_checksum_at(caveats, position) {
         return Testimony::None;
     }
     match checksum(node, &mut copy, Some(Pace::Awaited), &|| ()).await {
@@ -183,7 +185,10 @@ pub(super) async fn hear(node: &Node, mut copy: SnapshotReader, caveats: &[Cavea
 }
 
 /// A caveat's checksum is of a copy that bore the earlier ones, so it speaks for those too.
-fn weigh(reading: (Position, u128), caveats: &[Caveat]) -> Testimony {
+pub(super) fn weigh(reading: (Position, u128), caveats: &[Caveat]) -> Testimony {
+    if !has_checksum_at(caveats, reading.0) {
+        return Testimony::None;
+    }
     let Some(last) = caveats.iter().rposition(|it| it.checksums.contains(&reading)) else {
         return Testimony::Different;
     };
@@ -222,6 +227,10 @@ pub(super) fn is_witness(copy: &Digest, caveat: &Caveat) -> bool {
 /// A witness must have come so far to say anything about the caveat.
 pub(super) fn index_of(caveat: &Caveat) -> u64 {
     caveat.checksums.first().map_or(0, |it| it.0.index)
+}
+
+fn has_checksum_at(caveats: &[Caveat], position: Position) -> bool {
+    caveats.iter().flat_map(|it| &it.checksums).any(|it| it.0 == position)
 }
 
 fn has(caveats: &[Caveat], id: u64) -> bool {

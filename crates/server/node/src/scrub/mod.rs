@@ -5,7 +5,8 @@
 //! from one of its nodes (`compare`), which asks all of them for a `digest` and draws a `verdict`.
 //! The node with the damaged copy is asked to `condemn` it. A snapshot may `spread` a leader's copy
 //! only if that cannot cost the group its last sound one. One that cannot be checked leaves `caveats`,
-//! which the nodes `settle` later. A copy that failed a read, and that none can replace, gets a `reread`.
+//! which the nodes `settle` later, if need be by what a copy was at their `landmarks`.
+//! A copy that failed a read, and that none can replace, gets a `reread`.
 
 pub(crate) mod caveats;
 mod compare;
@@ -13,6 +14,7 @@ pub(crate) mod condemn;
 pub(crate) mod digest;
 pub(crate) mod elsewhere;
 mod gather;
+pub(crate) mod landmarks;
 pub(crate) mod peers;
 pub(crate) mod reread;
 pub(crate) mod settle;
@@ -34,6 +36,7 @@ pub(crate) struct Scrubber {
     peers: peers::Peers,
     pub(crate) doubts: condemn::Doubts,
     findings: spread::Findings,
+    unread: Arc<landmarks::Unread>,
 }
 
 /// Goes round all groups once in every `period`. The time of day says where to begin, so a node

@@ -3,6 +3,7 @@
 
 use super::{
     caveats::{Testimony, hear, index_of, is_witness, strike},
+    landmarks::{recall, strike_cleared},
     peers::{self, is_written_off},
     spread::{Likeness, liken, raise},
 };
@@ -11,7 +12,7 @@ use futures::{StreamExt, future::join_all, stream};
 use quillmark_coordinator::View;
 use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, World};
 use quillmark_proto::Digest;
-use quillmark_store::{Caveat, Shelved};
+use quillmark_store::{Caveat, Reading, Shelved};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -41,6 +42,8 @@ struct Case {
 #[derive(Default, PartialEq)]
 struct Circumstances {
     copies: Vec<CopyId>,
+    /// How many have been taken.
+    readings: usize,
     /// The group's other replicas, and whether each is present.
     others: Vec<(ReplicaId, bool)>,
     is_moving: bool,
@@ -57,6 +60,9 @@ pub(crate) async fn run(node: Arc<Node>) {
         let mut unsettled: BTreeMap<GroupId, Vec<CopyId>> = BTreeMap::new();
         for (group, copy) in node.state.unsettled_copies() {
             unsettled.entry(group).or_default().push(copy);
+        }
+        for group in node.state.groups_with_readings() {
+            unsettled.entry(group).or_default();
         }
         cases.retain(|group, _| unsettled.contains_key(group));
         let mut due = Vec::new();
@@ -78,6 +84,7 @@ impl Circumstances {
         let others = assignment.iter().flat_map(|it| it.replicas()).filter(|&id| Some(id) != own);
         Circumstances {
             copies,
+            readings: node.state.readings(group).iter().filter(|it| it.found.is_some()).count(),
             others: others.map(|id| (id, view.presence(id).is_some())).collect(),
             is_moving: assignment.is_some_and(|it| it.moving.is_some()),
             is_room_short: node.state.room().is_short(),
@@ -96,11 +103,15 @@ impl Case {
 
 async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case) {
     let own = block_in_place(|| node.state.applied(group));
+    own.iter().for_each(|own| strike_cleared(&node, group, own.copy));
     for Shelved { applied, caveats } in node.state.shelved(group) {
         if !case.testimonies.contains_key(&applied.copy)
             && let Some(copy) = block_in_place(|| node.state.snapshot_shelved(group, applied.copy))
         {
             case.testimonies.insert(applied.copy, hear(&node, copy, &caveats).await);
+        }
+        if let Some(testimony @ Testimony::None) = case.testimonies.get_mut(&applied.copy) {
+            *testimony = recall(&node, group, applied.copy, &caveats);
         }
         match (case.testimonies.get(&applied.copy), &own) {
             (Some(Testimony::Equal(ids)), Some(own)) => {
@@ -123,7 +134,9 @@ async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case
         node.state.caveats(group, own.copy).iter().any(is_ripe)
     };
     let (own, shelved) = (own.filter(has_caveats), node.state.shelved(group));
-    if own.is_some() || !shelved.is_empty() {
+    // Not sooner, since a caveat may still be being read, or be on its way in a snapshot.
+    let readings = if case.pause >= LONG_PAUSE { node.state.readings(group) } else { Vec::new() };
+    if own.is_some() || !shelved.is_empty() || !readings.is_empty() {
         let describe =
             async |&(id, _): &(ReplicaId, bool)| (id, peers::describe(&node, group, id).await);
         let others = join_all(case.circumstances.others.iter().map(describe)).await;
@@ -139,6 +152,7 @@ async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case
                 );
             }
         }
+        forget_idle_readings(&node, group, &readings, &others);
     }
     case.pause = (2 * case.pause).clamp(FIRST_PAUSE, LAST_PAUSE);
     case.looked_at = Some(Instant::now());
@@ -148,8 +162,21 @@ async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case
 /// The group's other replicas, and how their copies stand if they have said.
 type Others = [(ReplicaId, Option<Digest>)];
 
-fn is_borne_by_none(caveat: &Caveat, others: &Others) -> bool {
-    others.iter().all(|(_, it)| it.as_ref().is_some_and(|it| !it.caveats.contains(&caveat.id)))
+fn is_borne_by_none(id: u64, others: &Others) -> bool {
+    others.iter().all(|(_, it)| it.as_ref().is_some_and(|it| !it.caveats.contains(&id)))
+}
+
+/// Those that this node's copy bears. May block.
+fn own_caveats(node: &Node, group: GroupId) -> Vec<Caveat> {
+    node.state.applied(group).map(|it| node.state.caveats(group, it.copy)).unwrap_or_default()
+}
+
+/// Forgets those of `readings` whose caveats no replica bears.
+fn forget_idle_readings(node: &Node, group: GroupId, readings: &[Reading], others: &Others) {
+    let borne = block_in_place(|| own_caveats(node, group));
+    let is_gone = |&id: &u64| borne.iter().all(|it| it.id != id) && is_borne_by_none(id, others);
+    let idle = readings.iter().filter(|it| it.caveats.iter().all(is_gone));
+    idle.for_each(|it| node.state.forget_reading(group, it));
 }
 
 async fn seek_witness(
@@ -161,7 +188,7 @@ async fn seek_witness(
 ) {
     // A copy that has only taken the place of its source is as independent as that was.
     strike(node, group, own.copy, |it| {
-        it.checksums.is_empty() && !is_moving && is_borne_by_none(it, others)
+        it.checksums.is_empty() && !is_moving && is_borne_by_none(it.id, others)
     });
     let caveats = node.state.caveats(group, own.copy);
     let described = others.iter().filter_map(|it| it.1.as_ref());
@@ -193,9 +220,9 @@ fn review(
     others: &Others,
 ) -> bool {
     let Some(view) = node.view.load_full() else { return false };
-    let own = block_in_place(|| node.state.applied(group));
-    let borne = own.map(|it| node.state.caveats(group, it.copy)).unwrap_or_default();
-    caveats.retain(|it| borne.iter().any(|own| own.id == it.id) || !is_borne_by_none(it, others));
+    let borne = block_in_place(|| own_caveats(node, group));
+    caveats
+        .retain(|it| borne.iter().any(|own| own.id == it.id) || !is_borne_by_none(it.id, others));
     let has_other_witness = |caveat: &Caveat| {
         others.iter().any(|(id, digest)| match digest {
             Some(it) => is_witness(it, caveat),

@@ -7,15 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 type Deliver = Box<dyn FnOnce(Option<SnapshotReader>) + Send>;
 
-/// The oldest is given up to make room for another of its kind.
+/// The oldest is given up to make room for another.
 const MAX_APPOINTMENTS: usize = 16;
-/// One failure can call for a firm one in each of many groups at once.
-const MAX_FIRM_APPOINTMENTS: usize = 1024;
 
 struct Appointment {
     group: GroupId,
     index: u64,
-    is_firm: bool,
     deliver: Deliver,
 }
 
@@ -39,12 +36,8 @@ impl Appointments {
         let mut list = self.list.lock();
         let old = list.iter().position(|it| it.group == group).map(|at| list.remove(at));
         if let Some(new) = new {
-            let limit = if new.is_firm { MAX_FIRM_APPOINTMENTS } else { MAX_APPOINTMENTS };
-            let mut alike = (0..list.len()).filter(|&at| list[at].is_firm == new.is_firm);
-            if let Some(oldest) = alike.next()
-                && 1 + alike.count() >= limit
-            {
-                drop(list.remove(oldest));
+            if list.len() >= MAX_APPOINTMENTS {
+                drop(list.remove(0));
             }
             list.push(new);
         }
@@ -68,22 +61,7 @@ impl State {
         index: u64,
         deliver: impl FnOnce(Option<SnapshotReader>) + Send + 'static,
     ) {
-        self.appoint(Appointment { group, index, is_firm: false, deliver: Box::new(deliver) });
-    }
-
-    /// Like [`State::snapshot_at`], for a reading that no other index would serve. Ordinary orders for
-    /// other groups do not displace it. So the caller must end it, by [`State::snapshot_now`] if need be.
-    pub fn snapshot_firmly_at(
-        &self,
-        group: GroupId,
-        index: u64,
-        deliver: impl FnOnce(Option<SnapshotReader>) + Send + 'static,
-    ) {
-        self.appoint(Appointment { group, index, is_firm: true, deliver: Box::new(deliver) });
-    }
-
-    fn appoint(&self, appointment: Appointment) {
-        let Appointment { group, index, .. } = appointment;
+        let appointment = Appointment { group, index, deliver: Box::new(deliver) };
         self.0.appointments.replace(group, Some(appointment));
         if self.progress(group).is_none_or(|(.., applied)| applied >= index) {
             self.snapshot_now(group);
@@ -115,7 +93,7 @@ mod tests {
     use super::MAX_APPOINTMENTS;
     use crate::{Options, SnapshotReader, Store};
     use bytes::Bytes;
-    use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
+    use quillmark_model::{Applied, CopyId, Data, Landmark, Membership, Position, ReplicaId};
     use std::sync::{Arc, mpsc};
 
     fn applied_at(index: u64) -> Applied {
@@ -130,25 +108,30 @@ mod tests {
     }
 
     #[test]
-    fn firm_appointments_of_many_groups_are_all_kept_and_displace_no_others() {
+    fn the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment() {
         let path = tempfile::tempdir().unwrap();
         let (store, _) = Store::open(path.path(), Options::new(1), Arc::default()).unwrap();
         let (state, (sender, delivered)) = (store.state(), mpsc::channel());
         let write_all = |index| (0..300).for_each(|it| state.write(it, &applied_at(index), &[]));
+        let passages = sender.clone();
+        state.read_landmarks_with(move |group, _, reader| {
+            passages.send((group, reader.applied().position.index)).unwrap();
+        });
         write_all(2);
         for group in 0..300 {
             let sender = sender.clone();
             let deliver = move |reader: Option<SnapshotReader>| {
                 sender.send((group, reader.unwrap().applied().position.index)).unwrap();
             };
-            match group {
-                100..200 => state.snapshot_at(group, 3, deliver),
-                _ => state.snapshot_firmly_at(group, 3, deliver),
-            }
+            // The first has been passed, and the copy stands at the second.
+            (1..=3).for_each(|index| state.order_reading(group, Landmark { caveat: 9, index }));
+            state.snapshot_at(group, 5, deliver);
+            assert_eq!(state.awaited_index(group), Some(3));
         }
-        write_all(3);
-        let kept = (0..100).chain(200 - MAX_APPOINTMENTS as u64..300).map(|group| (group, 3));
-        assert_eq!(Vec::from_iter(delivered.try_iter()), Vec::from_iter(kept));
+        (3..=5).for_each(write_all);
+        let landmarks = [2, 3].into_iter().flat_map(|index| (0..300).map(move |it| (it, index)));
+        let kept = (300 - MAX_APPOINTMENTS as u64..300).map(|group| (group, 5));
+        assert_eq!(Vec::from_iter(delivered.try_iter()), Vec::from_iter(landmarks.chain(kept)));
     }
 
     #[test]

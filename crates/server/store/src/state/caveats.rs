@@ -4,15 +4,17 @@
 //! that is made from either. They are kept among the log's values, so that a snapshot waits for one sync
 //! and not for a flush.
 
-use super::{State, decode, encode};
+use super::{State, decode, encode, filter::GroupFilter};
 use crate::{OpenError, Write};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{CopyId, GroupId, Position, ReplicaId};
+use quillmark_model::{CopyId, GroupId, Landmark, Position, ReplicaId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, mem};
 
 const PREFIX: &str = "caveats/";
+/// Other members are told of no more than these, the latest.
+const MAX_LANDMARKS: usize = 16;
 
 /// Says that the copies which bear it come from one that was not checked, so that their agreement
 /// proves nothing.
@@ -27,17 +29,46 @@ pub struct Caveat {
     /// That copy's checksum as it was sent, and then perhaps at `later_index`. There are none if the
     /// snapshot took the place of no other copy.
     pub checksums: Vec<(Position, u128)>,
-    /// The last entry that its sender had from earlier leaders, one of which may have applied it.
+    /// The last entry that another member may have applied by then: one that its sender had committed,
+    /// or had from an earlier leader.
     pub later_index: u64,
 }
 
+impl Caveat {
+    /// Where it has a checksum, or may get one, if its first is at `first`.
+    fn landmarks(&self, first: u64) -> impl Iterator<Item = Landmark> {
+        let later = Some(self.later_index).filter(|&it| it > first);
+        [first].into_iter().chain(later).map(|index| Landmark { caveat: self.id, index })
+    }
+}
+
+/// While this lives, a caveat's landmarks are told though its checksum is still being read.
+pub struct Draft {
+    state: State,
+    key: (GroupId, u64),
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let Caveats { filter, notes } = &self.state.0.caveats;
+        let mut notes = notes.lock();
+        filter.update(self.key.0, notes.drafts.remove(&self.key).is_some(), false);
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Caveats(Mutex<Notes>);
+pub(super) struct Caveats {
+    /// Of the drafts, and the copies that bear a caveat with a checksum.
+    filter: GroupFilter,
+    notes: Mutex<Notes>,
+}
 
 #[derive(Default)]
 struct Notes {
     /// Oldest first.
     by_copy: BTreeMap<(GroupId, CopyId), Vec<Caveat>>,
+    /// By group and id, each with the index of its first checksum.
+    drafts: BTreeMap<(GroupId, u64), (Caveat, u64)>,
     /// The values that start-up found to have outlived their copies.
     stale: Vec<String>,
 }
@@ -45,13 +76,46 @@ struct Notes {
 impl State {
     /// Those that a copy bears, oldest first.
     pub fn caveats(&self, group: GroupId, copy: CopyId) -> Vec<Caveat> {
-        self.0.caveats.0.lock().by_copy.get(&(group, copy)).cloned().unwrap_or_default()
+        self.0.caveats.notes.lock().by_copy.get(&(group, copy)).cloned().unwrap_or_default()
+    }
+
+    /// Whether the group's current copy bears a caveat, as far as can be told without waiting.
+    pub fn is_known_to_bear(&self, group: GroupId, id: u64) -> bool {
+        let Some(copy) = self.0.progress.get(&group).map(|it| it.1) else { return false };
+        let notes = self.0.caveats.notes.lock();
+        notes.by_copy.get(&(group, copy)).is_some_and(|all| all.iter().any(|it| it.id == id))
+    }
+
+    /// Those of the group's caveats to which `replica` may be a witness. It never waits.
+    pub fn landmarks(&self, group: GroupId, replica: ReplicaId) -> Vec<Landmark> {
+        if !self.0.caveats.filter.may_contain(group) {
+            return Vec::new();
+        }
+        let notes = self.0.caveats.notes.lock();
+        let copies = notes.by_copy.range((group, CopyId(0))..=(group, CopyId(u64::MAX)));
+        let borne = copies.flat_map(|it| it.1);
+        let borne = borne.filter_map(|it| Some((it, it.checksums.first()?.0.index)));
+        let drafts = notes.drafts.range((group, 0)..=(group, u64::MAX));
+        let all = borne.chain(drafts.map(|(_, (it, first))| (it, *first)));
+        let witnessed = all.filter(|(it, _)| it.from != replica);
+        let mut landmarks = Vec::from_iter(witnessed.flat_map(|(it, first)| it.landmarks(first)));
+        landmarks.sort_by_key(|it| (it.index, it.caveat));
+        landmarks.dedup();
+        landmarks.split_off(landmarks.len().saturating_sub(MAX_LANDMARKS))
+    }
+
+    /// For a caveat whose first checksum is about to be read at `index`. It never waits.
+    pub fn draft_caveat(&self, group: GroupId, caveat: &Caveat, index: u64) -> Draft {
+        let (Caveats { filter, notes }, key) = (&self.0.caveats, (group, caveat.id));
+        let mut notes = notes.lock();
+        filter.update(group, notes.drafts.insert(key, (caveat.clone(), index)).is_some(), true);
+        Draft { state: self.clone(), key }
     }
 
     /// The copies that bear any, or have been shelved.
     pub fn unsettled_copies(&self) -> Vec<(GroupId, CopyId)> {
         let mut copies = self.0.shelf.names();
-        copies.extend(self.0.caveats.0.lock().by_copy.keys());
+        copies.extend(self.0.caveats.notes.lock().by_copy.keys());
         copies
     }
 
@@ -64,10 +128,11 @@ impl State {
         amend: impl FnOnce(&mut Vec<Caveat>),
         then: impl FnOnce() + Send + 'static,
     ) {
-        let mut notes = self.0.caveats.0.lock();
+        let mut notes = self.0.caveats.notes.lock();
         let mut caveats = notes.by_copy.remove(&(group, copy)).unwrap_or_default();
-        let had_any = !caveats.is_empty();
+        let (had_any, had_landmarks) = (!caveats.is_empty(), has_landmarks(&caveats));
         amend(&mut caveats);
+        self.0.caveats.filter.update(group, had_landmarks, has_landmarks(&caveats));
         let value = (!caveats.is_empty()).then(|| encode(&(group, copy, &caveats)).into());
         if value.is_some() {
             notes.by_copy.insert((group, copy), caveats);
@@ -93,16 +158,22 @@ impl State {
         values: &mut BTreeMap<String, Bytes>,
         is_live: impl Fn(GroupId, CopyId) -> bool,
     ) -> Result<(), OpenError> {
-        let mut notes = self.0.caveats.0.lock();
+        let mut notes = self.0.caveats.notes.lock();
         for (name, value) in values.extract_if(.., |name, _| name.starts_with(PREFIX)) {
-            let (group, copy, caveats) = decode(&value)?;
-            match is_live(group, copy) {
-                true => drop(notes.by_copy.insert((group, copy), caveats)),
-                false => notes.stale.push(name),
+            let (group, copy, caveats): (_, _, Vec<Caveat>) = decode(&value)?;
+            if is_live(group, copy) {
+                self.0.caveats.filter.update(group, false, has_landmarks(&caveats));
+                notes.by_copy.insert((group, copy), caveats);
+            } else {
+                notes.stale.push(name);
             }
         }
         Ok(())
     }
+}
+
+fn has_landmarks(caveats: &[Caveat]) -> bool {
+    caveats.iter().any(|it| !it.checksums.is_empty())
 }
 
 #[cfg(test)]

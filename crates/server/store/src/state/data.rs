@@ -65,6 +65,7 @@ impl Data for State {
     }
 
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+        self.freeze_if_at_landmark(group);
         self.0.buffer.wait_for_room();
         let (number, (current, record)) =
             (keys::number_of(group, applied.copy), self.current(group, applied));
@@ -86,13 +87,17 @@ impl Data for State {
             return;
         }
         self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
-        if self.awaited_index(group).is_some_and(|index| index <= applied.position.index) {
+        if self.0.appointments.index_of(group).is_some_and(|index| index <= applied.position.index)
+        {
             self.keep_appointment(group, applied);
         }
     }
 
     fn awaited_index(&self, group: GroupId) -> Option<u64> {
-        self.0.appointments.index_of(group)
+        let appointment = self.0.appointments.index_of(group);
+        let Some((at, landmarks)) = self.landmarks_ahead(group) else { return appointment };
+        // A snapshot may have taken the copy beyond its appointment, which must then hide no landmark.
+        landmarks.into_iter().chain(appointment).filter(|&it| it > at).min().or(Some(at))
     }
 
     fn spare_reserve(&self) {

@@ -20,6 +20,7 @@ mod condemnation;
 mod damage;
 mod data;
 mod detour;
+mod filter;
 mod flusher;
 mod garbage;
 mod history;
@@ -30,6 +31,7 @@ mod manifest;
 mod merge;
 mod metrics;
 mod purge;
+mod readings;
 mod reads;
 mod reclaimer;
 mod record;
@@ -45,12 +47,13 @@ mod unfinished;
 mod warming;
 mod window;
 
-pub use caveats::Caveat;
+pub use caveats::{Caveat, Draft};
 pub use chunk::ChunkBuilder;
 pub use garbage::Origin;
 pub(crate) use history::Callback;
 pub(crate) use keys::{Key, Records};
 pub(crate) use manifest::cut_torn_end;
+pub use readings::{Passage, Reading};
 pub use shelf::Shelved;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
@@ -77,6 +80,7 @@ use garbage::Garbage;
 use history::History;
 use keys::COPY_PREFIX_BYTES;
 use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
+use readings::Readings;
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
@@ -128,6 +132,7 @@ struct Inner {
     damage: Damage,
     condemnations: Condemnations,
     caveats: Caveats,
+    readings: Readings,
     shelf: Shelf,
     room: Arc<RoomWatch>,
     synced: AtomicU64,
@@ -176,6 +181,7 @@ impl State {
             damage: Damage::default(),
             condemnations: Condemnations::default(),
             caveats: Caveats::default(),
+            readings: Readings::default(),
             shelf: Shelf::default(),
             room: Arc::new(RoomWatch::new(directory.disks()?, sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),

@@ -109,7 +109,12 @@ fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format()
 
 #[test]
 fn the_sample_of_an_identity_is_still_read() {
-    for sample in [include_str!("../samples/identity-6"), include_str!("../samples/identity-7")] {
+    let samples = [
+        include_str!("../samples/identity-6"),
+        include_str!("../samples/identity-7"),
+        include_str!("../samples/identity-8"),
+    ];
+    for sample in samples {
         let directory = tempdir().unwrap();
         fs::write(directory.path().join("identity"), sample).unwrap();
         let error = Node::open_with(&directory, small()).err();
