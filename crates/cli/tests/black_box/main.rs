@@ -32,6 +32,7 @@ mod init;
 mod interim_disks;
 mod ledger;
 mod listing;
+mod malformed;
 mod membership;
 mod monitoring;
 mod mounts;

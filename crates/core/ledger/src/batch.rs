@@ -96,23 +96,20 @@ impl Batch {
     }
 
     /// The reverse. The entry that begins a leader's term has no data, and is an empty batch.
-    ///
-    /// # Panics
-    ///
-    /// If `bytes` are anything else that this version does not fully understand.
-    pub fn from_bytes(bytes: Bytes) -> Batch {
+    /// `None` if `bytes` are anything else that this version does not fully understand.
+    pub fn from_bytes(bytes: Bytes) -> Option<Batch> {
         if bytes.is_empty() {
-            return Batch::default();
+            return Some(Batch::default());
         }
-        format::check_version("a log entry", &bytes);
         let is_first_format = bytes[0] == format::FIRST_VERSION;
-        let body = bytes.slice(if is_first_format { 1 } else { HEADER_BYTES }..);
-        let batch = Batch::decode(body)
-            .unwrap_or_else(|error| panic!("a log entry cannot be decoded: {error}"));
-        assert!(batch.requests.iter().all(is_understood), "a log entry holds an unknown request");
+        let start = if is_first_format { 1 } else { HEADER_BYTES };
+        if !format::has_known_version(&bytes) || bytes.len() < start {
+            return None;
+        }
+        let batch = Batch::decode(bytes.slice(start..)).ok()?;
         let is_whole = is_first_format || batch.allowances.len() == batch.requests.len();
-        assert!(is_whole, "a log entry lacks an allowance");
-        Batch { is_first_format, ..batch }
+        (is_whole && batch.requests.iter().all(is_understood))
+            .then_some(Batch { is_first_format, ..batch })
     }
 
     /// Whether it is the entry that begins a leader's term, which tells nothing of the time.

@@ -3,9 +3,11 @@
 use crate::{
     Summary,
     keys::{self, Account, ENTRIES_END, NUMBERS_END, as_entry, as_number},
+    outcomes,
     overlay::{Changes, Span, Visit, scan_through},
 };
 use bytes::Bytes;
+use quillmark_model::section;
 use quillmark_proto::Revision;
 
 /// How many numbers are held in memory, to be merged with the entries around them.
@@ -14,14 +16,16 @@ const NUMBERS_AT_ONCE: usize = 256;
 /// Shows a visitor the stored keys of one section in `[start, end)`, until it returns false.
 pub type Scanner<'a> = &'a dyn Fn(&[u8], &[u8], &mut dyn FnMut(&[u8], &[u8]) -> bool);
 
-/// Which contents a copy with this summary has.
-pub fn revision(summary: &[u8]) -> Revision {
-    if summary.is_empty() {
-        return Revision::default();
-    }
+/// Which contents a copy with this summary has, unless that is malformed.
+pub fn revision(summary: &[u8]) -> Option<Revision> {
     let Summary { version, changed_unix_micros, resendable_until_unix_micros, .. } =
-        Summary::decode(summary);
-    Revision { version, changed_unix_micros, resendable_until_unix_micros, ..Revision::default() }
+        Summary::decode(summary)?;
+    Some(Revision { version, changed_unix_micros, resendable_until_unix_micros, ..<_>::default() })
+}
+
+/// Whether a ledger could use this stored key and value. Any value of a client's will do.
+pub fn is_well_formed(key: &[u8], value: &[u8]) -> bool {
+    key.first() != Some(&section::OUTCOMES) || outcomes::is_record(key, value)
 }
 
 /// A place in a copy that does not change. Accounts come by hash, and their keys ascending.

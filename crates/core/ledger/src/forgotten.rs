@@ -28,6 +28,14 @@ pub(crate) struct Forgotten {
 }
 
 impl Forgotten {
+    /// Whether it can be worked with, which a stored one that is damaged may not be.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let is_second = |it: u64| it <= u64::MAX / MICROS_PER_SECOND;
+        self.gaps.iter().all(|gap| gap.start <= gap.end && is_second(gap.end))
+            && is_second(self.returned)
+            && u32::try_from(self.extra_gaps).is_ok()
+    }
+
     pub(crate) fn contains(&self, deadline: u64) -> bool {
         let second = deadline / MICROS_PER_SECOND;
         deadline <= self.latest && !self.gaps.iter().any(|gap| gap.contains(&second))

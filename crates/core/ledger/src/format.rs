@@ -1,7 +1,7 @@
 //! The version that begins every entry, summary and record of outcomes.
 //!
-//! What cannot be decoded is fatal. A replica that skipped it would carry on with a state that its
-//! group does not have, and give wrong answers from it.
+//! What cannot be decoded costs the copy its place, as a read that fails does. A replica that skipped
+//! it would carry on with a state that its group does not have, and give wrong answers from it.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -10,12 +10,13 @@ use serde::{Serialize, de::DeserializeOwned};
 pub(crate) const FIRST_VERSION: u8 = 1;
 /// An entry of this version has allowances. A summary has it once such an entry has been applied.
 pub(crate) const VERSION: u8 = 2;
+/// Far beyond any real count, and far enough from overflow.
+pub(crate) const LARGEST_COUNT: u64 = 1 << 62;
 /// Nearly every summary is shorter.
 const USUAL_BYTES: usize = 512;
 
-pub(crate) fn check_version(what: &str, bytes: &[u8]) {
-    let is_known = matches!(bytes.first(), Some(FIRST_VERSION..=VERSION));
-    assert!(is_known, "{what} has the unknown format {:?}", bytes.first());
+pub(crate) fn has_known_version(bytes: &[u8]) -> bool {
+    matches!(bytes.first(), Some(FIRST_VERSION..=VERSION))
 }
 
 pub(crate) fn encode(version: u8, value: &impl Serialize) -> Bytes {
@@ -29,15 +30,11 @@ pub(crate) fn encode(version: u8, value: &impl Serialize) -> Bytes {
     bytes.into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> T {
-    let (value, rest) = decode_front(what, bytes);
-    assert!(rest.is_empty(), "{what} cannot be decoded: bytes are left over");
-    value
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    decode_front(bytes).and_then(|(value, rest)| rest.is_empty().then_some(value))
 }
 
 /// Also returns what follows the value.
-pub(crate) fn decode_front<'a, T: DeserializeOwned>(what: &str, bytes: &'a [u8]) -> (T, &'a [u8]) {
-    check_version(what, bytes);
-    postcard::take_from_bytes(&bytes[1..])
-        .unwrap_or_else(|error| panic!("{what} cannot be decoded: {error}"))
+pub(crate) fn decode_front<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    has_known_version(bytes).then(|| postcard::take_from_bytes(&bytes[1..]).ok())?
 }

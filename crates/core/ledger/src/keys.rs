@@ -81,8 +81,8 @@ pub(crate) fn outcomes((latest, serial): Record) -> Vec<u8> {
     [&[OUTCOMES][..], &latest.to_be_bytes(), &serial.to_be_bytes()].concat()
 }
 
-/// The reverse.
-pub(crate) fn record_of(key: &[u8]) -> Record {
-    let (latest, serial) = key[1..].split_first_chunk().expect("the key holds a deadline");
-    (u64::from_be_bytes(*latest), u32::from_be_bytes(serial.try_into().expect("and a serial")))
+/// The reverse, unless `key` is malformed.
+pub(crate) fn record_of(key: &[u8]) -> Option<Record> {
+    let (latest, serial) = key.get(1..)?.split_first_chunk()?;
+    Some((u64::from_be_bytes(*latest), u32::from_be_bytes(serial.try_into().ok()?)))
 }

@@ -20,7 +20,7 @@ mod scanned;
 mod tests;
 
 pub use batch::{Batch, Oversized};
-pub use contents::{Cursor, Scanner, revision};
+pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use memory::MemoryData;
 
 use bytes::Bytes;
@@ -51,17 +51,21 @@ struct Summary {
 }
 
 impl Summary {
-    fn decode(bytes: &[u8]) -> Summary {
-        let (mut summary, rest): (Summary, _) = format::decode_front("a group's summary", bytes);
+    /// `None` if it is malformed. A group that was never written has an empty one.
+    fn decode(bytes: &[u8]) -> Option<Summary> {
+        if bytes.is_empty() {
+            return Some(Summary::default());
+        }
+        let (mut summary, rest): (Summary, _) = format::decode_front(bytes)?;
         match rest.try_into() {
             Ok(epoch) if bytes[0] != format::FIRST_VERSION => {
                 summary.restore_epoch = u64::from_le_bytes(epoch);
             }
-            _ => {
-                assert!(rest.is_empty(), "a group's summary cannot be decoded: bytes are left over")
-            }
+            _ if rest.is_empty() => {}
+            _ => return None,
         }
-        summary
+        (summary.version < format::LARGEST_COUNT && summary.outcomes.is_well_formed())
+            .then_some(summary)
     }
 
     fn encode(&self, version: u8) -> Bytes {
@@ -99,6 +103,9 @@ pub struct Ledger<'a> {
 
 impl<'a> Ledger<'a> {
     /// Opens a copy, given the summary that [`Ledger::close`] last returned for it.
+    ///
+    /// Here or later, a record that is malformed marks the copy as unreadable. Nothing may come of the
+    /// ledger then: see [`Data::is_unreadable`].
     pub fn open(
         data: &'a dyn Data,
         group: GroupId,
@@ -107,11 +114,8 @@ impl<'a> Ledger<'a> {
         cache: &'a mut Cache,
     ) -> Ledger<'a> {
         let format = summary.first().copied().unwrap_or(format::FIRST_VERSION);
-        let summary = match summary {
-            [] => Summary::default(),
-            _ => Summary::decode(summary),
-        };
         let (overlay, index) = (Overlay::new(data, group, copy), &mut cache.outcomes);
+        let summary = overlay.demand("its summary", Summary::decode(summary)).unwrap_or_default();
         Ledger { overlay, summary, format, sweep_after: None, backdate: None, index }
     }
 

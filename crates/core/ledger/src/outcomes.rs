@@ -7,15 +7,17 @@
 //! A quiet group's few outcomes ride in its summary. A busy group spills each entry's outcomes into
 //! one record, and finds them again through an index in memory.
 
+mod index;
+
+pub(crate) use index::Index;
+
 use crate::{
-    distant::{Distant, Outline},
     forgotten::Forgotten,
     format,
     keys::{self, Record},
     overlay::{Overlay, Span},
     packed::Packed,
 };
-use hashbrown::HashTable;
 use prost::Message;
 use quillmark_proto::{
     Reply, Request,
@@ -23,7 +25,7 @@ use quillmark_proto::{
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use std::{collections::BTreeMap, mem};
+use std::mem;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 type RequestId = [u8; ID_BYTES];
@@ -38,6 +40,10 @@ const RECORD_BYTES: usize = 16 << 10;
 const FORGOTTEN_PER_ENTRY: usize = 1024;
 /// No valid deadline is further off, though two leaders' clocks may differ a little.
 pub(crate) const NEAR_MICROS: u64 = DEADLINE_AHEAD_MICROS + 5_000_000;
+
+/// What may be found malformed or missing.
+const RECORD: &str = "a record of outcomes";
+const COUNT: &str = "its count of records of outcomes";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
@@ -65,20 +71,10 @@ struct Kept {
     reply: Packed,
 }
 
-/// Follows from the stored records, and is rebuilt from them when first needed.
-#[derive(Default)]
-pub(crate) struct Index {
-    records: BTreeMap<Record, Contents>,
-    /// The fingerprint of an id, and the serial and deadline of the record to look in.
-    outcomes: HashTable<(u32, u32, u64)>,
-    /// The other records. Where one is held has no bearing on any answer.
-    distant: Distant,
-}
-
-/// What it takes to forget a record without reading it.
-struct Contents {
-    earliest_deadline: u64,
-    fingerprints: SmallVec<[u32; 4]>,
+impl Kept {
+    fn reply(&self) -> Option<Reply> {
+        Reply::decode(&self.reply.0[..]).ok().filter(|it| it.outcome.is_some())
+    }
 }
 
 pub(crate) enum Recall {
@@ -102,6 +98,10 @@ impl Identity {
 }
 
 impl Outcomes {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.records < format::LARGEST_COUNT && self.forgotten.is_well_formed()
+    }
+
     pub(crate) fn has_records(&self) -> bool {
         self.records > 0
     }
@@ -139,8 +139,11 @@ impl Outcomes {
         if self.has_records() {
             let first = keys::outcomes((0, 0));
             overlay.scan(Span::ascending(&first, keys::OUTCOMES_END), &mut |key, value| {
-                let (record, count) = (keys::record_of(key), index.outcomes.len());
-                index.add(record, &decode(value));
+                let Some((record, outcomes)) = overlay.demand(RECORD, decode(key, value)) else {
+                    return false;
+                };
+                let count = index.outcomes.len();
+                index.add(record, &outcomes);
                 goes_on(&mut index, count, record.0)
             });
         }
@@ -167,14 +170,14 @@ impl Outcomes {
         {
             overlay.set(keys::outcomes(outline.record()), None);
             self.forgotten.insert(outline.deadlines(), unix_micros);
-            self.records -= 1;
+            self.records = overlay.demand(COUNT, self.records.checked_sub(1)).unwrap_or(0);
             count += outline.outcomes as usize;
         }
     }
 
     pub(crate) fn check(&self, index: &Index, overlay: &Overlay<'_>) {
         let is_whole = (index.records.len() + index.distant.len()) as u64 == self.records;
-        assert!(is_whole || overlay.is_unreadable(), "the index of outcomes is stale");
+        overlay.demand(COUNT, is_whole.then_some(()));
     }
 
     /// Whether an entry with the write `id` may have to read records of outcomes.
@@ -190,15 +193,17 @@ impl Outcomes {
         let find = |among: &[Kept]| {
             let kept = among.iter().find(|kept| kept.write.id == write.id)?;
             Some(if kept.write == *write {
-                Recall::Seen(Reply::decode(&kept.reply.0[..]).expect("a stored reply decodes"))
+                overlay
+                    .demand("a stored reply", kept.reply())
+                    .map_or(Recall::Forgotten, Recall::Seen)
             } else {
                 Recall::Reused
             })
         };
         let find_spilled = |record| {
-            let stored = overlay.get(&keys::outcomes(record));
-            assert!(stored.is_some() || overlay.is_unreadable(), "an indexed record is missing");
-            find(&decode(&stored?))
+            let key = keys::outcomes(record);
+            let stored = overlay.get(&key).and_then(|value| decode(&key, &value));
+            overlay.demand(RECORD, stored).map_or(Some(Recall::Forgotten), |it| find(&it.1))
         };
         let unseen = match self.forgotten.contains(write.deadline) {
             true => Recall::Forgotten,
@@ -248,91 +253,18 @@ impl Outcomes {
     }
 }
 
-impl Index {
-    fn add(&mut self, record @ (latest, serial): Record, outcomes: &[Kept]) {
-        let contents = Contents {
-            earliest_deadline: deadlines(outcomes).fold(latest, u64::min),
-            fingerprints: outcomes.iter().map(|kept| fingerprint(&kept.write.id)).collect(),
-        };
-        for &print in &contents.fingerprints {
-            self.outcomes.insert_unique(spread(print), (print, serial, latest), |it| spread(it.0));
-        }
-        self.records.insert(record, contents);
-    }
-
-    /// Removes a record whose deadlines have all passed, if there is one.
-    fn pop_before(&mut self, unix_micros: u64) -> Option<Outline> {
-        let first = self.first().filter(|first| first.0 < unix_micros)?;
-        match self.records.remove(&first) {
-            Some(contents) => Some(self.unhash(first, &contents)),
-            None => self.distant.pop_first(),
-        }
-    }
-
-    /// Shrinks what a jump of the clocks has left, or is leaving, given an entry's time.
-    pub(crate) fn pack_distant(&mut self, unix_micros: u64) {
-        let is_distant = |record: &Record| record.0.saturating_sub(unix_micros) > NEAR_MICROS;
-        while let Some(last) = self.records.last_entry().filter(|it| is_distant(it.key())) {
-            let (record, contents) = last.remove_entry();
-            let outline = self.unhash(record, &contents);
-            self.distant.add(outline, &contents.fingerprints);
-        }
-    }
-
-    fn unhash(&mut self, record @ (latest, serial): Record, contents: &Contents) -> Outline {
-        for &print in &contents.fingerprints {
-            let outcome =
-                self.outcomes.find_entry(spread(print), |&it| it == (print, serial, latest));
-            outcome.expect("a record's outcomes are indexed").remove();
-        }
-        if self.outcomes.len() < self.outcomes.capacity() / 8 {
-            self.outcomes.shrink_to_fit(|it| spread(it.0));
-        }
-        Outline::new(record, contents.earliest_deadline, contents.fingerprints.len())
-    }
-
-    /// The records that may hold the outcome for `id`.
-    fn candidates(&self, id: &RequestId) -> impl Iterator<Item = Record> {
-        let print = fingerprint(id);
-        let alike = self.outcomes.iter_hash(spread(print)).filter(move |it| it.0 == print);
-        alike.map(|&(_, serial, latest)| (latest, serial)).chain(self.distant.candidates(print))
-    }
-
-    fn first(&self) -> Option<Record> {
-        let near = self.records.keys().next().copied();
-        near.into_iter().chain(self.distant.first().map(Outline::record)).min()
-    }
-
-    /// The time after which the first record can be forgotten.
-    pub(crate) fn first_deadline(&self) -> Option<u64> {
-        self.first().map(|(latest, _)| latest)
-    }
-
-    /// Roughly the memory that it holds. The nodes of a tree are about half full.
-    pub(crate) fn bytes(&self) -> usize {
-        let records = (self.records.len() + 8) * 2 * size_of::<(Record, Contents)>();
-        let outcomes = self.outcomes.allocation_size() + self.outcomes.len() * size_of::<u32>();
-        records + outcomes + self.distant.bytes()
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.first().is_none()
-    }
-}
-
 fn deadlines(outcomes: &[Kept]) -> impl Iterator<Item = u64> {
     outcomes.iter().map(|kept| kept.write.deadline)
 }
 
-fn fingerprint(id: &RequestId) -> u32 {
-    xxh3_64(id) as u32
+/// `None` if it is malformed. One under another deadline than its own would be forgotten too soon.
+fn decode(key: &[u8], value: &[u8]) -> Option<(Record, Vec<Kept>)> {
+    let (record, outcomes): (_, Vec<Kept>) = (keys::record_of(key)?, format::decode(value)?);
+    let has_replies = outcomes.iter().all(|it| it.reply().is_some());
+    (has_replies && deadlines(&outcomes).max() == Some(record.0)).then_some((record, outcomes))
 }
 
-/// A hash table looks at both the highest bits and the lowest.
-fn spread(fingerprint: u32) -> u64 {
-    u64::from(fingerprint) * ((1 << 32) + 1)
-}
-
-fn decode(record: &[u8]) -> Vec<Kept> {
-    format::decode("a record of outcomes", record)
+/// Whether a stored record is well formed.
+pub(crate) fn is_record(key: &[u8], value: &[u8]) -> bool {
+    decode(key, value).is_some()
 }

@@ -60,9 +60,12 @@ impl<'a> Overlay<'a> {
         }
     }
 
-    /// Whether a read has failed, and so found less than there is.
-    pub(crate) fn is_unreadable(&self) -> bool {
-        self.data.is_unreadable(self.group)
+    /// Passes on what is `found`. If that is nothing, the copy is marked as unreadable for `what`.
+    pub(crate) fn demand<T>(&self, what: &'static str, found: Option<T>) -> Option<T> {
+        if found.is_none() {
+            self.data.note_malformed(self.group, what);
+        }
+        found
     }
 
     /// Runs `read` without waiting for the store, and keeps what it reads. Returns false, having

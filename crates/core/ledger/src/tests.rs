@@ -26,8 +26,11 @@ impl Group {
         let mut ledger =
             Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache);
         let mut replies = Vec::new();
-        ledger.apply(&Batch::from_bytes(entry), |reply| replies.push(reply));
+        ledger.apply(&Batch::from_bytes(entry).unwrap(), |reply| replies.push(reply));
         let (summary, changes) = ledger.close();
+        if self.data.is_unreadable(0) {
+            return replies;
+        }
         let applied = Applied {
             replica: ReplicaId::new(1, 1),
             copy: CopyId::BOOTSTRAP,
@@ -178,31 +181,33 @@ fn a_different_write_under_a_used_id_is_invalid() {
 }
 
 #[test]
-fn an_entry_that_cannot_be_decoded_is_fatal() {
+fn an_entry_that_cannot_be_decoded_is_no_batch() {
     let encode = |request| Batch::new(1, vec![request]).to_bytes();
     let good = encode(deposit(1, 100));
     let bad = [
         good.slice(..good.len() - 1),
+        good.slice(..2),
         [&[good[0] + 1], &good[1..]].concat().into(),
         encode(request([Op::default()])),
         encode(Request { request_id: "short".into(), ..deposit(1, 100) }),
     ];
     for bytes in bad {
-        assert!(
-            std::panic::catch_unwind(|| Batch::from_bytes(bytes.clone())).is_err(),
-            "{bytes:?}"
-        );
+        assert_eq!(Batch::from_bytes(bytes.clone()), None, "{bytes:?}");
     }
-    assert_eq!(Batch::from_bytes(Bytes::new()), Batch::default(), "a new leader's first entry");
+    assert_eq!(
+        Batch::from_bytes(Bytes::new()),
+        Some(Batch::default()),
+        "a new leader's first entry"
+    );
 }
 
 #[test]
-#[should_panic(expected = "unknown format")]
-fn a_summary_of_another_version_is_fatal() {
+fn a_summary_of_another_version_makes_its_copy_unreadable() {
     let mut group = Group::default();
     group.run([Op::put("key", "value")]);
     group.summary = [&[group.summary[0] + 1], &group.summary[1..]].concat().into();
     group.run([Op::get("key")]);
+    assert!(group.data.is_unreadable(0));
 }
 
 #[test]

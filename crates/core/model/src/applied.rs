@@ -94,6 +94,11 @@ pub trait Data {
     /// a read that has failed could pass for one that found nothing.
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool);
 
+    /// Sets that mark, since `what` the copy holds cannot be decoded, or is missing.
+    fn note_malformed(&self, group: GroupId, _what: &'static str) {
+        self.set_unreadable(group, true);
+    }
+
     /// Whether `copy`, which is the group's current one, is unreadable or has been judged damaged.
     /// Nothing may come of it then. It never waits, and stays true until the copy is replaced,
     /// or its applier lifts the mark of a failed read.

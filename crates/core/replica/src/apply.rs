@@ -227,7 +227,8 @@ impl Applier {
         let mut decoded = None;
         let is_cached = match &task {
             Task::Apply { entry, .. } if entry.kind == EntryKind::Requests => {
-                let requests = &decoded.insert(Batch::from_bytes(entry.data.clone())).requests;
+                decoded = Batch::from_bytes(entry.data.clone());
+                let requests = decoded.as_ref().map_or(&[][..], |it| &it.requests);
                 // A write that ends in a snapshot may wait for a flush.
                 let is_prompt = data.has_buffer_room() && data.awaited_index(group).is_none();
                 !requests.is_empty() && is_prompt && ledger.prefetch(requests)

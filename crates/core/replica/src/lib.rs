@@ -22,7 +22,7 @@ mod writes;
 
 pub use apply::{Applier, Outcome, Task};
 pub use budget::{Budget, Limits};
-pub use consensus::memory_of;
+pub use consensus::{is_loadable, memory_of};
 pub use replica::{Replica, redirect};
 pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};

@@ -39,7 +39,8 @@ pub(crate) async fn send_group<S: Source>(
         .ok_or_else(|| absent(group))?;
     // A repair replaces the copy, and a restart all of it that was in memory.
     let origin = xxh3_64_with_seed(&S::id(&copy).to_le_bytes(), call.process);
-    let revision = Revision { origin, ..revision(S::summary(&copy)) };
+    let malformed = || Status::unavailable(format!("its summary of group {group} is malformed"));
+    let revision = Revision { origin, ..revision(S::summary(&copy)).ok_or_else(malformed)? };
     if revision.version < min_version {
         return Err(Status::unavailable(format!("its replica of group {group} is behind")));
     }

@@ -145,6 +145,7 @@ impl Backend for Front {
         self.0.log.set_sync_delay(Duration::from_micros(request.sync_delay_micros));
         request.alter_group.into_iter().for_each(|group| self.0.state.alter(group));
         request.garble_group.into_iter().for_each(|group| self.0.state.garble(group));
+        request.malform_group.into_iter().for_each(|group| self.0.state.malform(group));
         if request.fail_next_sync {
             self.0.log.fail_next_sync();
         }

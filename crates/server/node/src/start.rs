@@ -217,7 +217,13 @@ fn open_store(
         let fit = quillmark_store::Options::fitting(id, settings.shares().store(), data);
         let spool_bytes = settings.spool_bytes.unwrap_or(fit.spool_bytes);
         let options = quillmark_store::Options { sync_delay, delete_delay, spool_bytes, ..fit };
-        Store::open(data, options, telemetry.clone())
+        let (store, recovered) = Store::open(data, options, telemetry.clone())?;
+        match recovered.groups.iter().find(|(_, it)| !quillmark_replica::is_loadable(it)) {
+            Some((group, _)) => {
+                Err(OpenError::Damaged(format!("group {group} has a malformed log")))
+            }
+            None => Ok((store, recovered)),
+        }
     };
     let opened = match open() {
         Err(OpenError::Damaged(damage)) => {

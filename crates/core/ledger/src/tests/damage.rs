@@ -1,13 +1,104 @@
 //! Stored records that bad memory has changed.
 
-use super::Group;
+use super::{Group, deposit};
+use crate::{Cache, is_well_formed, revision};
+use bytes::Bytes;
+use quillmark_model::{CopyId, Data, section::OUTCOMES};
+use quillmark_proto::Request;
 
-/// Expected to fail: bug 167 is open. Only the copy should be given up, and not the process.
+const NOW: u64 = 1_800_000_000_000_000;
+const SECOND: u64 = 1_000_000;
+
+fn deposits() -> Vec<Request> {
+    (0..8).map(|id| deposit(id, NOW + 30 * SECOND + id as u64)).collect()
+}
+
+/// Four outcomes are in its summary, and four in a record. It has forgotten others, with gaps between.
+fn restarted_group() -> Group {
+    let mut group = Group::default();
+    for time in [NOW - 300 * SECOND, NOW - 200 * SECOND] {
+        group.apply(time, vec![deposit(time.into(), time + SECOND)]);
+    }
+    group.apply(NOW, deposits());
+    Group { cache: Cache::default(), ..group }
+}
+
+fn record_of(group: &Group) -> (Vec<u8>, Bytes) {
+    let mut contents = group.data.contents(0, CopyId::BOOTSTRAP).into_iter();
+    contents.find(|(key, _)| key[0] == OUTCOMES).unwrap()
+}
+
+fn replace_record(group: &Group, new: Option<(Vec<u8>, Bytes)>) {
+    let new = new.map(|(key, value)| (key, Some(value)));
+    let changes = Vec::from_iter([(record_of(group).0, None)].into_iter().chain(new));
+    group.data.write(0, &group.data.applied(0).unwrap(), &changes);
+}
+
+/// Each flipped bit, and each cut.
+fn variants(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let flip = |bit: usize| {
+        let mut flipped = bytes.to_vec();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        flipped
+    };
+    (0..8 * bytes.len()).map(flip).chain((1..bytes.len()).map(|length| bytes[..length].to_vec()))
+}
+
+/// Resends the writes, and has their outcomes forgotten. Returns whether the resending found damage.
+fn resend(group: &mut Group) -> bool {
+    group.apply(NOW + 1, deposits());
+    let is_found = group.data.is_unreadable(0);
+    group.cache = Cache::default();
+    group.apply(NOW + 100 * SECOND, Vec::new());
+    is_found
+}
+
 #[test]
-#[should_panic(expected = "a group's summary cannot be decoded")]
 fn a_malformed_summary_stops_no_node() {
     let mut group = Group::default();
     group.apply(1, Vec::new());
     group.summary = vec![crate::format::FIRST_VERSION, 0x80].into();
     group.apply(2, Vec::new());
+    assert!(group.data.is_unreadable(0));
+}
+
+#[test]
+fn no_damage_to_a_summary_stops_a_node() {
+    for summary in variants(&restarted_group().summary) {
+        let is_malformed = revision(&summary).is_none();
+        let mut group = Group { summary: summary.into(), ..restarted_group() };
+        assert!(resend(&mut group) || !is_malformed);
+    }
+}
+
+#[test]
+fn no_damage_to_a_record_of_outcomes_stops_a_node_and_a_malformed_one_is_found() {
+    let (key, value) = record_of(&restarted_group());
+    assert!(is_well_formed(&key, &value) && !resend(&mut restarted_group()));
+    let keys = variants(&key).map(|key| (key, value.to_vec()));
+    for (key, value) in keys.chain(variants(&value).map(|value| (key.clone(), value))) {
+        let (mut group, is_malformed) = (restarted_group(), !is_well_formed(&key, &value));
+        replace_record(&group, Some((key, value.into())));
+        assert!(resend(&mut group) || !is_malformed);
+    }
+}
+
+#[test]
+fn a_record_that_would_be_forgotten_too_soon_is_malformed() {
+    let mut group = restarted_group();
+    let key = crate::keys::outcomes((NOW - 1, 0));
+    replace_record(&group, Some((key, record_of(&group).1)));
+    assert!(resend(&mut group));
+}
+
+#[test]
+fn a_record_that_is_missing_is_found_to_be_with_or_without_an_index() {
+    for has_index in [false, true] {
+        let mut group = restarted_group();
+        if has_index {
+            group.apply(NOW, deposits());
+        }
+        replace_record(&group, None);
+        assert!(resend(&mut group));
+    }
 }

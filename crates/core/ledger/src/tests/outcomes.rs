@@ -116,7 +116,7 @@ fn a_write_of_an_earlier_restore_epoch_is_refused_whatever_the_time() {
     let reasons: Vec<_> = replies.iter().map(|it| it.refusal().map(|it| it.reason())).collect();
     let expired = Some(refusal::Reason::Expired);
     assert_eq!(reasons, [expired, expired, None, None]);
-    assert_eq!(crate::revision(&group.summary).version, 3);
+    assert_eq!(crate::revision(&group.summary).unwrap().version, 3);
 }
 
 #[test]

@@ -87,7 +87,15 @@ pub(super) fn run_together<T>(
                     applied.membership = decode_membership(&entry.data);
                     continue;
                 }
-                let batch = decoded.unwrap_or_else(|| Batch::from_bytes(entry.data));
+                let Some(batch) = decoded.or_else(|| Batch::from_bytes(entry.data)) else {
+                    // The copy cannot go on without it, and a snapshot takes the place of both.
+                    data.note_malformed(group, "an entry of its log");
+                    let answers = tickets.into_iter().flatten();
+                    emit(Outcome::Replies(
+                        answers.map(|it| (it, unknown_outcome().into())).collect(),
+                    ));
+                    continue;
+                };
                 has_passed |= batch.requests.is_empty();
                 let mut waiting = tickets.into_iter().zip(&batch.requests);
                 ledger.apply(&batch, |result| {

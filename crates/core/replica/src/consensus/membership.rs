@@ -1,7 +1,7 @@
 //! Translates memberships for the Raft library, which wants differences between them.
 
 use bytes::Bytes;
-use quillmark_model::{Membership, ReplicaId, Replicas};
+use quillmark_model::{EntryKind, LogRecord, Membership, ReplicaId, Replicas, Stored};
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
 };
@@ -12,6 +12,13 @@ pub(super) fn encode_membership(membership: &Membership) -> Bytes {
 
 pub(super) fn is_membership(data: &[u8]) -> bool {
     postcard::from_bytes::<Membership>(data).is_ok()
+}
+
+/// Whether a replica can be loaded from `stored`. It could not tell who votes if one of the memberships
+/// in its log were malformed, and no snapshot mends that.
+pub fn is_loadable(stored: &Stored) -> bool {
+    let Some(LogRecord::Tail(tail)) = &stored.record else { return true };
+    tail.entries.iter().all(|it| it.kind != EntryKind::Membership || is_membership(&it.data))
 }
 
 pub(crate) fn decode_membership(data: &[u8]) -> Membership {

@@ -13,6 +13,7 @@ mod wire;
 pub(crate) use dormant::Dormant;
 pub use log::memory_of;
 pub(crate) use membership::decode_membership;
+pub use membership::is_loadable;
 
 use crate::{Role, Status, budget::LogBytes};
 use quillmark_model::{

@@ -4,11 +4,13 @@ use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
 use bytes::Bytes;
 use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{
-    Applied, Body, BootId, Change, CopyId, Data, Entry, EntryKind, GroupId, NodeId, ReplicaId,
-    Strain,
+    Applied, Body, BootId, Change, CopyId, Data, Entry, EntryKind, GroupId, LogRecord, NodeId,
+    ReplicaId, Stored, Strain,
 };
 use quillmark_proto::{Op, Request, refusal::Reason};
-use quillmark_replica::{Applier, Budget, Input, Limits, Outcome, Role, Snapshot, Task};
+use quillmark_replica::{
+    Applier, Budget, Input, Limits, Outcome, Role, Snapshot, Task, is_loadable,
+};
 use std::{cell::Cell, fmt::Debug};
 
 /// Lets the group run, with its snapshots, and returns who sent one to whom.
@@ -77,6 +79,29 @@ fn a_leader_that_cannot_read_its_copy_gives_no_answer_from_it() {
         assert_all_alike(&mut group);
         assert_eq!(group.status(1).role, Role::Leader);
     }
+}
+
+#[test]
+fn a_log_with_a_malformed_membership_cannot_be_loaded() {
+    let mut group = written_once();
+    let mut stored = Stored { record: group.node(2).record.clone(), ..Stored::default() };
+    assert!(is_loadable(&stored));
+    let Some(LogRecord::Tail(tail)) = &mut stored.record else { panic!("nothing is stored") };
+    tail.entries.push(Entry { term: 1, kind: EntryKind::Membership, data: vec![0x80].into() });
+    assert!(!is_loadable(&stored));
+}
+
+#[test]
+fn a_follower_whose_summary_is_malformed_gets_its_leaders_copy() {
+    let mut group = written_once();
+    let applied = group.node(2).data.applied(0).unwrap();
+    let applied = Applied { summary: applied.summary.slice(..3), ..applied };
+    group.node(2).data.write(0, &applied, &[]);
+    group.restart(2);
+    group.write(1);
+    assert_eq!(settle(&mut group, |_| true), [(1, 2)]);
+    assert_eq!(group.versions(), [Some(2)]);
+    assert_all_alike(&mut group);
 }
 
 /// The leader finds its copy unreadable as it applies a write, and so do the others.

@@ -2,13 +2,14 @@
 //!
 //! One thing is left out: entries that hold a well-formed membership. Whether one is a possible
 //! next step depends on the log before it, so a peer that forges them can still stop a node.
-//! So does an entry whose requests cannot be decoded, on purpose, once it is committed.
 
 use crate::fixture::{Group, envelope, id};
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*};
 use quillmark_ledger::Batch;
-use quillmark_model::{Body, Entry, EntryKind, Envelope, Membership, NodeId, Position, ReplicaId};
+use quillmark_model::{
+    Body, Data, Entry, EntryKind, Envelope, Membership, NodeId, Position, ReplicaId,
+};
 use std::time::Duration;
 
 #[derive(Debug, Clone)]
@@ -87,11 +88,14 @@ fn happening() -> impl Strategy<Value = Happening> {
 }
 
 #[test]
-#[should_panic(expected = "a log entry has the unknown format")]
-fn a_committed_entry_that_cannot_be_decoded_stops_the_node() {
+fn a_committed_entry_that_cannot_be_decoded_is_not_passed_over() {
     let entries = vec![Entry { term: 5, kind: EntryKind::Requests, data: "noise".into() }];
     let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
-    Group::new().receive(envelope(1, 2, 5, append));
+    let mut group = Group::new();
+    group.receive(envelope(1, 2, 5, append));
+    let data = &group.node(2).data;
+    assert!(data.is_unreadable(0));
+    assert_eq!(data.applied(0).unwrap().position, Position::BOOTSTRAP);
 }
 
 #[test]

@@ -253,5 +253,5 @@ impl Oracle {
 /// The clients' requests in an entry.
 fn requests_in(group: GroupId, entry: &Entry) -> Option<Batch> {
     (group != METADATA_GROUP && entry.kind == EntryKind::Requests)
-        .then(|| Batch::from_bytes(entry.data.clone()))
+        .then(|| Batch::from_bytes(entry.data.clone()).expect("an entry decodes"))
 }

@@ -18,9 +18,9 @@ use quillmark_model::{
 };
 use quillmark_proto::Digest;
 use quillmark_replica::SnapshotOrder;
-use quillmark_store::{Caveat, SnapshotReader, Unreadable};
+use quillmark_store::{Caveat, SnapshotReader};
 use quillmark_wiring::{snapshots::Header, spool};
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, io, sync::Arc, time::Duration};
 use tokio::{
     sync::oneshot,
     task::block_in_place,
@@ -41,7 +41,7 @@ pub(crate) async fn enter(
     order: SnapshotOrder,
     check: Check,
     copy: &mut SnapshotReader,
-) -> Result<(), Unreadable> {
+) -> io::Result<()> {
     let (SnapshotOrder { from, to, inherited, .. }, applied) = (order, copy.applied().clone());
     await_readings(node, group).await;
     add_later_checksums(node, group, applied.copy);

@@ -2,11 +2,13 @@
 
 use super::peers::is_written_off;
 use crate::Node;
+use quillmark_ledger::{is_well_formed, revision};
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
-use quillmark_store::{SnapshotReader, Unreadable};
+use quillmark_store::SnapshotReader;
 use quillmark_wiring::custody::Withheld;
 use std::{
+    io,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -220,13 +222,14 @@ async fn await_delivery<T>(
     }
 }
 
-/// With no `pace`, it is read as fast as can be.
+/// With no `pace`, it is read as fast as can be. A copy that the ledger could not use has none, just as
+/// one with a bad block, and so is neither sent to another replica nor put back in service.
 pub(super) async fn checksum(
     node: &Node,
     copy: &mut SnapshotReader,
     pace: Option<Pace>,
     note_advance: &(dyn Fn() + Sync),
-) -> Result<u128, Unreadable> {
+) -> io::Result<u128> {
     let mut hasher = Xxh3::new();
     let mut add = |part: &[u8]| {
         hasher.update(&(part.len() as u64).to_le_bytes());
@@ -234,14 +237,19 @@ pub(super) async fn checksum(
         part.len()
     };
     add(&copy.applied().summary);
+    let mut is_sound = revision(&copy.applied().summary).is_some();
     loop {
         let mut bytes = 0;
         let mut visit = |key: &[u8], value: &[u8]| {
             let has_room = bytes < STEP_BYTES;
             bytes += if has_room { add(key) + add(value) } else { 0 };
+            is_sound &= !has_room || is_well_formed(key, value);
             has_room
         };
-        let is_done = block_in_place(|| copy.read_on(&mut visit))?;
+        let is_done = block_in_place(|| copy.read_on(&mut visit)).map_err(io::Error::other)?;
+        if !is_sound {
+            return Err(io::Error::other("its summary or a record of its outcomes is malformed"));
+        }
         note_advance();
         node.metrics.scrub.bytes.add(bytes as u64);
         match pace {

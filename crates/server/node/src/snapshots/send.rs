@@ -11,7 +11,7 @@ use crate::{Node, scrub};
 use bytes::Bytes;
 use quillmark_model::{Applied, GroupId, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder};
-use quillmark_store::{SnapshotReader, Unreadable};
+use quillmark_store::SnapshotReader;
 use quillmark_wiring::{
     Io,
     custody::{self, Recipient},
@@ -90,10 +90,10 @@ async fn check_and_freeze(
 }
 
 /// May block.
-fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: Unreadable) -> io::Error {
+fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) -> io::Error {
     tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
     scrub::reread::mark_unreadable(node, group, applied);
-    io::Error::other(error)
+    error
 }
 
 impl Sending {
@@ -119,7 +119,7 @@ impl Sending {
         }
         let Sending { reader, is_resumable } = self;
         let mut read = || {
-            let chunk = reader.next_chunk(CHUNK_BYTES);
+            let chunk = reader.next_chunk(CHUNK_BYTES).map_err(io::Error::other);
             chunk.map_err(|error| unreadable(node, group, applied, error)).transpose()
         };
         let mut sent = 0;

@@ -60,6 +60,12 @@ impl Data for State {
         }
     }
 
+    fn note_malformed(&self, group: GroupId, what: &'static str) {
+        if !self.is_unreadable(group) && self.0.damage.mark(group) {
+            tracing::error!(group, what, "this node's copy is malformed: check the memory");
+        }
+    }
+
     fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
         self.is_unreadable(group) || self.0.condemnations.contains(group, copy)
     }

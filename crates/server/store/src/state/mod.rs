@@ -247,17 +247,28 @@ impl State {
 
     /// For testing: flips a bit in the last entry of the group's copy, as bad memory would.
     pub fn garble(&self, group: GroupId) {
+        self.change_last(group, section::ENTRIES, |it| {
+            *it.last_mut().expect("it is not empty") ^= 1
+        });
+    }
+
+    /// For testing: cuts the last record of outcomes in the group's copy short.
+    pub fn malform(&self, group: GroupId) {
+        self.change_last(group, section::OUTCOMES, |it| _ = it.pop());
+    }
+
+    fn change_last(&self, group: GroupId, section: u8, change: impl FnOnce(&mut Vec<u8>)) {
         let Some(mut reader) = self.snapshot(group) else { return };
         let mut last = None;
         let mut visit = |key: &[u8], value: &[u8]| {
-            if key.first() == Some(&section::ENTRIES) && !value.is_empty() {
+            if key.first() == Some(&section) && !value.is_empty() {
                 last = Some((key.to_vec(), value.to_vec()));
             }
             true
         };
         while reader.read_on(&mut visit).is_ok_and(|is_done| !is_done) {}
         if let Some((key, mut value)) = last {
-            *value.last_mut().expect("it is not empty") ^= 1;
+            change(&mut value);
             let key = Key::Data(group, reader.applied().copy, &key);
             self.commit(group, [(key.encode(), Some(value))]);
             self.after_flush(Duration::ZERO, || ());
