@@ -2,6 +2,7 @@
 
 use crate::{
     Options, revocation,
+    shared::Shared,
     wire::{
         Violation,
         frame::Deframer,
@@ -9,7 +10,7 @@ use crate::{
     },
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use quillmark_model::NodeId;
+use quillmark_model::ProtocolVersion;
 use quillmark_proto::dial;
 use quillmark_tls::{Role, audit, shake_hands};
 use socket2::SockRef;
@@ -34,8 +35,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Duplex for T {}
 pub(crate) type Stream = Box<dyn Duplex>;
 
 /// Connects to `address`, and succeeds once the node that `hello` names has accepted.
-pub(crate) async fn dial(address: &str, hello: Hello, options: &Options) -> io::Result<Stream> {
-    greet(reach(address, options).await?, hello, options).await
+pub(crate) async fn dial(address: &str, hello: Hello, shared: &Shared) -> io::Result<Stream> {
+    greet(reach(address, &shared.options).await?, hello, shared).await
 }
 
 /// The first half of a [`dial`].
@@ -44,14 +45,11 @@ pub(crate) async fn reach(address: &str, options: &Options) -> io::Result<TcpStr
 }
 
 /// The second.
-pub(crate) async fn greet(
-    socket: TcpStream,
-    hello: Hello,
-    options: &Options,
-) -> io::Result<Stream> {
+pub(crate) async fn greet(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Result<Stream> {
+    let options = &shared.options;
     socket.set_nodelay(true)?;
     tune(SockRef::from(&socket), hello.purpose, options)?;
-    timeout(options.handshake_timeout, introduce(socket, hello, options)).await?
+    timeout(options.handshake_timeout, introduce(socket, hello, shared)).await?
 }
 
 fn tune(socket: SockRef<'_>, purpose: Purpose, options: &Options) -> io::Result<()> {
@@ -77,8 +75,8 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     }
 }
 
-async fn introduce(socket: TcpStream, hello: Hello, options: &Options) -> io::Result<Stream> {
-    let mut stream: Stream = match &options.tls {
+async fn introduce(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Result<Stream> {
+    let mut stream: Stream = match &shared.options.tls {
         None => Box::new(socket),
         Some(identity) => {
             let connector = TlsConnector::from(identity.client_config());
@@ -94,18 +92,17 @@ async fn introduce(socket: TcpStream, hello: Hello, options: &Options) -> io::Re
         }
     };
     say(&mut stream, hello).await?;
-    if hear(&mut stream).await? != hello.answer() {
+    let (answer, version) = hear(&mut stream).await?;
+    if answer != hello.answer() {
         return Err(Violation::Identity.into());
     }
+    shared.versions.write().insert(hello.to, version);
     Ok(stream)
 }
 
-/// Learns who has dialed `node`. The caller accepts them by saying [`Hello::answer`].
-pub(crate) async fn identify(
-    socket: TcpStream,
-    node: NodeId,
-    options: &Options,
-) -> io::Result<(Stream, Hello)> {
+/// Learns who has dialed this node. The caller accepts them by saying [`Hello::answer`].
+pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(Stream, Hello)> {
+    let (node, options) = (shared.node, &shared.options);
     socket.set_nodelay(true)?;
     // The stream hides its socket, whose purpose is not yet known.
     let twin = SockRef::from(&socket).try_clone()?;
@@ -136,11 +133,15 @@ pub(crate) async fn identify(
             }
         }
     };
-    let hello = hear(&mut stream).await?;
+    let (hello, version) = hear(&mut stream).await?;
     if hello.to != node || (options.tls.is_some() && proven != Some(Role::Node(hello.from))) {
         return Err(Violation::Identity.into());
     }
     tune(SockRef::from(&twin), hello.purpose, options)?;
+    // Without certificates anyone can give any id, and so only a known one is noted.
+    if shared.links.load().contains_key(&hello.from) {
+        shared.versions.write().insert(hello.from, version);
+    }
     Ok((stream, hello))
 }
 
@@ -149,7 +150,7 @@ pub(crate) async fn say(stream: &mut Stream, hello: Hello) -> io::Result<()> {
     stream.flush().await
 }
 
-async fn hear(stream: &mut Stream) -> io::Result<Hello> {
+async fn hear(stream: &mut Stream) -> io::Result<(Hello, ProtocolVersion)> {
     let mut bytes = [0; Hello::SIZE];
     stream.read_exact(&mut bytes).await?;
     Ok(Hello::decode(&bytes)?)

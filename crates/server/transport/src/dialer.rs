@@ -56,7 +56,7 @@ async fn dial(link: &Link, shared: &Shared) -> io::Result<Stream> {
     let socket = reach(&link.address, &shared.options).await;
     let socket = socket.inspect_err(|_| report(DialFailure::Vacant))?;
     let hello = Hello { purpose: Purpose::Link, from: shared.node, to: link.peer };
-    let stream = greet(socket, hello, &shared.options).await;
+    let stream = greet(socket, hello, shared).await;
     stream.inspect_err(|it| _ = is_refusal(it).then(|| report(DialFailure::HungUp)))
 }
 

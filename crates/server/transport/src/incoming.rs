@@ -65,7 +65,7 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 impl Acceptor {
     async fn serve(&self, socket: TcpStream, guest: Guest) -> io::Result<()> {
         let options = &self.shared.options;
-        let identified = guest.prove(identify(socket, self.shared.node, options));
+        let identified = guest.prove(identify(socket, &self.shared));
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await???;
         let bulk_slot = (hello.purpose == Purpose::Bulk)
             .then(|| self.bulk_slots.clone().try_acquire_owned())

@@ -6,8 +6,8 @@ use crate::{
     outgoing::{Link, ReturnPaths},
 };
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
-use quillmark_model::NodeId;
+use parking_lot::{Mutex, RwLock};
+use quillmark_model::{NodeId, ProtocolVersion};
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, OnceLock};
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -23,6 +23,8 @@ pub(crate) struct Shared {
     pub(crate) reassembly_budget: Arc<Semaphore>,
     /// Those that have been given something since the last flush.
     pub(crate) unflushed: Mutex<Vec<Arc<Link>>>,
+    /// The newest that each peer spoke when it last connected.
+    pub(crate) versions: RwLock<FxHashMap<NodeId, ProtocolVersion>>,
     pub(crate) inbound: OnceLock<Arc<dyn Inbound>>,
 }
 

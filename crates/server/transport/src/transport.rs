@@ -16,7 +16,7 @@ use crate::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Envelope, NodeId, Urgency};
+use quillmark_model::{Envelope, NodeId, ProtocolVersion, Urgency};
 use quillmark_telemetry::Telemetry;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -57,6 +57,7 @@ impl Transport {
             return_paths: ReturnPaths::default(),
             reassembly_budget: Arc::new(Semaphore::new(REASSEMBLY_BUDGET)),
             unflushed: Mutex::default(),
+            versions: <_>::default(),
             inbound: OnceLock::new(),
         }))
     }
@@ -124,6 +125,11 @@ impl Transport {
         }
     }
 
+    /// Whether `peer` spoke `version` or a later one when it last connected.
+    pub fn speaks(&self, peer: NodeId, version: ProtocolVersion) -> bool {
+        self.0.versions.read().get(&peer).is_some_and(|&newest| newest >= version)
+    }
+
     /// Wakes the links that have something queued. Each then writes one frame, if that holds it all.
     pub fn flush(&self) {
         let links: SmallVec<[_; 16]> = self.0.unflushed.lock().drain(..).collect();
@@ -146,7 +152,7 @@ impl Transport {
             io::Error::new(io::ErrorKind::NotFound, format!("node {to} has no address"))
         })?;
         let hello = Hello { purpose: Purpose::Bulk, from: self.0.node, to };
-        let stream = dial(&link.address, hello, &self.0.options).await?;
+        let stream = dial(&link.address, hello, &self.0).await?;
         Ok(Bulk::new(
             stream,
             self.0.options.bulk_timeout,

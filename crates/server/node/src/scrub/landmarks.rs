@@ -12,7 +12,7 @@ use super::{
 use crate::Node;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use quillmark_model::{Body, CopyId, Data, Envelope, GroupId, NodeId, World};
+use quillmark_model::{Body, CopyId, Data, Envelope, GroupId, NodeId, ProtocolVersion, World};
 use quillmark_store::{Caveat, Passage, SnapshotReader};
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -21,6 +21,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+/// A node of an earlier one would close its link at a herald.
+const FIRST_PROTOCOL: ProtocolVersion = 7;
 /// One failure can call for a reading in each of many groups at once.
 const MAX_FROZEN: usize = 4096;
 const READINGS_AT_ONCE: usize = 16;
@@ -43,7 +45,9 @@ pub(crate) fn herald(node: &Node, envelope: &Envelope) -> Option<Envelope> {
             | Body::Vote { .. }
     );
     let landmarks = may_commit.then(|| node.state.landmarks(envelope.group, envelope.to))?;
-    (!landmarks.is_empty()).then(|| Envelope { body: Body::Landmarks(landmarks), ..*envelope })
+    let is_understood = || node.transport.speaks(envelope.to.node(), FIRST_PROTOCOL);
+    (!landmarks.is_empty() && is_understood())
+        .then(|| Envelope { body: Body::Landmarks(landmarks), ..*envelope })
 }
 
 /// Acts on `envelope` if it is a herald, and says whether it is. It never waits.

@@ -3,7 +3,7 @@
 
 use super::Violation;
 use bytes::{Buf, BufMut};
-use quillmark_model::{NodeId, PROTOCOL_VERSIONS};
+use quillmark_model::{NodeId, PROTOCOL_VERSIONS, ProtocolVersion};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
 
@@ -41,7 +41,8 @@ impl Hello {
         bytes
     }
 
-    pub(crate) fn decode(bytes: &[u8; Hello::SIZE]) -> Result<Hello, Violation> {
+    /// Also returns the newest version that the other end speaks.
+    pub(crate) fn decode(bytes: &[u8; Hello::SIZE]) -> Result<(Hello, ProtocolVersion), Violation> {
         let mut bytes = &bytes[..];
         if bytes.get_u32_le() != MAGIC {
             return Err(Violation::Magic);
@@ -57,7 +58,7 @@ impl Hello {
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {
             (0, _) | (_, 0) => Err(Violation::Identity),
-            (from, to) => Ok(Hello { purpose, from, to }),
+            (from, to) => Ok((Hello { purpose, from, to }, newest)),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The bytes that each version of the protocol sends on a link. Never record them anew: a new
 //! version gets a sample of its own.
 
-use crate::harness::{Node, connect, eventually, last_words, message};
-use quillmark_model::{Body, Entry, EntryKind, Envelope, Position};
+use crate::harness::{Node, connect, eventually, last_words, listener, message};
+use quillmark_model::{Body, Entry, EntryKind, Envelope, Landmark, Position};
 use quillmark_transport::Options;
 use std::io::Write;
 
@@ -50,4 +50,22 @@ fn a_link_of_protocol_6_is_still_understood() {
     let received = node.await_messages(expected.len()).into_iter().map(|(_, message)| message);
     assert_eq!(received.collect::<Vec<_>>(), expected);
     eventually(|| *node.record.notes.lock() == [(1, "note".into())]);
+}
+
+#[test]
+fn a_link_of_protocol_7_is_still_understood_and_each_peers_version_is_known() {
+    let (node, mut expected) = (Node::start(2, Options::default()), every_message());
+    let body = Body::Landmarks(vec![Landmark { caveat: 13, index: 14 }]);
+    expected.push(Envelope { body, ..message(4_000_000, 3, 0) });
+    let other = listener();
+    node.point_at(1, other.local_addr().unwrap());
+    let mut socket = connect(&node);
+    socket.write_all(include_bytes!("../samples/link-7")).unwrap();
+    let received = node.await_messages(expected.len()).into_iter().map(|(_, message)| message);
+    assert_eq!(received.collect::<Vec<_>>(), expected);
+    assert!(node.transport.speaks(1, 7));
+
+    let mut socket = connect(&node);
+    socket.write_all(SAMPLE).unwrap();
+    eventually(|| !node.transport.speaks(1, 7));
 }
