@@ -170,7 +170,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
 | 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed |
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
-| 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | open |
+| 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | fixed |
 | 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
 | 172 | [After several short jumps of the clocks, one more could stop a group's writes with ids](172-short-jumps-close-the-gap.md) | fixed |
 | 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |

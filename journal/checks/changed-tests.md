@@ -923,3 +923,15 @@ But the old staging is now run nowhere, so only two tests of the store guard the
 | `a_file_whose_first_block_is_bad_goes_once_no_wanted_copy_is_within_its_range` became `a_file_whose_first_block_is_bad_goes_once_the_copies_in_that_block_have`. | It demanded that the file stay until sound copies in its range had been replaced, which was the bug. | It demands that the file stay while a wanted copy has keys in the bad block, and that all others keep every value. The disk need not be short of room. |
 | `a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound` damages the new copy's own file. | It relied on two files with equal counts of entries, which a detour now tells apart. | Its assertions are the same. |
 | `known-issues/plain/restart_after_wide_writes.py` is removed. | No. [Bug 165](../bugs/165-replay-takes-the-memory.md) is fixed. | `a_start_keeps_only_the_unflushed_of_one_large_write_to_each_of_many_groups` takes its place. |
+
+## Landmarks, and malformed records
+
+For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167-malformed-record.md).
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `firm_appointments_of_many_groups_are_all_kept_and_displace_no_others` gave way to `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment`. | No. Landmarks have taken the place of firm appointments. | Yes. It has as many groups, and each has both kinds of order at once. |
+| `formats.rs` expects a directory to be marked as format 8. | No. That format is new. | Yes. |
+| `a_malformed_summary_stops_no_node` is no longer expected to fail. | No. Bug 167 is fixed. | Yes. It also demands that the copy is marked. |
+| Three tests demanded a panic at an entry or a summary that cannot be decoded. They are now `an_entry_that_cannot_be_decoded_is_no_batch`, `a_summary_of_another_version_makes_its_copy_unreadable` and `a_committed_entry_that_cannot_be_decoded_is_not_passed_over`. | Yes. That panic was bug 167. | Yes, in that nothing may be passed over. Their inputs are the same, with one more. |
+| The ledger's fixture stores nothing once its copy is marked, as the applier does not. The simulator's oracle still panics at an entry that it cannot decode. | No. | Yes. But a stale index of outcomes now marks a copy, where it panicked. |
