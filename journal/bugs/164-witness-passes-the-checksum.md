@@ -1,6 +1,6 @@
 # 164. A witness that has passed a caveat's checksum is shelved for good
 
-**Status:** open, though two of its causes are mended. No data is lost, and no answer is wrong.
+**Status:** open, though every cause that has been traced is mended, and it is now rare. No data is lost, and no answer is wrong.
 
 **Found by:** a tester of bug 98's fix, on real processes.
 
@@ -27,31 +27,58 @@ and that member went on for a moment before it was paused. [Bug 98's review](98-
 
 ## Fix
 
-Of the first two. An order for a second reading is now *firm* (`state/appointments.rs`): a node keeps 1,024 of those, apart from the 16 others. And the spool answers no probe from memory once the first of the group's records is gone,
+At first, of the first two. An order for a second reading is now *firm* (`state/appointments.rs`): a node keeps 1,024 of those, apart from the 16 others. Landmarks have since taken their place. And the spool answers no probe from memory once the first of the group's records is gone,
 so the leader turns to a snapshot at once. Nothing has changed in when a shelved copy is deleted.
 
 The case that first showed the bug was run with a spool of 64 KiB and with none. It left copies in one run of two before, in one of four with the first fix, and in none of nine with both.
 
+Twelve short pauses of all three nodes in turn still left copies in two runs of four: 121 and 45 of them, with 150 groups.
+
+### Landmarks
+
+The third and fourth causes are mended by having the witness read as it passes the checksum (`scrub/landmarks.rs`, `state/readings.rs`).
+
+- A witness gets beyond that index only on a message from a copy that bears the caveat: an append, a notice, a vote or a request for one, or an acknowledgement if the witness leads. So each of those is preceded,
+  in the same lane, by the caveat's *landmarks*, which are the indexes of its checksums. That begins as soon as the sender has frozen its copy.
+- The witness's node stores the order, and the group's writer freezes the copy as it leaves that index. The checksum is stored too, and outlasts the copy. No commit and no apply waits for the reading.
+- If a snapshot later brings that caveat, the stored checksum is weighed as the shelved copy's own would be. If it is equal, the caveat is struck. If it differs, that is a dispute, and the copy stays.
+  It speaks for no caveat that the copy bore, or was the source of. It is forgotten half a minute or more after no replica bears its caveats.
+- The second reading is taken in the same way, so no comparison displaces it, and a restart does not lose its order. It is now also at the sender's commit index, for a third member that was present and ahead of the frozen copy.
+  A snapshot waits up to two seconds for a reading that is under way, so as to carry it.
+
+Traces of the twelve pauses then showed a fifth cause. **A witness that had briefly led had an entry of its own at the second checksum's index.** It was asked to apply its log up to there, refused, and stayed short of the first checksum too.
+It is now asked for each checksum in turn. Nothing has changed in when a shelved copy is deleted.
+
+The option that lost was to tell a witness of no commit beyond the checksum until it has been compared. That needs no new message, but fills the witness's memory, and does nothing once the witness leads.
+
 ## What is left
 
-Twelve short pauses of all three nodes in turn still left copies in two runs of four: 121 and 45 of them, with 150 groups. The two groups that were traced had the third cause. Before the fixes it was one run of two.
+The twelve short pauses left no copy in ten runs, on a crowded machine, and twelve kills in their place left none in two. The build before left 114 in its one run there.
+But the same pauses with 60 groups and the Rust tests' load left some in one run of four. That run was not traced. By reading, these remain:
 
-That was not attempted. Every follower is told what is committed as it catches up, and to withhold that until it has been compared would hold back a member that the group may need.
-A likelier way is for a witness to note its own checksum as its log passes a caveat's index. It would have to hear of the caveat first, and so far only snapshots carry them.
+- A leader that has been deposed during a pause enters a caveat as it wakes, at an index that the others have passed. Its snapshot is refused, but it may pass the caveat on later, before it has been compared.
+- A witness's log reaches no checksum, or it has applied more than the first and lacks the entry of the second.
+- The only second checksum is on a node that is away when the witness is shelved. Checksums travel only with snapshots.
+- A witness crashes between passing a landmark and storing its checksum, and was flushed meanwhile. Or its node still speaks protocol 6.
+
+In each the copy stays shelved, and the log says so after half a minute. No dispute is raised if it differs.
 
 ## Test
 
-`firm_appointments_of_many_groups_are_all_kept_and_displace_no_others` and `not_even_the_start_is_read_of_entries_that_are_lost`, each of which fails without its fix. Both are of the store alone.
-`known-issues/plain/witness_passes_the_checksum.py` shows what is left, with the twelve short pauses. It depends on timing.
+`a_witness_that_caught_up_from_the_log_and_was_away_again_still_shows_that_it_differs` stages the third cause with damage, and fails on the build before. `long_pauses_of_two_nodes_in_turn_leave_nothing_shelved` is the case that first showed the bug, with 60 groups.
+Of the store alone are `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment` and `not_even_the_start_is_read_of_entries_that_are_lost`. The fifth cause has no test of its own.
+`known-issues/plain/witness_passes_the_checksum.py` has the twelve short pauses. It depends on timing, and now seldom shows the bug.
 
 ## Cost
 
-A write searches the list of orders while one may be its group's, and that list can now be longer for the moment of a failover. This was not measured.
+**Protocol 7 and format 8.** There is a new message, which goes only to peers that speak 7, and the log's values hold the readings. The sample of that format is one such record, and no whole directory.
+While a group bears a caveat with a checksum, most of its messages are preceded by a small one, and take a lock. A witness that catches up from the log is read once or twice more, at the pace of a backup, and each order and each checksum is a write to the log.
+A writer with over 24 MiB of its group unflushed at a landmark waits for the buffer to be frozen. None of this was measured.
 A follower that holds more than its leader knows could say so in answer to the probe that is no longer sent. It now gets a snapshot that it did not need.
 
 ## Review
 
-A tester who wrote neither fix found no fault in them, on real processes.
+This is of the first two fixes. A tester who wrote neither found no fault in them, on real processes.
 
 - **Catching up.** Three nodes with 150 groups, under load, had a node killed, paused, stopped, and killed again as it caught up, each for 8 s. With the default spool, and with one of 16 MiB, no snapshot was sent.
   With 8 MiB and 4 MiB, which overflowed, and with no spool, no more were sent than by 0b2396f, to within a few in a hundred. `cluster wait` took about 3 s every time, and each run's 30,000 acknowledged writes were all read back.

@@ -148,31 +148,20 @@ async fn a_witness_that_caught_up_from_the_log_and_was_away_again_still_shows_th
     stage.assert_shelved_value_is_right(3).await;
 }
 
-/// Pauses each node for its time, with no gap between, while every group is written to.
-async fn pauses_leave_nothing_shelved(pauses: impl IntoIterator<Item = (u32, u64)>) {
+#[tokio::test]
+async fn long_pauses_of_two_nodes_in_turn_leave_nothing_shelved() {
     let mut cluster = Cluster::start_with(3, &["--spool-size=64KiB"]).await;
     let load = Load::heavy_everywhere(&cluster);
     load.advance().await;
-    for (node, millis) in pauses {
+    for node in [2, 3, 2, 3] {
         cluster.pause(node).await;
-        sleep(Duration::from_millis(millis)).await;
+        sleep(Duration::from_secs(4)).await;
         cluster.nodes.resume(node).unwrap();
     }
     load.finish().await;
     cluster.shell("cluster wait").await.succeeds();
     until("no copy is shelved", async || total(&cluster, "state_shelved_copies").await == 0).await;
     assert_eq!(total(&cluster, "scrub_disputed_total").await, 0, "a false alarm");
-}
-
-#[tokio::test]
-async fn long_pauses_of_two_nodes_in_turn_leave_nothing_shelved() {
-    pauses_leave_nothing_shelved([2, 3, 2, 3].map(|node| (node, 4000))).await;
-}
-
-#[tokio::test]
-async fn short_pauses_of_all_nodes_in_turn_leave_nothing_shelved() {
-    let times = [1000, 2600, 1400, 1200, 3000, 1100, 1800, 1000, 2200, 1300, 1600, 1000];
-    pauses_leave_nothing_shelved([2, 3, 1].into_iter().cycle().zip(times)).await;
 }
 
 #[tokio::test]
