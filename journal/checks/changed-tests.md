@@ -932,7 +932,7 @@ For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167
 |---|---|---|
 | `firm_appointments_of_many_groups_are_all_kept_and_displace_no_others` gave way to `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment`. | No. Landmarks have taken the place of firm appointments. | Yes. It has as many groups, and each has both kinds of order at once. |
 | The first staging of bug 164 is back, as `long_pauses_of_two_nodes_in_turn_leave_nothing_shelved`. | No. It ran nowhere. | Its pauses, spool and values are the same, and it also checks every answer and forbids a dispute. It has 60 groups for 150, and waits 55 s for 30. |
-| `formats.rs` expects a directory to be marked as format 8. | No. That format is new. | Yes. |
+| `formats.rs` and `an_earlier_store_gets_the_new_format_once_it_has_been_accepted` expect a directory to be marked as format 8. | No. That format is new. | Yes. |
 | `a_malformed_summary_stops_no_node` is no longer expected to fail. | No. Bug 167 is fixed. | Yes. It also demands that the copy is marked. |
 | Three tests demanded a panic at an entry or a summary that cannot be decoded. They are now `an_entry_that_cannot_be_decoded_is_no_batch`, `a_summary_of_another_version_makes_its_copy_unreadable` and `a_committed_entry_that_cannot_be_decoded_is_not_passed_over`. | Yes. That panic was bug 167. | Yes, in that nothing may be passed over. Their inputs are the same, with one more. |
 | The ledger's fixture stores nothing once its copy is marked, as the applier does not. The simulator's oracle still panics at an entry that it cannot decode. | No. | Yes. But a stale index of outcomes now marks a copy, where it panicked. |

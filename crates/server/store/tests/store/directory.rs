@@ -26,12 +26,12 @@ fn refuses_a_directory_that_is_not_its_to_use() {
 
 #[test]
 fn an_earlier_store_gets_the_new_format_once_it_has_been_accepted() {
-    for earlier in ["quillmark 5\n", "quillmark 6\n"] {
+    for earlier in ["quillmark 5\n", "quillmark 6\n", "quillmark 7\n"] {
         let directory = tempdir().unwrap();
         Node::open(&directory).append(1, 2, 10);
         let identity = || fs::read_to_string(directory.path().join("identity")).unwrap();
         let new = identity();
-        let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 7\n").unwrap();
+        let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 8\n").unwrap();
         fs::write(directory.path().join("identity"), format!("{earlier}{fields}")).unwrap();
         // As if an earlier try had been cut short.
         fs::write(directory.path().join("identity.new"), "quill").unwrap();
