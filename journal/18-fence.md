@@ -10,12 +10,12 @@ crash, nobody can tell a sound disk from one that has forgotten a write which on
 
 ## The options
 
-Only the last was built. The others fell to an argument, or to an earlier model.
+Only the last was built then. The others fell to an argument, or to an earlier model.
 
 | Option | What goes wrong |
 |---|---|
 | A marker of clean shutdown on the disk | A restored copy contains it. |
-| A note: a token that is left with the peers at a clean stop | It covers no crash, so the fence is needed anyway. |
+| A note: a token that is left with the peers at a clean stop | It covers no crash, so the fence is needed anyway. One was [added later](bugs/80-clean-stop-as-a-zone-fails.md#partings), for stops that end before their fence. |
 | A promise between the two surviving members, with no metadata group | It cannot be withdrawn if the absent member returns and one survivor then dies. |
 | A fence that spares the metadata group's own traffic | Presence would depend on the group, in every caller. |
 | **A fence that is raised only once the metadata group has moved off the disk** | It takes one move of the metadata group longer, and three nodes never get one. |

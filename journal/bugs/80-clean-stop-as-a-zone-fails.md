@@ -1,6 +1,6 @@
 # 80. A clean stop just after a zone has failed leaves without its marks
 
-**Status:** fixed in part. It can still show where every sync takes well over 200 ms, or the machines are badly overloaded.
+**Status:** fixed in part. Where every sync takes well over 200 ms, it can still show if the metadata group needs the stopped node for its majority. With syncs of over a second it can for any node.
 
 **Found by:** an independent check of the promises.
 
@@ -29,18 +29,46 @@ The rest is the metadata group's move off its dead members, which comes before t
 On 24 real nodes with syncs of 200 ms, the node served at once in five rounds of seven, after stops of 4.9 to 6.9 s. In the other two it did not, and the stop took over 10 s, which is past even its watchdog.
 The machine had 150 to 380 runnable threads on 32 cores throughout. It has not been run on an idle one.
 
-**What is left.** A stop must end in 10 s, and a fence takes a fixed number of syncs on other nodes, so slow enough disks defeat any such fix. The restart then waits, and loses nothing.
-A record of a clean stop cannot stand in for the mark, since an old copy of the disk has one too. Fencing a member of the metadata group before that has moved could cost it the majority that lifts fences.
+A stop must end in 10 s, and a fence takes a fixed number of syncs on other nodes, so slow enough disks defeat any such fix. Fencing a member of the metadata group before that has moved could cost it the majority that lifts fences.
+
+### Partings
+
+So a node that still lacks a mark after 4 s *parts* from the absent disks (`recovery/parting.rs`). That takes one sync, on its own disk.
+
+1. It shuts them out for the rest of its boot, and stores that behind everything else in its log, with the floors that they had set. Any copy that has this record has every promise that this boot made to them.
+2. But a later boot may have made more, and its disk then been put back. So the record counts in a group only if another member, the *witness*, says that its present process has met that boot and this one, and none between.
+   Every boot in between would have needed the witness's answer in order to speak. A witness that has restarted says nothing.
+3. That holds only if both were among the group's three oldest members, and the witness was not fenced. The node marks no witness after it has parted.
+4. As with a mark, the map must be known to be current.
+
+The clause went through [the model](../checks/recovery-model.md#partings) first. In the simulator, on 21 nodes with syncs of 500 ms, a node outside the metadata group then served again in 16 seeds of 16, within 11 s of being ready.
+On five real nodes with syncs of 600 ms, one was killed and another stopped at once. After its restart 670c927 failed 11 writes of 40 in its one run, and this build none in three. That staging is not among the tests.
+
+### What is left
+
+**The metadata group may need the stopped node.** Let A be stopped, C be dead, and B be the third member, or let B and C each stand for two of five. If the group has not yet moved off C, it has no majority without A, so nobody can call the map current.
+A's replicas then wait for C, and so does every edit of the map. Nothing is lost. In the simulator that was so for each of the seven seeds that stopped a member.
+
+The fourth condition cannot just be dropped there. Take a second history: after the stop B is cut off, A restarts and goes on with C, and B is declared destroyed and replaced. Much later A's disk is put back to its parting, and reaches only B, which still runs.
+A and B have the same state and messages in both histories. If they serve in the first, they undo edits in the second, which today they cannot. With five members the second history needs two such disks, so a weaker condition might be acceptable there.
+It would also have to show that no move has gone on unseen, and the model has only three voters. That was not attempted.
+
+A parting also comes too late if syncs take over a second, and counts for nothing in a group whose third member has restarted since.
 
 ## Test
 
-`a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks`. `it_does_so_even_if_every_sync_takes_half_a_second` is expected to fail.
+`a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks`. `one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second` fails without partings, and `sim/staged/partings.rs` has their safety, as the planted bug `witness-any-parting` shows.
+`it_does_so_even_if_every_sync_takes_half_a_second`, which may stop a member of the metadata group, is expected to fail.
 
 ## Cost
 
 One new note, to each node twice a second while a stop waits for a fence. Up to five copies of a report. While a node is being stopped, another that restarts at the same time is fenced sooner.
 
+Partings add two notes to protocol 7, and a value to format 8. A disk that comes back in the last seconds of such a stop is ignored by the stopping node until that has restarted.
+
 ## Review
+
+This is from before partings.
 
 **The fix had a bug of its own, which is mended.** A node that was stopped just as it was cut off from its peers reported them all early. They were not urged, so they had not yet reported it,
 and so did not count as live. Its word alone then shut sound nodes out. A report now says whom it names early, and such a node still counts among the neighbours of which most must agree.

@@ -1,6 +1,6 @@
 # Bugs
 
-A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Number 119 is unused. Each file says how the bug showed, what caused it,
+A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Numbers 119 and 174 are unused. Each file says how the bug showed, what caused it,
 how it was fixed, which tests show that, and what the fix cost. Those that are still open have [an expected failure](../../known-issues/README.md).
 
 | Bug | What happened | Status |

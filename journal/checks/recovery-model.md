@@ -130,6 +130,21 @@ And a learner may be made a voter before it has its snapshot, as the metadata gr
 Any member that knows it for a voter may then give it a copy of what is committed. Without that step the group is stranded once its leader is away (`OnlyLeadersCopy`), which is [bug 114](../bugs/114-empty-voter.md).
 With it the searches hold, the largest with two terms and a rollback, in 101 million states.
 
+## Partings
+
+`checks/partings.rs` lets one member [part from another](../bugs/80-clean-stop-as-a-zone-fails.md#partings) at any time, run on, restart, be cloned, and go back to any earlier state, the one just after its parting included.
+These searches are not in the counts above.
+
+| Control | The sequence |
+|---|---|
+| `NoWitness` | B parts from A, restarts, commits with A, and is put back to its parting. |
+| `PartingOvertakes`, `PartWhileSilent`, `PartingWithoutAnswer` | As for a mark. |
+| `FencedWitnesses`, `MarkAfterParting` | B has a parting from A, and a mark for C. One boot uses the mark, and commits with A unseen by C. The fence is lifted, and the next uses the parting. |
+| `NewcomerWitnesses` | A later boot needs no answer from a newcomer, which then knows nothing of it. |
+
+The rule holds in all of them. The largest, with a move, has 12 million states. Leaving out the read of the metadata group failed no search with one move. That clause is there for a destroyed disk that still runs, which this model lacks.
+Only one disk parts, and from one other at a time. The searches with a move have one term and no writes, so their only entries are the changes of membership.
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search

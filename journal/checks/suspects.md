@@ -61,3 +61,4 @@ This is what became of each.
 | An abandoned restored cluster can take a series if it is backed up first. | It can, and that [loses nothing](../bugs/138-abandoned-heir.md#review), unless the two backups overlap: [bug 169](../bugs/169-overlapping-backups.md). |
 | With syncs of 1.1 s, leaders change needlessly, and a write can go unanswered for 15 s. | Real: [bug 170](../bugs/170-handovers-on-slow-disks.md). Writes of up to 6.9 s were reproduced, and none of 15. |
 | A hot group began to answer `BUSY` 80 s after a jump of the clocks. | Not reproduced. The likely cause was mended with [bug 107](../bugs/107-jump-returns.md#fix). |
+| A move can remove the last witness to a caveat without comparing it. | True by reading, and not staged. A move compares that witness first, and waits for it. But it does not wait if the witness lags on a full disk, since moves are what make room there, nor in the metadata group (`scrub/spread.rs`). It then compares a copy that bears the same caveat, and the witness is deleted and not shelved. The caveat stays. That costs only the chance to notice damage that an unchecked snapshot has already spread. A surrender has no such gap: it needs the witness to equal the checksum, or another voter that does not bear the caveat. |

@@ -56,7 +56,8 @@ pub struct Coordinator {
     publisher: Publisher,
     /// The nodes in the file that last spoke for another cluster.
     strangers: BTreeMap<NodeId, ClusterId>,
-    leaving: bool,
+    /// When the node was asked to stop.
+    leaving_since: Option<Moment>,
     next_urge: Moment,
     rebuilt: bool,
 }
@@ -116,7 +117,7 @@ impl Coordinator {
             placement_driver: PlacementDriver::default(),
             publisher: Publisher::new(disk),
             strangers: BTreeMap::new(),
-            leaving: false,
+            leaving_since: None,
             next_urge: now,
             rebuilt: false,
             settings,
@@ -214,7 +215,7 @@ impl Coordinator {
                 self.unbootstrapped.iter_mut().for_each(|it| it.init(cluster, self.now));
             }
             Event::Leave => {
-                self.leaving = true;
+                self.leaving_since.get_or_insert(self.now);
                 self.publisher.hurry();
                 self.monitor.set_duty(Duty::Leaving);
             }
@@ -276,7 +277,7 @@ impl Coordinator {
             Some(Storing::Destroyed) => {
                 self.recovery.destroyed.finish_store(self.map_store.version(), &mut self.outbox);
             }
-            Some(Storing::Probe) | None => {}
+            Some(Storing::Parting | Storing::Probe) | None => {}
         }
     }
 

@@ -81,6 +81,10 @@ pub(crate) enum Body {
     Pong,
     /// The sender's clock has stepped ahead lately. A node of protocol 6 ignores this.
     Probation(Probation),
+    /// Asks whether the receiver has met these two boots of the sender, and none between them.
+    AskWitness([BootId; 2]),
+    /// It has, on this disk.
+    Witness(Disk, [BootId; 2]),
 }
 
 /// Ties an answer to its question, across restarts.
@@ -154,6 +158,7 @@ mod tests {
     #[test]
     fn notes_of_protocol_5_and_later_are_still_understood() {
         let added = include_str!("../tests/samples/probation-7.hex").lines();
+        let added = added.chain(include_str!("../tests/samples/witness-7.hex").lines());
         for line in include_str!("../tests/samples/notes-5.hex").lines().chain(added) {
             let line = &format!("{line}{END}");
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();

@@ -18,6 +18,7 @@ pub(crate) enum Storing {
     Successor,
     Map,
     Marks,
+    Parting,
     Destroyed,
     /// That this very disk was declared destroyed.
     Banishment,
@@ -64,8 +65,9 @@ impl Actions {
 
     pub(crate) fn store(&mut self, purpose: Storing, values: Vec<(String, Option<Bytes>)>) {
         let token = self.token();
-        // A mark vouches for everything that is ahead of it in the log's queue.
-        let urgency = if purpose == Storing::Marks { Urgency::Hot } else { Urgency::Quiet };
+        // These vouch for everything that is ahead of them in the log's queue.
+        let vouches = matches!(purpose, Storing::Marks | Storing::Parting);
+        let urgency = if vouches { Urgency::Hot } else { Urgency::Quiet };
         self.stores.insert(token, purpose);
         self.push(Action::Store { token, values, urgency });
     }

@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, sync::Arc};
 pub struct View {
     disk: Disk,
     pub(crate) facts: Facts,
-    /// The disks that are fenced or destroyed. Most often there is none, which spares all lookups.
+    /// The disks that are fenced, destroyed or parted from. Most often there is none, which spares all lookups.
     shut_out: BTreeSet<Disk>,
 }
 
@@ -42,7 +42,8 @@ impl View {
     pub(crate) fn new(disk: Disk, facts: Facts) -> View {
         let mapped = facts.map.inactive_disks().filter(|(_, state)| state.is_shut_out());
         let declared = facts.verdict.declared_destroyed().iter().copied();
-        let shut_out = mapped.map(|(disk, _)| disk).chain(declared).collect();
+        let parted = facts.verdict.parted().iter().copied();
+        let shut_out = mapped.map(|(disk, _)| disk).chain(declared).chain(parted).collect();
         View { disk, facts, shut_out }
     }
 
@@ -129,7 +130,7 @@ impl View {
         self.shut_out.contains(&self.disk)
     }
 
-    /// Whether nothing may be sent to `replica`, as its disk is fenced or destroyed.
+    /// Whether nothing may be sent to `replica`, as its disk is fenced, destroyed or parted from.
     pub fn is_out_of_bounds(&self, replica: ReplicaId) -> bool {
         !self.shut_out.is_empty()
             && self.map().disk_of(replica).is_some_and(|disk| self.shut_out.contains(&disk))

@@ -7,6 +7,8 @@
 //! log, a *floor*. It then votes in none of those terms, and helps elect no log below a floor. An
 //! answer is dispensed with only if the map has dropped that member, or an operator has declared its
 //! disk destroyed, or it is behind a *fence* that the restarted member had *marked*, or that is older than it.
+//! A member that was stopped before the fence may have *parted* from that disk, which counts if another
+//! member has met no boot of it since.
 //!
 //! A disk may also have two processes. Each node stores the latest boot that it knows of, and deals
 //! with no earlier one. Whatever it sends, the map included, brings that knowledge along.

@@ -36,6 +36,12 @@ pub(crate) struct Model {
     pub(crate) fence_edits: u8,
     /// The disks that may lack a fence when it is marked, besides those that a move drops.
     pub(crate) laggards: Set,
+    /// The disk that may part from another.
+    pub(crate) parter: Option<usize>,
+    /// The disks that it may part from.
+    pub(crate) partable: Set,
+    /// How often it may.
+    pub(crate) partings: u8,
     /// Whether this group is the metadata group itself, which must recover without the metadata group.
     pub(crate) is_metadata: bool,
     /// Whether a leader leaves it to another to propose its removal, as the real one does.
@@ -111,6 +117,20 @@ pub(crate) enum Variant {
     NewcomerSkipsAnyFence,
     /// A fenced disk is let back in by contact, without an edit of the metadata group.
     LiftByContact,
+    /// A parting counts though the other members may have met a later boot.
+    NoWitness,
+    /// A newcomer can be the witness of a parting.
+    NewcomerWitnesses,
+    /// So can a disk that was fenced at the time.
+    FencedWitnesses,
+    /// A member may part while it is still silent.
+    PartWhileSilent,
+    /// A parting does not carry the absent disk's answer.
+    PartingWithoutAnswer,
+    /// A parting may reach the disk before entries that were queued earlier.
+    PartingOvertakes,
+    /// A member that has parted may still mark the fence of its witness.
+    MarkAfterParting,
     /// A map does not bring the boots that the metadata group knew of.
     MapsTellNoBoots,
     /// The heartbeats that a mark waits for do not bring the boots that their senders knew of.
@@ -153,8 +173,15 @@ impl Model {
         self.moves.iter().fold(INITIAL, |disks, wanted| disks | wanted)
     }
 
-    /// Whether neither ignores the other, as fenced, as dropped or as an earlier boot.
+    /// Whether the two can meet, and neither has parted from the other.
     pub(crate) fn can_talk(&self, s: &State, one: usize, other: usize) -> bool {
+        self.can_meet(s, one, other)
+            && !has(s.members[one].parted_from, other)
+            && !has(s.members[other].parted_from, one)
+    }
+
+    /// Whether neither ignores the other, as fenced, as dropped or as an earlier boot.
+    pub(crate) fn can_meet(&self, s: &State, one: usize, other: usize) -> bool {
         let ignored =
             |map: &Map| map.dropped | if self.is(Variant::LiftByContact) { 0 } else { map.fenced };
         !has(ignored(s.map(one)), other)

@@ -37,6 +37,19 @@ pub(crate) struct Mark {
     pub(crate) exceptions: Set,
 }
 
+/// A record that the disk it is on holds every promise that one boot ever made to an absent disk.
+#[derive(Clone, Copy, Default, PartialEq, Eq, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Parting {
+    /// Stands for that boot, or is 0 if there is no parting.
+    pub(crate) number: u8,
+    pub(crate) absent: Set,
+    /// What the absent disk last answered.
+    pub(crate) answer: Answer,
+    /// The three oldest members, less any that is fenced.
+    pub(crate) settled: Set,
+}
+
 /// What a restart leaves.
 #[derive(Clone, Copy, Default, PartialEq, Eq, IntoBytes, Immutable)]
 #[repr(C)]
@@ -57,6 +70,7 @@ pub(crate) struct Disk {
     pub(crate) last_commit: Position,
     /// One for each disk that may be fenced.
     pub(crate) marks: [Mark; 2],
+    pub(crate) parting: Parting,
 }
 
 impl Disk {
@@ -92,6 +106,12 @@ pub(crate) struct Member {
     pub(crate) confirmed: bool,
     /// Those whom that map had yet to list, and who so have no past.
     pub(crate) unborn: Set,
+    /// Those whom it shuts out, since it has parted in this boot.
+    pub(crate) parted_from: Set,
+    /// The number of a parting, if the boot that made it is the last of its disk that this process has met.
+    pub(crate) met: u8,
+    /// Those who met no boot between this one and that of its disk's parting.
+    pub(crate) witnesses: Set,
 }
 
 impl Member {
@@ -152,6 +172,7 @@ pub(crate) struct State {
     /// The disks that have stored their own removal, and so may have acknowledged it.
     pub(crate) removed: Set,
     pub(crate) fence_edits: u8,
+    pub(crate) partings: u8,
     pub(crate) restarts: u8,
     pub(crate) rollbacks: u8,
 }

@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use quillmark_ledger::MemoryData;
-use quillmark_model::{self as model, Data, DiskId, GroupId, LogRecord, MapVersion, Stored};
+use quillmark_model::{
+    self as model, BootId, Data, DiskId, GroupId, LogRecord, MapVersion, Stored, VoteFloor,
+};
 use quillmark_wiring::Write;
 use std::collections::{BTreeMap, btree_map::Entry};
 
 const MARK_PREFIX: &str = "mark/";
+const PARTING_KEY: &str = "parting";
 
 #[derive(Default, Clone)]
 pub(crate) struct Disk {
@@ -39,6 +42,15 @@ impl Disk {
             Some((model::Disk { node: node.parse().ok()?, id }, fence))
         };
         self.values.iter().filter_map(mark).collect()
+    }
+
+    /// The boot that has parted, if any, and the disks that it has parted from.
+    pub(crate) fn parting(&self) -> Option<(BootId, Vec<model::Disk>)> {
+        type Change = (MapVersion, bool);
+        type Answer = (model::Disk, MapVersion, Vec<(GroupId, VoteFloor)>, Vec<(GroupId, Change)>);
+        let ((_format, boot, answers), _): ((u8, _, Vec<Answer>), _) =
+            postcard::take_from_bytes(self.values.get(PARTING_KEY)?).expect("a parting decodes");
+        Some((boot, answers.into_iter().map(|it| it.0).collect()))
     }
 
     /// Loses up to `count` of the last records of `group`. The store reports the loss of a record
@@ -123,8 +135,10 @@ impl Disk {
     }
 }
 
+/// A parting counts as one.
 pub(crate) fn is_mark(write: &Write) -> bool {
-    let sets_mark =
-        |(name, value): &(String, Option<Bytes>)| name.starts_with(MARK_PREFIX) && value.is_some();
+    let sets_mark = |(name, value): &(String, Option<Bytes>)| {
+        (name.starts_with(MARK_PREFIX) || name == PARTING_KEY) && value.is_some()
+    };
     matches!(write, Write::Values(values) if values.iter().any(sets_mark))
 }

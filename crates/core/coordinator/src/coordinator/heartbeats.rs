@@ -28,6 +28,7 @@ impl Coordinator {
         if latest > heartbeat.boot() {
             self.outbox.send(from, Body::Superseded(latest));
         } else if let Some(heartbeat) = self.boots.admit(from, heartbeat) {
+            self.responder.meet(from, heartbeat.boot());
             self.monitor.receive(from, heartbeat);
             if let Some(disk) = self.monitor.linked_disk(from) {
                 self.recovery.ask(disk, self.now, &mut self.outbox);

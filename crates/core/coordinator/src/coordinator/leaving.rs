@@ -4,26 +4,28 @@ use super::Coordinator;
 use crate::{View, message::Body};
 use quillmark_liveness::{Health, Monitor};
 use quillmark_model::{Disk, NodeId};
-use quillmark_placement::{NodeRecord, NodeState, REPLICAS};
+use quillmark_placement::{DiskState, Map, NodeRecord, NodeState, REPLICAS};
 use std::{collections::BTreeSet, time::Duration};
 
 const URGE_INTERVAL: Duration = Duration::from_millis(500);
 /// In a larger cluster only the missing nodes' neighbours are sure to be urged.
 const MAX_URGED: usize = 128;
+/// Long enough for a fence on sound disks, and short enough to leave slow ones time for a few syncs.
+const PART_AFTER: Duration = Duration::from_secs(4);
 
 impl Coordinator {
     /// Whether a node that is leaving has nothing to gain by staying. Until then some member of its
     /// groups may have died before it began to leave, and a restart would wait for that member.
     pub fn may_stop(&self) -> bool {
-        self.leaving && self.view().is_none_or(|view| self.unsettled_disks(view).is_empty())
+        self.leaving_since.is_some()
+            && self.view().is_none_or(|view| self.unsettled_disks(view).is_empty())
     }
 
     /// The stop has only a few seconds, and most would go by before anyone reported a missing node. All
     /// nodes are urged, or else the metadata group might move to one that has failed along with it.
     pub(super) fn urge_reports(&mut self) {
-        let Some(view) = self.view().filter(|_| self.leaving && self.now >= self.next_urge) else {
-            return;
-        };
+        let is_due = self.leaving_since.is_some() && self.now >= self.next_urge;
+        let Some(view) = self.view().filter(|_| is_due) else { return };
         let (map, unsettled) = (view.map(), self.unsettled_disks(view));
         let missed = self.monitor.lost_for(Duration::ZERO).filter(|&node| {
             !map.nodes()[&node].is_missing() && unsettled.iter().any(|disk| disk.node == node)
@@ -36,6 +38,31 @@ impl Coordinator {
                 self.outbox.send(node, Body::Urge);
             }
         }
+    }
+
+    /// Parts from the absent disks, if the stop may end before their fences. It goes on waiting for its
+    /// marks, which need no witness.
+    pub(super) fn part_if_late(&mut self) {
+        let is_late = self.leaving_since.is_some_and(|since| self.now - since >= PART_AFTER);
+        let Some(view) = self.view().filter(|_| is_late && !self.recovery.has_parted()) else {
+            return;
+        };
+        // The map that is about to be published may be newer than the view's.
+        let Some(map) = self.map_store.durable().filter(|_| !self.may_stop()) else { return };
+        let is_absent = |&disk: &Disk| {
+            disk != self.disk
+                && (self.monitor.linked_disk(disk.node) != Some(disk)
+                    || map.state_of(disk).is_some_and(DiskState::is_shut_out))
+        };
+        if view.verdict().silent == 0 {
+            self.recovery.part_from(self.nearby_disks(map).filter(is_absent).collect());
+        }
+    }
+
+    /// Those of this node and its neighbours.
+    fn nearby_disks<'a>(&self, map: &'a Map) -> impl Iterator<Item = Disk> + use<'a> {
+        let nodes = map.neighbours(self.disk.node).into_iter().chain([self.disk.node]);
+        nodes.flat_map(|node| map.nodes()[&node].disks().map(move |id| Disk { node, id }))
     }
 
     /// The disks that a restart might wait for, if staying can change that.
@@ -51,11 +78,8 @@ impl Coordinator {
                 || view.is_destroyed(disk)
                 || is_awaited_since_start(disk) && !self.monitor.is_present(disk)
         };
-        let nodes = map.neighbours(self.disk.node).into_iter().chain([self.disk.node]);
-        let disks =
-            nodes.flat_map(|node| map.nodes()[&node].disks().map(move |id| Disk { node, id }));
         let can_fence = can_fence(view, &self.monitor);
-        disks.filter(|&disk| can_fence && !is_seen_to(disk)).collect()
+        self.nearby_disks(map).filter(|&disk| can_fence && !is_seen_to(disk)).collect()
     }
 }
 

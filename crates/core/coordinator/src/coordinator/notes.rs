@@ -125,7 +125,15 @@ impl Coordinator {
             (Body::VoteFloors(page, answer, next), _) if answer.disk.node == from => {
                 self.recovery.requester.receive((page, answer, next), version, now, outbox);
             }
-            (Body::VoteFloors(..), _) => outbox.counts.notes_ignored += 1,
+            (Body::AskWitness(boots), _) => {
+                if self.responder.can_witness(from, boots) {
+                    outbox.send(from, Body::Witness(self.disk, boots));
+                }
+            }
+            (Body::Witness(disk, boots), _) if disk.node == from => {
+                self.recovery.hear_witness(disk, boots);
+            }
+            (Body::VoteFloors(..) | Body::Witness(..), _) => outbox.counts.notes_ignored += 1,
             (Body::Destroyed(disks), _) if disks.contains(&self.disk) => self.banish(),
             (Body::Destroyed(disks), _) => self.recovery.destroyed.declare(disks, None),
         }

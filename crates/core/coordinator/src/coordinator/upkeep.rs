@@ -27,6 +27,7 @@ impl Coordinator {
         let heartbeats = self.monitor.heartbeats();
         let liveness_snapshot = self.monitor.liveness_snapshot();
         self.seek_map(&liveness_snapshot);
+        self.part_if_late();
         self.publish(liveness_snapshot);
         for (to, heartbeat) in heartbeats {
             if let Some(probation) = self.monitor.probation() {
@@ -71,7 +72,7 @@ impl Coordinator {
         self.addresses.follow_map(&map, &mut self.outbox);
         self.monitor.follow_map(map.version(), &map.watched(self.disk.node));
         self.monitor.set_duty(match map.node(self.disk.node).map(|own| own.standing) {
-            _ if self.leaving => Duty::Leaving,
+            _ if self.leaving_since.is_some() => Duty::Leaving,
             Some(NodeState::Drained | NodeState::Retiring) => Duty::Drained,
             _ => Duty::Serving,
         });

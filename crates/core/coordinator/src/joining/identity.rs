@@ -5,6 +5,7 @@ use crate::{
     codec::{self, Recovered},
     joining::boots::Boots,
     outbox::{Actions, Storing},
+    recovery::PARTING_KEY,
 };
 use quillmark_model::Disk;
 use quillmark_placement::{DiskState, Map, NodeState};
@@ -22,10 +23,10 @@ pub(crate) fn recover(
     }
 }
 
-/// Stores the identity, and with it this boot.
+/// Stores the identity, and with it this boot. A parting is of no use to any later one.
 pub(crate) fn store(disk: Disk, boots: &Boots, outbox: &mut Actions) {
     let identity = (IDENTITY_KEY.into(), Some(codec::encode(&disk)));
-    outbox.store(Storing::Identity, vec![identity, boots.value()]);
+    outbox.store(Storing::Identity, vec![identity, boots.value(), (PARTING_KEY.into(), None)]);
 }
 
 /// Whether `disk` may be part of the cluster that `map` describes.

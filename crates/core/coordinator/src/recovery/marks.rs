@@ -92,7 +92,9 @@ impl Marks {
             let known = marks.get(&disk).map(|mark| &mark.exceptions);
             let own = verdict.evidence.disk;
             let is_neighbour = disk != own && (disk.node == own.node || monitor.watches(disk.node));
-            if !is_neighbour || known.is_some_and(BTreeSet::is_empty) {
+            // A later boot could use such a mark to get past the witness of this one's parting.
+            let may_witness = !verdict.parted().is_empty() && !verdict.parted().contains(&disk);
+            if !is_neighbour || may_witness || known.is_some_and(BTreeSet::is_empty) {
                 continue;
             }
             is_complete = false;

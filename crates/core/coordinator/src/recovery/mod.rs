@@ -7,24 +7,28 @@
 //! - `requester` and `responder` carry those [`Answer`]s between nodes.
 //! - `rule` says whose answers a replica needs.
 //! - `marks` stand in for the answer of a disk that was fenced before the restart.
+//! - A `parting` stands in for those, if a stop could not wait for the fence.
 //! - `destroyed` keeps the operator's word that a disk will never answer.
 
 mod answer;
 mod destroyed;
 mod mark;
 mod marks;
+mod parting;
 mod requester;
 mod responder;
 mod rule;
 mod verdict;
 
 pub(crate) use answer::{Answer, Page};
+pub(crate) use parting::KEY as PARTING_KEY;
 pub(crate) use responder::Responder;
 pub(crate) use verdict::Verdict;
 
-use crate::{StartError, View, codec::Recovered, outbox::Actions};
+use crate::{StartError, View, codec::Recovered, message::Body, outbox::Actions};
 use destroyed::Destroyed;
 use marks::Marks;
+use parting::Parting;
 use quillmark_liveness::Monitor;
 use quillmark_model::{
     BootId, Disk, GroupId, LogSummary, METADATA_GROUP, MapVersion, Moment, NodeId,
@@ -32,7 +36,12 @@ use quillmark_model::{
 use quillmark_placement::{DiskState, Map};
 use requester::Requester;
 use rule::Evidence;
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 /// Longer than an idle group leaves between its attempts to elect a leader.
 const OBSTRUCTION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -43,10 +52,12 @@ const DOUBT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
+    boot: BootId,
     evidence: Arc<Evidence>,
     /// What the evidence came to, on the map that it was last weighed against.
     verdict: Option<Arc<Verdict>>,
     has_current_map: bool,
+    has_stored_parting: bool,
     pub(crate) requester: Requester,
     pub(crate) marks: Marks,
     pub(crate) destroyed: Destroyed,
@@ -61,9 +72,11 @@ impl Recovery {
         recovered: &Recovered,
     ) -> Result<Recovery, StartError> {
         Ok(Recovery {
-            evidence: Arc::new(Evidence::new(disk, has_past)),
+            boot,
+            evidence: Arc::new(Evidence::new(disk, has_past, Parting::recover(recovered)?)),
             verdict: None,
             has_current_map: false,
+            has_stored_parting: false,
             requester: Requester::new(boot),
             marks: Marks::recover(recovered)?,
             destroyed: Destroyed::recover(recovered, disk)?,
@@ -81,6 +94,27 @@ impl Recovery {
         if self.evidence.has_past && self.evidence.confirmed.is_none() {
             Arc::make_mut(&mut self.evidence).confirmed = Some(version);
         }
+    }
+
+    /// Shuts the `absent` disks out for the rest of this boot, and has that stored.
+    pub(crate) fn part_from(&mut self, absent: BTreeSet<Disk>) {
+        assert!(self.evidence.parted.is_empty(), "a boot parts only once");
+        Arc::make_mut(&mut self.evidence).parted = absent;
+    }
+
+    pub(crate) fn has_parted(&self) -> bool {
+        !self.evidence.parted.is_empty()
+    }
+
+    /// Takes the word of `disk` that it met no boot of this node between these two.
+    pub(crate) fn hear_witness(&mut self, disk: Disk, boots: [BootId; 2]) {
+        if self.boots_to_witness() == Some(boots) && !self.evidence.witnesses.contains(&disk) {
+            Arc::make_mut(&mut self.evidence).witnesses.insert(disk);
+        }
+    }
+
+    fn boots_to_witness(&self) -> Option<[BootId; 2]> {
+        Some([self.evidence.parting.as_ref()?.boot, self.boot])
     }
 
     /// Keeps the voters of the metadata group, if these are the logs that this disk asked itself about.
@@ -141,6 +175,12 @@ impl Recovery {
             self.requester.want(disk, now + DOUBT_INTERVAL);
         }
         self.requester.send_due(disk, now, outbox);
+        let is_wanted = !verdict.awaited.is_empty() && !self.evidence.witnesses.contains(&disk);
+        if let Some(boots) = self.boots_to_witness().filter(|_| is_wanted)
+            && disk != self.evidence.disk
+        {
+            outbox.send(disk.node, Body::AskWitness(boots));
+        }
     }
 
     /// The floor of `group` has held up an election. An entry that nobody committed can vanish, and
@@ -175,6 +215,8 @@ impl Recovery {
         outbox: &mut Actions,
     ) {
         self.marks.tend(view.verdict(), monitor, now, outbox);
+        self.has_stored_parting =
+            self.has_stored_parting || Parting::store(self.boot, view.verdict(), outbox);
         self.ask(self.evidence.disk, now, outbox);
     }
 }

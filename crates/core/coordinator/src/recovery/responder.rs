@@ -3,7 +3,7 @@
 use super::{Answer, Page, answer::Change};
 use crate::{Action, View, message::Body, outbox::Actions};
 use quillmark_model::{
-    Assignment, Disk, GroupId, LogSummary, METADATA_GROUP, Membership, NodeId, ReplicaId,
+    Assignment, BootId, Disk, GroupId, LogSummary, METADATA_GROUP, Membership, NodeId, ReplicaId,
 };
 use quillmark_placement::Map;
 use std::{collections::BTreeMap, sync::Arc};
@@ -14,6 +14,8 @@ const PAGE_GROUPS: usize = 32_768;
 #[derive(Debug, Default)]
 pub(crate) struct Responder {
     measuring: BTreeMap<NodeId, Order>,
+    /// The last two boots of each node that this process has met, the earlier first.
+    met: BTreeMap<NodeId, [BootId; 2]>,
 }
 
 /// A page that the replicas are being measured for.
@@ -28,6 +30,19 @@ struct Order {
 }
 
 impl Responder {
+    /// Must come before anything else is said to that boot.
+    pub(crate) fn meet(&mut self, node: NodeId, boot: BootId) {
+        let met = self.met.entry(node).or_insert([boot; 2]);
+        if met[1] != boot {
+            *met = [met[1], boot];
+        }
+    }
+
+    /// Whether this process has met these two boots of `node`, and none between or after them.
+    pub(crate) fn can_witness(&self, node: NodeId, boots: [BootId; 2]) -> bool {
+        self.met.get(&node) == Some(&boots)
+    }
+
     /// Has the replicas on `page` measured. The view's map must be no older than the requester's.
     pub(crate) fn hear(&mut self, requester: Disk, page: Page, view: &View, outbox: &mut Actions) {
         if self.measuring.contains_key(&requester.node) {

@@ -3,7 +3,7 @@
 //! A majority would not do: the member that is missing may be the only one that knows what was
 //! forgotten. `crates/lab/recovery-model` checks this rule, and what goes wrong without each part of it.
 
-use super::{Answer, mark::Mark};
+use super::{Answer, mark::Mark, parting::Parting};
 use quillmark_model::{
     Assignment, Disk, GroupId, METADATA_GROUP, MapVersion, Membership, ReplicaId, Replicas,
 };
@@ -28,6 +28,12 @@ pub(super) struct Evidence {
     pub(super) answers: BTreeMap<Disk, Arc<Answer>>,
     /// Those of earlier boots whose fences were found to be still standing.
     pub(super) marks: BTreeMap<Disk, Mark>,
+    /// That of an earlier boot.
+    pub(super) parting: Option<Arc<Parting>>,
+    /// The disks that met no boot of this node between that one and this.
+    pub(super) witnesses: BTreeSet<Disk>,
+    /// The disks that this boot has parted from.
+    pub(super) parted: BTreeSet<Disk>,
     /// The fences that stood once the map was current, and the versions that raised them.
     pub(super) fences: BTreeMap<Disk, MapVersion>,
     /// The operator's word, which the map may not have yet.
@@ -51,7 +57,8 @@ pub(super) struct Subject<'a> {
 }
 
 impl Evidence {
-    pub(super) fn new(disk: Disk, has_past: bool) -> Evidence {
+    pub(super) fn new(disk: Disk, has_past: bool, parting: Option<Parting>) -> Evidence {
+        let (witnesses, parted) = Default::default();
         let (answers, marks, fences, destroyed, metadata_voters) = Default::default();
         Evidence {
             disk,
@@ -59,6 +66,9 @@ impl Evidence {
             confirmed: None,
             answers,
             marks,
+            parting: parting.map(Arc::new),
+            witnesses,
+            parted,
             fences,
             destroyed,
             metadata_voters,
@@ -76,7 +86,13 @@ impl Evidence {
 
     /// What `disk` has told this boot, or else an earlier one.
     pub(super) fn answer_of(&self, disk: Disk) -> Option<&Arc<Answer>> {
-        self.answers.get(&disk).or_else(|| Some(&self.marks.get(&disk)?.answer))
+        let marked = || Some(&self.marks.get(&disk)?.answer);
+        let parted = || self.witnessed_parting()?.answer_of(disk);
+        self.answers.get(&disk).or_else(marked).or_else(parted)
+    }
+
+    pub(super) fn witnessed_parting(&self) -> Option<&Parting> {
+        self.parting.as_deref().filter(|_| !self.witnesses.is_empty())
     }
 
     /// This disk's replica, unless it has no past.
@@ -185,6 +201,22 @@ impl Evidence {
         self.is_destroyed(map, disk)
             || self.marks.get(&disk).is_some_and(applies)
             || self.fences.get(&disk).is_some_and(came_after)
+            || self.has_parted_from(map, assignment, disk)
+    }
+
+    /// Only a current map shows that the witness has been a member all along.
+    fn has_parted_from(&self, map: &Map, assignment: &Assignment, disk: Disk) -> bool {
+        let Some(parting) = self.witnessed_parting() else { return false };
+        let is_witness = |(id, member): (ReplicaId, Disk)| {
+            self.witnesses.contains(&member)
+                && parting.was_settled(id)
+                && parting.answer_of(member).is_none()
+                && !self.is_destroyed(map, member)
+        };
+        parting.answer_of(disk).is_some()
+            && self.is_map_current(map)
+            && self.own_in(map, assignment).is_some_and(|own| parting.was_settled(own))
+            && self.members(map, assignment).any(is_witness)
     }
 
     fn has_past(&self, replica: ReplicaId) -> bool {
@@ -194,7 +226,7 @@ impl Evidence {
 
 /// A version no older than any voter that the group had when it last completed a move. Those are
 /// all still listed, and are older than whatever was added since.
-fn settled_until(Subject { assignment, group }: Subject) -> MapVersion {
+pub(super) fn settled_until(Subject { assignment, group }: Subject) -> MapVersion {
     let mut listed: Replicas = assignment.replicas().collect();
     listed.sort_unstable();
     let is_large = group == Some(METADATA_GROUP) && listed.len() >= METADATA_REPLICAS;

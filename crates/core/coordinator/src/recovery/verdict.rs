@@ -86,6 +86,11 @@ impl Verdict {
         &self.evidence.destroyed
     }
 
+    /// The disks that this boot has shut out by itself, as it is stopping.
+    pub(crate) fn parted(&self) -> &BTreeSet<Disk> {
+        &self.evidence.parted
+    }
+
     pub(crate) fn is_map_current(&self) -> bool {
         self.evidence.is_map_current(&self.map)
     }
@@ -98,7 +103,8 @@ impl Verdict {
     fn weigh(&mut self) {
         let (evidence, map) = (self.evidence.clone(), self.map.clone());
         let marked = evidence.marks.values().map(|mark| &mark.answer);
-        let answers = || evidence.answers.values().chain(marked.clone());
+        let parted = evidence.witnessed_parting().map_or(&[][..], |it| &it.answers);
+        let answers = || evidence.answers.values().chain(marked.clone()).chain(parted);
         let changing = answers().flat_map(|answer| &answer.changes).map(|&(group, _)| group);
         let singled_out: BTreeSet<_> = changing.chain([METADATA_GROUP]).collect();
         for &group in &singled_out {

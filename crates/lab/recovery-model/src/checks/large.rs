@@ -37,6 +37,7 @@ const NEWCOMER_LEADS: &[Step] = &[
 pub fn large_checks() -> Vec<Check> {
     [
         floors(),
+        partings::large(),
         moves(),
         second_moves(),
         fences(),

@@ -5,6 +5,7 @@
 
 mod large;
 mod newcomers;
+mod partings;
 mod revival;
 mod small;
 mod twins;
@@ -46,6 +47,9 @@ const LEAST: Model = Model {
     fenceable: 0,
     fence_edits: 0,
     laggards: 0,
+    parter: None,
+    partable: 0,
+    partings: 0,
     is_metadata: false,
     leaver_hands_over: false,
     promotes_empty: false,

@@ -8,11 +8,19 @@ use crate::{
 
 /// The small checks and their controls.
 pub fn small_checks() -> Vec<Check> {
-    [floors(), moves(), fences(), twins::small(), newcomers::small(), revival::small()]
-        .into_iter()
-        .flatten()
-        .flatten()
-        .collect()
+    [
+        floors(),
+        moves(),
+        fences(),
+        partings::small(),
+        twins::small(),
+        newcomers::small(),
+        revival::small(),
+    ]
+    .into_iter()
+    .flatten()
+    .flatten()
+    .collect()
 }
 
 fn floors() -> Vec<Vec<Check>> {

@@ -56,6 +56,6 @@ pub(super) fn large() -> Vec<Vec<Check>> {
     ]
 }
 
-fn walks_of(checks: Vec<Check>) -> Vec<Check> {
+pub(super) fn walks_of(checks: Vec<Check>) -> Vec<Check> {
     checks.into_iter().map(|check| Check { walks: Some(100_000), ..check }).collect()
 }

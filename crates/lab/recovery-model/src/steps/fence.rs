@@ -59,6 +59,10 @@ impl Fence {
                 if !has(up, disk) || !has(latest.fenced | s.map(disk).fenced, absent) {
                     return false;
                 }
+                let parted_from = s.members[disk].parted_from;
+                if parted_from != 0 && !has(parted_from, absent) && !model.is(MarkAfterParting) {
+                    return false;
+                }
                 let mut s = *s;
                 store_fence(model, &mut s, disk, absent);
                 let awaits_only_exceptions =

@@ -5,6 +5,7 @@ mod elections;
 mod faults;
 mod fence;
 mod moves;
+mod parting;
 mod raft;
 mod recovery;
 mod twins;
@@ -14,6 +15,7 @@ pub(crate) use elections::Election;
 pub(crate) use faults::Fault;
 pub(crate) use fence::{Fence, valid_mark};
 pub(crate) use moves::Move;
+pub(crate) use parting::Part;
 pub(crate) use raft::Raft;
 pub(crate) use recovery::Recovery;
 pub(crate) use twins::{Twin, Twins};
@@ -33,6 +35,7 @@ pub(crate) enum Step {
     Recovery(Recovery),
     Twin(Twin),
     Fence(Fence),
+    Part(Part),
     Fault(Fault),
 }
 
@@ -41,6 +44,7 @@ impl Step {
         let mut all: Vec<_> = Raft::all(model).into_iter().map(Step::Raft).collect();
         all.extend(Election::all(model).into_iter().map(Step::Election));
         all.extend(Fence::all(model).into_iter().map(Step::Fence));
+        all.extend(Part::all(model).into_iter().map(Step::Part));
         all.extend(Twin::all(model).into_iter().map(Step::Twin));
         all.extend(Move::all(model).into_iter().map(Step::Move));
         all.extend(Recovery::all(model).into_iter().map(Step::Recovery));
@@ -57,6 +61,7 @@ impl Step {
             Step::Move(step) => step.is_enabled(model, state, up),
             Step::Recovery(step) => step.is_enabled(model, state, up),
             Step::Fence(step) => step.is_enabled(model, state, up),
+            Step::Part(step) => step.is_enabled(model, state, up),
             Step::Fault(step) => step.is_enabled(model, state, up),
         }
     }
@@ -74,7 +79,7 @@ impl Step {
             Step::Raft(step) => step.is_in_bounds(model, state),
             Step::Twin(_) => true,
             Step::Move(step) => step.is_in_bounds(state),
-            Step::Recovery(_) | Step::Fault(_) => true,
+            Step::Recovery(_) | Step::Part(_) | Step::Fault(_) => true,
         }
     }
 
@@ -88,11 +93,13 @@ impl Step {
             Step::Move(step) => step.take(model, state),
             Step::Recovery(step) => step.take(model, state),
             Step::Fence(step) => step.take(model, state),
+            Step::Part(step) => step.take(model, state),
             Step::Fault(step) => step.take(model, state),
         }
         for disk in each(model.disks()) {
             raft::commit(model, state, disk)?;
             fence::apply_marks(model, state, disk);
+            parting::apply(state, disk);
             verdict::settle(model, state, disk)?;
             if !matches!(self, Step::Move(Move::Apply(applier)) if applier == disk) {
                 moves::forget_commit(state, disk);
@@ -117,6 +124,7 @@ impl Step {
             Step::Move(step) => step.describe(model, state),
             Step::Recovery(step) => step.describe(),
             Step::Fence(step) => step.describe(state),
+            Step::Part(step) => step.describe(),
             Step::Fault(step) => step.describe(state),
         }
     }

@@ -1,7 +1,7 @@
 //! What a restarted member learns from the others, from the metadata group and from the operator.
 //! `verdict.rs` decides when that is enough.
 
-use super::moves;
+use super::{moves, parting};
 use crate::{
     disks::{A, D, Set, bit, each, has, name, pairs},
     log::Position,
@@ -25,7 +25,7 @@ pub(crate) enum Recovery {
 impl Recovery {
     pub(super) fn all(model: &Model) -> Vec<Recovery> {
         let mut all = Vec::new();
-        if !model.moves.is_empty() || model.fenceable != 0 {
+        if !model.moves.is_empty() || model.fenceable | model.partable != 0 {
             all.extend(each(model.disks()).map(Recovery::Confirm));
         }
         for (requester, other) in pairs(model.disks()) {
@@ -57,7 +57,7 @@ impl Recovery {
                 };
                 (lacks_answer(requester, responder) || asks_again)
                     && (has(up, requester) && has(up, responder))
-                    && model.can_talk(s, requester, responder)
+                    && model.can_meet(s, requester, responder)
                     && lists_both()
             }
             Recovery::Confirm(disk) => m[disk].silent && !m[disk].confirmed && has(up, disk),
@@ -112,6 +112,7 @@ fn ask(model: &Model, s: &mut State, requester: usize, responder: usize) {
     if !model.is(StaleResponder) {
         moves::adopt_map(model, s, responder, s.members[requester].disk.map);
     }
+    parting::meet(model, s, requester, responder);
     let answer = answer(model, s, requester, responder);
     s.members[requester].heard |= bit(responder);
     s.members[requester].excused &= !bit(responder);

@@ -49,11 +49,11 @@ pub(super) fn settle(model: &Model, s: &mut State, disk: usize) -> Result<(), Fa
 fn forget_what_is_spent(model: &Model, s: &mut State, disk: usize) {
     let me = &mut s.members[disk];
     if !me.silent {
-        (me.heard, me.excused, me.confirmed, me.unborn) = (0, 0, false, 0);
+        (me.heard, me.excused, me.confirmed, me.unborn, me.witnesses) = (0, 0, false, 0, 0);
     }
     let position = me.disk.log.position();
     for (responder, answer) in me.answers.iter_mut().enumerate() {
-        if !me.silent && !has(model.fenceable, responder) {
+        if !me.silent && !has(model.fenceable | model.partable, responder) {
             *answer = Answer { floor: answer.floor, ..Answer::default() };
         }
         if answer.floor <= position {

@@ -48,6 +48,10 @@ impl Simulation {
             disk: DiskId(self.rng.any()),
         };
         let (boot, disk) = (settings.boot, &mut machine.disk);
+        if !self.disaster.ghosts.contains_key(&node) {
+            self.counts.add("nodes: started after a parting", u64::from(disk.parting().is_some()));
+            self.oracle.restarts.name_boot(node, boot, disk.parting());
+        }
         if disk.is_empty() {
             disk.id = Some(settings.disk);
         }

@@ -4,13 +4,14 @@
 //!
 //! 1. It is silent until every other voter has answered this boot, or is destroyed, or has a mark
 //!    whose fence still stood at the start of the boot. A fence that is older than the replica needs no mark.
+//!    A parting does as well, unless the replica has spoken in a boot between that one and this.
 //! 2. It casts no new vote in a term that one of those voters had stored.
 //! 3. It helps elect no log that lacks an entry which was committed before the boot.
 //!
 //! And if the map had dropped it before the boot, it never speaks at all.
 
 use super::{consensus::Group, maps::Maps};
-use quillmark_model::{Disk, GroupId, MapVersion, NodeId, Position, ReplicaId};
+use quillmark_model::{BootId, Disk, GroupId, MapVersion, NodeId, Position, ReplicaId};
 use quillmark_placement::{DiskState, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,15 +26,19 @@ pub(crate) struct Restarts {
     pub(super) twin: Option<(NodeId, Option<Boot>)>,
     /// The highest floor that the second disk has ever set the first. A mark may still carry it.
     floors: BTreeMap<(GroupId, Disk, Disk), Position>,
+    /// The boots in which each replica has spoken after a restart.
+    spoken: BTreeSet<(GroupId, ReplicaId, BootId)>,
     /// What an operator has declared.
     pub(crate) destroyed: BTreeSet<Disk>,
 }
 
 /// The truth at the start of a boot.
 pub(super) struct Boot {
+    id: BootId,
     disk: Disk,
     map: Option<Arc<Map>>,
     marked: BTreeSet<Disk>,
+    parting: Option<(BootId, Vec<Disk>)>,
     /// Whether another disk has been at fault since. It may have forgotten who the members are.
     has_company: bool,
     groups: BTreeMap<GroupId, Past>,
@@ -97,7 +102,18 @@ impl Restarts {
             abstains_through: None,
         };
         let groups = groups.iter().map(|(&id, group)| (id, past(group))).collect();
-        self.boots.insert(disk.node, Boot { disk, map, marked, has_company, groups });
+        let (id, parting) = (BootId(0), None);
+        self.boots.insert(disk.node, Boot { id, disk, map, marked, parting, has_company, groups });
+    }
+
+    /// `node` has begun the boot `id`, on a disk with this `parting`.
+    pub(crate) fn name_boot(
+        &mut self,
+        node: NodeId,
+        id: BootId,
+        parting: Option<(BootId, Vec<Disk>)>,
+    ) {
+        self.boots.entry(node).and_modify(|boot| (boot.id, boot.parting) = (id, parting));
     }
 
     /// The disk `responder` answers `requester` about `group`, in which it has stored `term`.
@@ -147,10 +163,13 @@ impl Restarts {
             boot.has_company || !boot.map.as_ref().is_some_and(has_dropped),
             "{own:?} spoke in group {id}, though the map had dropped it before it restarted"
         );
+        self.spoken.insert((id, own, boot.id));
         let Some(past) = boot.groups.get_mut(&id) else { return };
         if past.abstains_through.is_some() || !past.voters.contains(&own) {
             return;
         }
+        let last = self.spoken.range((id, own, BootId(0))..(id, own, boot.id)).next_back();
+        let parting = boot.parting.as_ref().filter(|(at, _)| last.is_none_or(|it| it.2 <= *at));
         let mut term = 0;
         for &other in past.voters.iter().filter(|&&it| it != own && group.membership().votes(it)) {
             let disk = maps.latest().and_then(|map| map.disk_of(other)).expect("it was listed");
@@ -161,6 +180,7 @@ impl Restarts {
             if !(may_be_unknown
                 || came_after_fence
                 || boot.marked.contains(&disk)
+                || parting.is_some_and(|(_, absent)| absent.contains(&disk))
                 || self.destroyed.contains(&disk))
             {
                 let Some(stored) = past.answers.get(&disk) else {

@@ -12,6 +12,7 @@ mod metadata;
 mod mounts;
 mod moves;
 mod needs;
+mod partings;
 mod resignations;
 mod revivals;
 mod service;

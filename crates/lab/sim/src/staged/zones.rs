@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::METADATA_GROUP;
+use quillmark_model::{METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 
 #[test]
@@ -15,27 +15,48 @@ fn a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks() {
     restart_a_node_as_a_zone_fails(200 * MILLISECOND);
 }
 
-/// What is left of bug 80.
+/// What is left of bug 80: the node may be one that the metadata group needs for its majority.
 #[test]
 #[should_panic(expected = "was owed a mark, and waits all the same")]
 fn it_does_so_even_if_every_sync_takes_half_a_second() {
     restart_a_node_as_a_zone_fails(500 * MILLISECOND);
 }
 
+/// It has no marks then, and goes by its parting.
+#[test]
+fn one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second() {
+    for seed in 0..2 * SEEDS {
+        let (mut simulation, node) = fail_a_zone(seed, 500 * MILLISECOND, false);
+        let boot = simulation.process(node).boot;
+        simulation.terminate(node);
+        let is_back = |it: &Simulation| {
+            it.running(node).is_some_and(|it| it.boot != boot) && it.speaks_everywhere(node)
+        };
+        assert!(simulation.run_until(40 * SECOND, is_back), "seed {seed}");
+    }
+}
+
 fn restart_a_node_as_a_zone_fails(sync: Micros) {
     for seed in 0..2 * SEEDS {
-        let mut simulation = Simulation::calm_with(seed, 21, 42, |it| it.zones = Some(3));
-        simulation.run_for(5 * SECOND + seed * 170 * MILLISECOND);
-        (1..=21).for_each(|node| simulation.machine(node).slowness = (sync, Micros::MAX));
-        let leader = simulation.nodes_of(METADATA_GROUP)[0];
-        let zone: Vec<_> = simulation.nodes().filter(|it| it % 3 == leader % 3).collect();
-        let peers = simulation.latest_map().neighbours(leader).into_iter();
-        let node = simulation.rng.pick_from(peers.filter(|it| !zone.contains(it))).unwrap();
-        // As when the power fails: not even a reset comes from there.
-        simulation.begin_absence(Absence::partition(&zone, simulation.nodes()));
-        zone.iter().for_each(|&it| simulation.begin_absence(Absence::Paused(it)));
+        let (mut simulation, node) = fail_a_zone(seed, sync, true);
         simulation.restart_alone(node, Stop::Clean);
     }
+}
+
+/// Fails that of the metadata group's leader, and returns one of its peers elsewhere.
+fn fail_a_zone(seed: u64, sync: Micros, may_keep_metadata: bool) -> (Simulation, NodeId) {
+    let mut simulation = Simulation::calm_with(seed, 21, 42, |it| it.zones = Some(3));
+    simulation.run_for(5 * SECOND + seed * 170 * MILLISECOND);
+    (1..=21).for_each(|node| simulation.machine(node).slowness = (sync, Micros::MAX));
+    let keepers = simulation.nodes_of(METADATA_GROUP);
+    let zone: Vec<_> = simulation.nodes().filter(|it| it % 3 == keepers[0] % 3).collect();
+    let peers = simulation.latest_map().neighbours(keepers[0]).into_iter();
+    let fits = |it: &NodeId| !zone.contains(it) && (may_keep_metadata || !keepers.contains(it));
+    let node = simulation.rng.pick_from(peers.filter(fits)).unwrap();
+    // As when the power fails: not even a reset comes from there.
+    simulation.begin_absence(Absence::partition(&zone, simulation.nodes()));
+    zone.iter().for_each(|&it| simulation.begin_absence(Absence::Paused(it)));
+    (simulation, node)
 }
 
 #[test]

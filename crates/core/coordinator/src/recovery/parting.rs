@@ -1,0 +1,87 @@
+//! Partings, which stand in for marks when a stop cannot wait for the fence.
+//!
+//! The node shuts the absent disks out by itself, and notes that behind everything else in its log. So
+//! any copy of this disk that has the note also has every promise that this boot made to them. But a
+//! later boot may have made more, and then been put back to that copy. So the note counts in a group only
+//! if a *witness*, a member whose answer every boot needs, has met no boot of this node in between.
+
+use super::{
+    Answer, Verdict,
+    rule::{Subject, settled_until},
+};
+use crate::{
+    StartError,
+    codec::{self, Recovered},
+    map::shares::shares,
+    outbox::{Actions, Storing},
+};
+use quillmark_model::{BootId, Disk, MapVersion, ReplicaId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+
+pub(crate) const KEY: &str = "parting";
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Parting {
+    pub(super) boot: BootId,
+    /// What each absent disk had told this one, since a log may not have reached those floors yet.
+    pub(super) answers: Vec<Arc<Answer>>,
+    version: MapVersion,
+    /// The replicas of that map that were not among the three oldest of some group here.
+    newcomers: BTreeSet<ReplicaId>,
+}
+
+impl Parting {
+    pub(super) fn recover(recovered: &Recovered) -> Result<Option<Parting>, StartError> {
+        codec::recover(recovered, KEY)
+    }
+
+    /// Stores one, if every replica has recovered, and returns whether it did. The view of this `verdict`
+    /// must have been published, so that nothing more is sent to the disks that it has parted from.
+    pub(super) fn store(boot: BootId, verdict: &Verdict, outbox: &mut Actions) -> bool {
+        let Verdict { evidence, map, silent, .. } = verdict;
+        if evidence.parted.is_empty() || *silent > 0 {
+            return false;
+        }
+        let answer = |&disk: &Disk| {
+            evidence.answer_of(disk).cloned().unwrap_or_else(|| Arc::new(Answer::empty(disk, 0)))
+        };
+        let newcomers = shares(map, evidence.disk.node).flat_map(|(_, assignment)| {
+            let until = settled_until(Subject { assignment, group: None });
+            assignment.replicas().filter(move |id| id.version() > until)
+        });
+        let parting = Parting {
+            boot,
+            answers: evidence.parted.iter().map(answer).collect(),
+            version: map.version(),
+            newcomers: newcomers.collect(),
+        };
+        outbox.store(Storing::Parting, vec![(KEY.into(), Some(codec::encode(&parting)))]);
+        true
+    }
+
+    pub(super) fn answer_of(&self, disk: Disk) -> Option<&Arc<Answer>> {
+        self.answers.iter().find(|answer| answer.disk == disk)
+    }
+
+    /// Whether `replica` has been among the three oldest of its group ever since, while it is listed.
+    /// Each of those needs the answers of the others.
+    pub(super) fn was_settled(&self, replica: ReplicaId) -> bool {
+        replica.version() <= self.version && !self.newcomers.contains(&replica)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quillmark_model::DiskId;
+
+    #[test]
+    fn the_sample_of_a_parting_is_still_read() {
+        let sample = include_bytes!("../../tests/samples/parting-1")[..].into();
+        let parting = Parting::recover(&[(KEY.into(), sample)].into()).unwrap().unwrap();
+        assert_eq!((parting.boot, parting.version), (BootId(1_000), 6));
+        assert!(parting.answer_of(Disk { node: 2, id: DiskId(7) }).is_some());
+        assert_eq!(parting.newcomers, [ReplicaId(9)].into());
+    }
+}

@@ -1,0 +1,89 @@
+//! The parting, which lets a member that was stopped before a fence restart while another is away.
+//!
+//! It shuts the absent disk out by itself, and notes that behind everything queued for its log. An old
+//! copy has the note too. So it counts only if a *witness*, whose answer every boot needs, has met no
+//! boot of that disk since the one that parted.
+
+use super::{Twins, recovery};
+use crate::{
+    disks::{Set, bit, each, has, name, pairs},
+    model::{Model, Variant::*},
+    state::{Answer, Parting, State},
+};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Part {
+    disk: usize,
+    absent: usize,
+}
+
+impl Part {
+    pub(super) fn all(model: &Model) -> Vec<Part> {
+        let all = pairs(model.disks()).map(|(disk, absent)| Part { disk, absent });
+        all.filter(|it| Some(it.disk) == model.parter && has(model.partable, it.absent)).collect()
+    }
+
+    pub(super) fn is_enabled(self, model: &Model, s: &State, up: Set) -> bool {
+        let me = &s.members[self.disk];
+        s.partings < model.partings
+            && has(up, self.disk)
+            && me.parted_from == 0
+            && (!me.silent || model.is(PartWhileSilent))
+            && s.lists(self.disk, self.disk)
+            && s.lists(self.disk, self.absent)
+    }
+
+    pub(super) fn take(self, model: &Model, s: &mut State) {
+        let Part { disk, absent } = self;
+        s.partings += 1;
+        let oldest: Set = each(s.map(disk).listed()).take(3).map(bit).sum();
+        let settled = if model.is(NewcomerWitnesses) { model.disks() } else { oldest };
+        let settled = settled & !if model.is(FencedWitnesses) { 0 } else { s.map(disk).fenced };
+        let me = &mut s.members[disk];
+        let carries = !model.is(PartingWithoutAnswer);
+        let answer = if carries { me.answers[absent] } else { Answer::default() };
+        me.disk.parting = Parting { number: s.partings, absent: bit(absent), answer, settled };
+        me.parted_from = bit(absent);
+        if !model.is(PartingOvertakes) {
+            me.unsynced = 0;
+        }
+        for other in each(model.disks() & !bit(disk) & !bit(absent)) {
+            if !Twins::shuts_out(s, other, disk) {
+                s.members[other].met = s.partings;
+            }
+        }
+    }
+
+    pub(super) fn describe(self) -> String {
+        format!("{} parts from {}", name(self.disk), name(self.absent))
+    }
+}
+
+/// The two meet for an answer. If one is a later boot of the disk that parted, the other may be its witness.
+pub(super) fn meet(model: &Model, s: &mut State, one: usize, other: usize) {
+    let Some(disk) = model.parter.filter(|&it| it == one || it == other) else { return };
+    let (witness, number) = (one + other - disk, s.members[disk].disk.parting.number);
+    if s.members[disk].parted_from != 0 {
+        return s.members[witness].met = number;
+    }
+    let met = std::mem::take(&mut s.members[witness].met);
+    if s.members[disk].silent && number != 0 && (met == number || model.is(NoWitness)) {
+        s.members[disk].witnesses |= bit(witness);
+    }
+}
+
+/// Has `disk` take its parting for the answer that it lacks.
+pub(super) fn apply(s: &mut State, disk: usize) {
+    let me = &s.members[disk];
+    let Parting { absent, answer, settled, .. } = me.disk.parting;
+    let listed = s.map(disk).listed();
+    if me.silent
+        && me.confirmed
+        && has(settled, disk)
+        && me.witnesses & settled & listed & !absent != 0
+    {
+        for absent in each(absent & listed & !me.heard) {
+            recovery::excuse(s, disk, absent, answer);
+        }
+    }
+}

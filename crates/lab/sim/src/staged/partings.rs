@@ -1,0 +1,84 @@
+//! A node is stopped as another dies, and the disks are so slow that no fence comes in time.
+
+use super::SEEDS;
+use crate::{
+    disk::Disk,
+    event_queue::{MILLISECOND, Micros, SECOND},
+    simulation::Simulation,
+    world::Absence,
+};
+use quillmark_model::{Body, GroupId, NodeId};
+
+const STOPPED: NodeId = 7;
+const DEAD: NodeId = 1;
+
+impl Simulation {
+    fn set_all_syncs(&mut self, sync: Micros, until: Micros) {
+        self.nodes().for_each(|node| self.machine(node).slowness = (sync, until));
+    }
+
+    /// Returns the disk as that stop leaves it, a group of the two nodes, and its third member.
+    fn part(&mut self) -> (Disk, GroupId, NodeId) {
+        let group = self.group_where(|nodes| nodes.contains(&STOPPED) && nodes.contains(&DEAD));
+        let witness = self.nodes_of(group).into_iter().find(|it| ![STOPPED, DEAD].contains(it));
+        self.set_all_syncs(700 * MILLISECOND, Micros::MAX);
+        self.begin_absence(Absence::Down(DEAD));
+        self.terminate(STOPPED);
+        let has_parted =
+            |it: &Simulation| it.machines[STOPPED as usize - 1].disk.parting().is_some();
+        self.await_state("it has parted", has_parted);
+        self.halt(STOPPED);
+        let copy = self.copy_of(STOPPED);
+        assert!(!self.has_mark(STOPPED, DEAD));
+        self.set_all_syncs(0, 0);
+        (copy, group, witness.expect("there are three"))
+    }
+}
+
+#[test]
+fn a_node_that_is_stopped_before_the_fence_serves_again_on_the_word_of_a_witness() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        simulation.part();
+        simulation.start(STOPPED);
+        simulation.await_state("it speaks", |it| it.speaks_everywhere(STOPPED));
+        simulation.demand_full_service(10 * SECOND);
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_copy_of_a_disk_that_has_parted_waits_once_a_later_boot_has_spoken() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        let (copy, group, witness) = simulation.part();
+        simulation.start(STOPPED);
+        simulation.recover_unaided();
+        // The witness never sees this write, which the copy lacks too.
+        simulation.withhold(group, move |it| {
+            it.to.node() == witness && matches!(it.body, Body::Append { .. })
+        });
+        simulation.takes_write(group, 0, 5 * SECOND);
+        simulation.halt(STOPPED);
+        simulation.begin_absence(Absence::Down(DEAD));
+        assert!(simulation.roll_back(STOPPED, copy));
+        simulation.start(STOPPED);
+        simulation.network.filters.clear();
+        assert!(!simulation.run_until(15 * SECOND, |it| it.speaks(STOPPED, group)), "seed {seed}");
+        simulation.recover_unaided();
+    }
+}
+
+/// A process that has restarted cannot tell whom its disk has answered.
+#[test]
+fn a_witness_that_has_restarted_since_the_parting_says_nothing_of_it() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 7, 35);
+        let (_, group, witness) = simulation.part();
+        simulation.halt(witness);
+        simulation.start(witness);
+        simulation.start(STOPPED);
+        assert!(!simulation.run_until(15 * SECOND, |it| it.speaks(STOPPED, group)), "seed {seed}");
+        simulation.recover_unaided();
+    }
+}
