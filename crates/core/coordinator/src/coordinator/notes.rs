@@ -32,7 +32,8 @@ impl Coordinator {
         }
         self.strangers.remove(&from);
         if let Some(address) = header.address {
-            self.addresses.welcome(from, (address, header.moved), self.now, &mut self.outbox);
+            let sender = (from, roll.stamp.boot);
+            self.addresses.welcome(sender, (address, header.moved), self.now, &mut self.outbox);
         }
         if header.version > self.map_store.version() && self.addresses.knows(from) {
             self.gossip.hear_of(from, header.version);

@@ -7,7 +7,7 @@
 use super::stale::StaleEntries;
 use crate::{Action, message::Body, outbox::Actions};
 use quillmark_config::ClusterFile;
-use quillmark_model::{DialFailure, Moment, NodeId};
+use quillmark_model::{BootId, DialFailure, Moment, NodeId};
 use quillmark_placement::Map;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -86,14 +86,14 @@ impl Addresses {
     /// Notes the address that `node` gives for itself, and whether it says that it has moved.
     pub(crate) fn welcome(
         &mut self,
-        node: NodeId,
+        (node, boot): (NodeId, BootId),
         (address, moved): (String, bool),
         now: Moment,
         outbox: &mut Actions,
     ) {
         if let Some(listed) = self.listed.get(&node) {
             self.heard.insert(node);
-            (*listed != address).then(|| self.stale.hear(node));
+            (*listed != address).then(|| self.stale.hear(node, boot));
         }
         if self.calling.take_if(|called| *called == node).is_some() {
             self.update(outbox);

@@ -4,11 +4,11 @@
 //! before it had joined. Only dialing tells them apart. A proxy takes the connection, and is obeyed
 //! even if it then holds everything back.
 
-use quillmark_model::{DialFailure, NodeId};
+use quillmark_model::{BootId, DialFailure, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A proxy hangs up while its node is down. So that counts only if the node was heard meanwhile, in
-/// this many reviews running.
+/// A proxy hangs up while its node is down. So that counts only if one boot of the node was heard
+/// meanwhile, in this many reviews running. Its start and its end can explain two.
 const HANG_UPS: u8 = 3;
 
 #[derive(Debug, Default)]
@@ -16,8 +16,8 @@ pub(super) struct StaleEntries {
     stale: BTreeSet<NodeId>,
     /// Since the last review: how each node's last dial failed, and whether that was at the file's address.
     failed: BTreeMap<NodeId, (DialFailure, bool)>,
-    heard: BTreeSet<NodeId>,
-    hang_ups: BTreeMap<NodeId, u8>,
+    heard: BTreeMap<NodeId, BootId>,
+    hang_ups: BTreeMap<NodeId, (BootId, u8)>,
 }
 
 impl StaleEntries {
@@ -25,8 +25,8 @@ impl StaleEntries {
         self.stale.contains(&node)
     }
 
-    pub(super) fn hear(&mut self, node: NodeId) {
-        self.heard.insert(node);
+    pub(super) fn hear(&mut self, node: NodeId, boot: BootId) {
+        self.heard.insert(node, boot);
     }
 
     pub(super) fn note_failure(&mut self, node: NodeId, failure: DialFailure, is_listed: bool) {
@@ -35,17 +35,19 @@ impl StaleEntries {
 
     /// Returns whether anything has changed. Where neither address answers, the two take turns.
     pub(super) fn review(&mut self) -> bool {
-        for node in std::mem::take(&mut self.heard) {
-            let earlier = self.hang_ups.remove(&node).unwrap_or(0);
+        for (node, boot) in std::mem::take(&mut self.heard) {
+            let earlier =
+                self.hang_ups.remove(&node).filter(|it| it.0 == boot).map_or(0, |it| it.1);
             if self.failed.get(&node) == Some(&(DialFailure::HungUp, true)) {
-                self.hang_ups.insert(node, HANG_UPS.min(earlier + 1));
+                self.hang_ups.insert(node, (boot, HANG_UPS.min(earlier + 1)));
             }
         }
         let mut has_changed = false;
         for (node, (failure, is_listed)) in std::mem::take(&mut self.failed) {
             if !is_listed {
                 has_changed |= self.stale.remove(&node);
-            } else if failure == DialFailure::Vacant || self.hang_ups.get(&node) == Some(&HANG_UPS)
+            } else if failure == DialFailure::Vacant
+                || self.hang_ups.get(&node).is_some_and(|it| it.1 == HANG_UPS)
             {
                 self.hang_ups.remove(&node);
                 has_changed |= self.stale.insert(node);
@@ -64,7 +66,7 @@ mod tests {
         let is_stale_after = |reviews: &[(bool, bool)]| {
             let mut entries = StaleEntries::default();
             for &(is_heard, has_hung_up) in reviews {
-                is_heard.then(|| entries.hear(4));
+                is_heard.then(|| entries.hear(4, BootId(1)));
                 has_hung_up.then(|| entries.note_failure(4, DialFailure::HungUp, true));
                 entries.review();
             }
@@ -73,5 +75,15 @@ mod tests {
         let restart = [(true, true), (false, true), (false, true), (true, true), (true, false)];
         assert!(!is_stale_after(&restart.repeat(5)));
         assert!(is_stale_after(&[(true, true); 3]));
+    }
+
+    #[test]
+    fn nor_is_it_passed_by_for_a_node_that_keeps_restarting() {
+        let mut entries = StaleEntries::default();
+        for review in 0..10 {
+            entries.hear(4, BootId(review / 2));
+            entries.note_failure(4, DialFailure::HungUp, true);
+            assert!(!entries.review());
+        }
     }
 }
