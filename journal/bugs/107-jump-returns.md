@@ -77,3 +77,12 @@ Another tester read that exception, and ran a hot group through [random jumps](1
 **It does not help where deadlines are long.** Outcomes whose deadlines have not passed when the jump ends must be kept, and can fill the share by themselves. With deadlines of 30 s and a jump of a day for 30 s,
 a group on nodes of 256 MiB took only 1,900 writes a second for all of the next 150 s. So did 0b2396f, for the 80 s that it was watched. Without a jump that load fills the share too, but the group got over it in about 50 s, and then filled it again.
 That led to the packing, which came after these reviews, as did the note.
+
+A later tester attacked both on real nodes, and broke neither.
+
+- **The packing.** A hot and a quiet group took 2.6 million writes with ids through some 35 steps of all clocks, among kills and snapshots. Some jumps went back to an earlier one's time, and the true time reached others.
+  730,000 writes from within a jump were resent and answered again. None ran twice or got another answer, and the hot group's copies ended with one checksum, also where one was on 670c927.
+- **The note.** All clocks were 75 s ahead for 30 s while the nodes restarted: in turn, two at once, every 2 s, or beside a node of 670c927. None of about 1,400 writes was refused in any run as the true time got there. With 670c927 alone, 1,038 of 1,362 were.
+- The load with deadlines of 30 s still gets `BUSY` for 45 s at a time, as it does with no jump.
+
+A mixed cluster can be restarted in turn under load. It cannot be *founded* by a node of this build: one of 670c927 then ignores the map without a word, and `init` waits for it. The manual now says so.

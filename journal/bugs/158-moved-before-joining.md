@@ -25,7 +25,7 @@ A node that was listed by hand, or with `--id` while the cluster did not answer,
 (`joining/stale.rs`). It passes its file's entry by, for the address that the map or the node itself gives, if any of these holds:
 
 - Nothing takes the connection.
-- What takes it hangs up, for three seconds in which the node itself is heard. A proxy hangs up too, but only while its node is down.
+- What takes it hangs up, for three seconds in which one boot of the node itself is heard. A proxy hangs up too, but only while its node is down.
 - Another cluster answers there, or the map has another running node there.
 
 If nothing answers at the other address either, the two take turns. A node's client address comes from the map whenever its peer address does.
@@ -49,3 +49,7 @@ Something at the old address that takes connections and then keeps silent is sti
 Before the second part of the fix, what was left was confirmed on real nodes. Node 4 was listed by hand and joined at other addresses, and once the others had restarted with the first file, 9 of 12 groups did not serve.
 With every file corrected, as the manual says, all served. A founding node that had moved kept `init` waiting, and `status` named it. A node reads its file only as it starts, so the manual now also says to restart.
 The fix for reserved ids was read, and not attacked.
+
+A later tester ran every link through a proxy, and found a fault in the second part. Two restarts of a node within 3 s made its peers pass its sound proxy by for good, since each start and each end explained a hang-up.
+A cut that a test then made in that proxy would have done nothing. Hang-ups now count only within one boot of the node. `nor_is_it_passed_by_for_a_node_that_keeps_restarting` guards that, and on real nodes up to five quick restarts then left every link on its proxy.
+Where the nodes' own addresses were firewalled, and the proxies stopped listening for 3 s, all links went back to the proxies.

@@ -40,3 +40,8 @@ So what would still pass the limit is a map of over 10,000 nodes whose addresses
 ## Cost
 
 A peer can make an incoming bulk stream hold 20 MiB, where it was 2. No sound one does but for such a record. A node of an earlier build still refuses the frame.
+
+## Review
+
+The reproduction was run again on nine real nodes, and the member of the metadata group was replaced. No write to that group reads a value, so the lifted limit on results cannot make its replicas differ between builds.
+The limit on reads, and a delta of several MB, were not staged on real nodes.

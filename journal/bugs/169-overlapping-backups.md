@@ -25,3 +25,8 @@ Each writes before it looks, so at least one sees the other (`backup/succession.
 ## Cost
 
 One more listing of the series for each backup. Of two that overlap, both may fail, and the one that fails last leaves a complete backup that was never confirmed. No format changes.
+
+## Review
+
+A real cluster and a drill were backed up at once 472 times, with two to four commands, some of them `--full` or resumed. Never did both succeed, and the winner's next backup always did.
+In 97 races neither won. After half of those the real cluster's next backup was refused too, as the drill's was then the latest complete one.

@@ -27,3 +27,8 @@ In five runs of 70 s on real nodes, no leader changed after the first 2 s, and n
 ## Cost
 
 Where syncs take over 130 ms and a successor never takes over, requests are held for three syncs, where it was 400 ms. A handover on such disks still takes two or three syncs.
+
+## Review
+
+The reproduction was run again, and no leader changed after the first 2 s. Three real nodes under recorded load were then given syncs of up to 2 s, alike or not, and one was drained while another was killed, paused or cut from it.
+Every group went on taking writes, and the record broke no promise.

@@ -26,3 +26,9 @@ Only a majority sets the agreed time at once. One clock moves it by at most a mi
 ## Cost
 
 Once that neighbour has strayed by over a second, the node reports a dispute and goes by its own clock, which may be further off. It did so before if the neighbour's clock jumped in one step.
+
+## Review
+
+On real nodes, one was down, one's clock was 30 s behind, and the third's was stepped ahead by 0.6 s each second. With 670c927 the second followed it all the way, and so did the first once it returned.
+With the fix it stopped following at the second step, and both went back to the true time once the first had returned.
+The cost showed too: in between, the second went by its own clock, and ran reads that were 20 s late. That takes wrong clocks on both of the nodes that are up.

@@ -25,3 +25,9 @@ The receiver could not simply refuse: its node does not know which replicas have
 ## Cost
 
 One more round trip before a snapshot for a node that has lately started or returned. If the probe is lost, or comes before the node has the map that lists the replica, it is repeated after 0.25 to 4 s. No format changed.
+
+## Review
+
+On real nodes with no spool, a restarted node beside a dead one received no snapshot in 40 s, where with 670c927 it received 42. With both, all groups were ready 3 s after the third node returned.
+A node of seven that waited for three dead ones in 17 groups was still sent the snapshots for the three that did not wait, and then made a majority in the one that was tried.
+Five nodes of both builds, with no spool, went through kills, old and empty disks and moves, and the record of their load broke no promise.

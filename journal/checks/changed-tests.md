@@ -915,6 +915,10 @@ But the old staging is now run nowhere, so only two tests of the store guard the
 | `jump_and_return` in the simulator takes a fault, which is none for the tests that it had. | No. | Yes. |
 | `known-issues/plain/moved_before_joining.py` gave way to `so_is_one_that_was_listed_by_hand`. | No. [Bug 158](../bugs/158-moved-before-joining.md) is fixed. | Yes. It also demands the right client address, and tries an old address that hangs up. |
 | The transport's tests expect a hello of protocols 6 to 7, and take 8 for one that is too new. | No. Protocol 7 is new. | Yes. |
+
+**Second reading.** Agreed, for all four. `so_is_one_that_was_listed_by_hand` restarts two nodes in turn, where the script stopped all three at once, but it demands of each that it find node 4, which is no weaker.
+But that fix weakened tests that it did not touch: [two quick restarts](../bugs/158-moved-before-joining.md#review) took a node's links off the launcher's proxies, so that later cuts could miss. That is mended.
+
 ## With the salvage of damaged files
 
 | Change | Was it wrong? | As strict? |
