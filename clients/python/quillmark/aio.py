@@ -11,7 +11,7 @@ import grpc
 
 from . import errors, ops
 from . import quillmark_pb2 as wire
-from .attempt import Attempt, Call
+from .attempt import Attempt, Call, Ration
 from .discovery import Discovery
 from .link import Link
 from .node import Node
@@ -44,7 +44,8 @@ class AsyncClient:
         self._is_closed, self._supplanted_until = False, 0.0
         self._map: Map | None = None
         self._links: dict[int, Link] = {}
-        self._missed_since: dict[int, float] = {}
+        self._ration = Ration()
+        self._relay_from: dict[int, float] = {}
         self._refresh: asyncio.Task[None] | None = None
         self._lookout: asyncio.Task[None] | None = None
 
@@ -90,6 +91,14 @@ class AsyncClient:
             raise errors.Invalid("a request may take 256 KiB at most")
 
         call = Call(timeout)
+        try:
+            return await self._see_through(request, call, is_write, timeout)
+        finally:
+            self._ration.give_back(call)
+
+    async def _see_through(
+        self, request: wire.Request, call: Call, is_write: bool, timeout: float
+    ) -> Committed:
         may_have_run, was_busy, tries = False, False, 0
         while not (call.answer or self._is_closed) and (left := call.end - time.monotonic()) > 0:
             try:
@@ -98,6 +107,8 @@ class AsyncClient:
                 if may_have_run:
                     raise errors.OutcomeUnknown(f"the write may have run, and {error}") from None
                 raise
+            if reply:
+                self._ration.give_back(call)
             refusal = reply.refusal if reply else wire.Refusal()
             if call.answer:
                 break
@@ -155,7 +166,7 @@ class AsyncClient:
             return await self._relay(group, request, self._map.addresses, call)
         attempt, link = Attempt(group, request, call), self._links[node]
         link.send(attempt)
-        reply = await attempt.wait(call.patience, lambda: link.replied_at)
+        reply = await attempt.wait(call.patience, link.due, self._ration)
         if not reply and attempt.is_held and link.is_trusted:
             return None, False
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
@@ -178,16 +189,19 @@ class AsyncClient:
         node = self._first_usable(random.sample([*nodes], len(nodes)))
         if node is None or call.answer or call.end <= time.monotonic():
             return None, False
-        attempt = Attempt(group, request, call)
-        self._links[node].relay(attempt)
-        return await attempt.wait(call.patience), attempt.was_sent
+        attempt, link = Attempt(group, request, call), self._links[node]
+        link.relay(attempt)
+        seconds = link.patience.stretch(call.patience)
+        return await attempt.wait(seconds, ration=self._ration), attempt.was_sent
 
     def _first_usable(self, nodes: Iterable[int]) -> int | None:
         for node in nodes:
             if self._is_usable(node, cast(Map, self._map)):
-                self._missed_since.pop(node, None)
+                self._relay_from.pop(node, None)
                 return node
-            self._missed_since.setdefault(node, time.monotonic())
+            link = self._links.get(node)
+            wait = link.patience.stretch(RELAY_AFTER_SECONDS) if link else RELAY_AFTER_SECONDS
+            self._relay_from.setdefault(node, time.monotonic() + wait)
         return None
 
     def _is_out_of_reach(self, node: int) -> bool:
@@ -195,7 +209,7 @@ class AsyncClient:
             return False
         if node in self._links and self._links[node].is_busy:
             return False
-        return time.monotonic() >= self._missed_since[node] + RELAY_AFTER_SECONDS
+        return time.monotonic() >= self._relay_from[node]
 
     def _is_usable(self, node: int, routes: Map) -> bool:
         """Whether the node should get requests now. Asking is what connects, and reconnects."""
@@ -204,8 +218,11 @@ class AsyncClient:
             return False
         if link is None or link.retry_at is not None and link.retry_at <= time.monotonic():
             connection = Node(address, self._credentials, routes.cluster)
-            is_busy = link is not None and link.is_busy
-            link = self._links[node] = Link(connection, is_trusted=link is None, is_busy=is_busy)
+            if link is None:
+                link = Link(connection, is_trusted=True)
+            else:
+                link = Link(connection, False, link.is_busy, link.patience)
+            self._links[node] = link
         return link.is_trusted
 
     def _adopt(self, routes: Map) -> None:

@@ -8,6 +8,11 @@ from collections.abc import Callable
 from . import quillmark_pb2 as wire
 
 ATTEMPT_SECONDS = 1.0
+# Requests of this size are rationed, since it may be their own bytes that hold them up.
+LARGE_BYTES = 4 << 10
+# No more of them are sent again while so much that was is unanswered.
+RATION_BYTES = 256 << 10
+POLL_SECONDS = 0.025
 
 
 class Call:
@@ -25,6 +30,23 @@ class Call:
         self.awaited: asyncio.Future[wire.Reply | None] | None = None
 
 
+class Ration:
+    """The large requests of a client that are being sent again, though a copy may be on its way."""
+
+    def __init__(self) -> None:
+        self._sizes: dict[Call, int] = {}
+
+    def take(self, call: Call, size: int) -> bool:
+        if size >= LARGE_BYTES and call not in self._sizes:
+            if sum(self._sizes.values()) >= RATION_BYTES:
+                return False
+            self._sizes[call] = size
+        return True
+
+    def give_back(self, call: Call) -> None:
+        self._sizes.pop(call, None)
+
+
 class Attempt:
     """One copy of a request. Its `reply` is `None` if the stream broke."""
 
@@ -33,6 +55,7 @@ class Attempt:
         self.was_sent = False
         self.is_held = False  # Behind its group's window.
         self.began = time.monotonic()  # Or when it was let through that window.
+        self.overtaken_at: float | None = None  # When a later copy on its stream was answered.
         self.reply: asyncio.Future[wire.Reply | None] = asyncio.get_running_loop().create_future()
         self.call.awaited = self.reply
 
@@ -48,17 +71,23 @@ class Attempt:
         self.finish(wire.Reply(refusal=busy))
 
     async def wait(
-        self, seconds: float, moved_at: Callable[[], float] = lambda: 0.0
+        self,
+        seconds: float,
+        due: Callable[["Attempt"], float] = lambda _: 0.0,
+        ration: Ration | None = None,
     ) -> wire.Reply | None:
-        """While it is held, the seconds count from when its queue last moved."""
+        """Waits for the seconds, then until it is `due`, and then for room in the `ration`."""
         try:
             if self.reply.done():
                 await asyncio.sleep(0)  # Or a loop of refused copies would let nothing else run.
             while not self.reply.done():
-                since = max(self.began, moved_at()) if self.is_held else self.began
-                left = min(since + seconds, self.call.end) - time.monotonic()
+                now = time.monotonic()
+                left = min(max(self.began + seconds, due(self)), self.call.end) - now
+                if left <= 0 and ration and not ration.take(self.call, self.request.ByteSize()):
+                    left = min(POLL_SECONDS, self.call.end - now)
                 if left > 0:
-                    await asyncio.wait([self.reply], timeout=left)
+                    # It may come due sooner, as patience lapses.
+                    await asyncio.wait([self.reply], timeout=min(left, seconds))
                     continue
                 if self.was_sent:
                     self.call.patience *= 2

@@ -16,7 +16,7 @@ from .routing import Map
 PAGE_SPANS = 20_000
 # How long the other seeds are awaited after one has answered, to see whether they all agree.
 SECOND_OPINIONS_SECONDS = 0.25
-# How long a node may take to show that it is there, once the cluster is known.
+# How long one node may take to show that it is there, before all are asked.
 GREETING_SECONDS = 1.0
 LOOK_AROUND_SECONDS = 30.0
 
@@ -26,6 +26,7 @@ class Discovery:
         self, seeds: Iterable[str], credentials: grpc.ChannelCredentials | None, timeout: float
     ):
         self._seeds, self._credentials, self._timeout = set(seeds), credentials, timeout
+        self._patience = max(GREETING_SECONDS, timeout)  # Enough for the first map.
         self.latest: set[str] = set()  # The nodes' addresses, at the last look around.
 
     async def first_map(self) -> Map:
@@ -38,7 +39,7 @@ class Discovery:
         try:
             return await self._find([random.choice([*addresses])], known.cluster, GREETING_SECONDS)
         except errors.NotRun:
-            return await self._find(addresses, known.cluster, max(GREETING_SECONDS, self._timeout))
+            return await self._find(addresses, known.cluster, self._patience)
 
     async def keep_looking(self, known: Callable[[], Map]) -> None:
         """Otherwise every node but the one in use could be replaced unseen. It fetches no whole map."""
@@ -46,7 +47,7 @@ class Discovery:
             await asyncio.sleep(LOOK_AROUND_SECONDS)
             addresses, cluster = self._addresses(known()), known().cluster
             for address in random.sample([*addresses], len(addresses)):
-                timeout = GREETING_SECONDS + lookup_seconds(address)
+                timeout = self._patience + lookup_seconds(address)
                 with suppress(grpc.RpcError, OSError):
                     async with asyncio.timeout(2 * timeout):
                         page = await self._first_span(address, cluster, timeout)

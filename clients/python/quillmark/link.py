@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import time
 from collections import Counter, deque
-from contextlib import suppress
 
 import grpc
 
@@ -12,14 +11,18 @@ from . import quillmark_pb2 as wire
 from .attempt import Attempt
 from .names import lookup_seconds
 from .node import REFUSAL_TRAILER, Node
+from .patience import Patience
 
-BATCH_BYTES = 256 << 10
+# Batches stop growing here. A node answers none of one before it has all, and meanwhile seems silent.
+BATCH_BYTES = 32 << 10
 MAX_REQUESTS = 16_384
 WINDOW_SECONDS = 1.0
 # A node is silent after so many ticks with requests waiting on it and no reply. Counting ticks, not
 # time, keeps a client that was itself held up from blaming anyone.
 TICK_SECONDS, SILENT_TICKS = 0.05, 5
 PROBE_SECONDS = 1.0
+# With TLS, a connection takes three round trips before a probe can leave.
+CONNECT_SECONDS = 4.0
 RECONNECT_SECONDS = 0.1
 # Well within the calls that a node allows a connection, so that probes get through.
 MAX_RELAYS = 128
@@ -28,11 +31,15 @@ MAX_RELAYS = 128
 class Link:
     """A link that is not trusted should get no requests. It probes its node until it is, or ends."""
 
-    def __init__(self, node: Node, is_trusted: bool, is_busy: bool = False):
-        self.node, self.is_trusted = node, is_trusted
+    def __init__(
+        self, node: Node, is_trusted: bool, is_busy: bool = False, patience: Patience | None = None
+    ):
+        self.node, self.is_trusted, self.patience = node, is_trusted, patience or Patience()
+        self.patience.end_wait()
         self.is_busy = is_busy  # Whether the node had no room for the latest stream.
         self.retry_at: float | None = None  # Once it has ended.
-        self.replied_at = 0.0
+        self._replied_at = 0.0
+        self._latest_answered = 0  # The greatest tag.
         self._tags = itertools.count(1)
         self._ready: deque[Attempt] = deque()
         self._held: dict[int, deque[Attempt]] = {}
@@ -52,6 +59,11 @@ class Link:
         if self.retry_at is None:
             self._end()
             self.task.cancel()
+
+    def due(self, attempt: Attempt) -> float:
+        """When a copy has been awaited for long enough. The time counts from when its turn came."""
+        since = attempt.overtaken_at or max(attempt.began, self._replied_at)
+        return since + self.patience.stretch(attempt.call.patience)
 
     def _end(self) -> None:
         self.is_trusted, self.retry_at = False, time.monotonic() + RECONNECT_SECONDS
@@ -77,6 +89,7 @@ class Link:
             reply = await self.node.relay(attempt.request)
             if reply.refusal.reason != wire.Refusal.OUTCOME_UNKNOWN:
                 self._silent_ticks = 0
+                self._note_replies(reply)
             attempt.finish(reply)
 
     def send(self, attempt: Attempt) -> None:
@@ -147,26 +160,56 @@ class Link:
     async def _watch(self) -> None:
         while True:
             if not self.is_trusted:
-                await self._await_lookup()
-                # The stream stays open meanwhile: if the node was only slow, its replies still count.
-                await self.node.probe(PROBE_SECONDS)
-                self._hear()
+                await self._await_connection()
+                await self._probe()
             if not self._is_awaited():
                 self._silent_ticks = 0
+                self.patience.end_wait()
                 self._used.clear()
                 await self._used.wait()
+            if not self.patience.is_waiting:
+                self.patience.begin_wait(self._next_batch_bytes(), time.monotonic())
             await asyncio.sleep(TICK_SECONDS)
             self._silent_ticks += 1
-            if self._is_awaited() and self._silent_ticks >= SILENT_TICKS:
+            silence = self.patience.stretch(SILENT_TICKS * TICK_SECONDS)
+            if self._is_awaited() and self._silent_ticks * TICK_SECONDS >= silence:
                 self._doubt()
 
-    async def _await_lookup(self) -> None:
-        """A failed probe ends the link, and the next one would begin its lookup afresh."""
-        if seconds := lookup_seconds(self.node.address):
+    async def _probe(self) -> None:
+        """The stream stays open meanwhile: if the node was only slow, its replies still count."""
+        began, limit = time.monotonic(), self.patience.for_probe(PROBE_SECONDS)
+        try:
+            await self.node.probe(limit)
+        except grpc.aio.AioRpcError as error:
+            if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
+                raise
+            # Otherwise it is behind other bytes, and those are moving.
+            if self._replied_at < began:
+                self.patience.back_off(limit, time.monotonic())
+                raise
+        self._hear()
+
+    async def _await_connection(self) -> None:
+        """A failed probe ends the link, and the next one would begin from nothing."""
+        try:
             # In Python 3.11 `wait_for` can swallow a cancellation, and the link would never end.
-            with suppress(TimeoutError):
-                async with asyncio.timeout(seconds):
-                    await self._connected.wait()
+            async with asyncio.timeout(CONNECT_SECONDS + lookup_seconds(self.node.address)):
+                await self._connected.wait()
+        except TimeoutError:
+            raise EOFError from None
+
+    def _next_batch_bytes(self) -> int:
+        size = 0
+        for attempt in itertools.chain(self._sent.values(), self._ready, self._relays.values()):
+            if size >= BATCH_BYTES:
+                break
+            size += attempt.request.ByteSize()
+        return size
+
+    def _note_replies(self, message: wire.Reply | wire.ReplyBatch) -> None:
+        self._replied_at = time.monotonic()
+        if self.patience.is_waiting:
+            self.patience.note_replies(message.ByteSize(), self._replied_at)
 
     def _is_awaited(self) -> bool:
         return bool(self._count or self._relays)
@@ -201,11 +244,17 @@ class Link:
     async def _read(self, call: grpc.aio.StreamStreamCall) -> None:
         async for batch in call:
             self._hear()
-            self.is_busy, self.replied_at = False, time.monotonic()
+            self.is_busy = False
+            self._note_replies(batch)
             for window in batch.windows:
                 self._windows[window.group] = (window.requests, time.monotonic() + WINDOW_SECONDS)
             for reply in batch.replies:
                 attempt = self._sent.pop(reply.tag)
                 attempt.finish(reply)
                 self._settle(attempt.group)
+            latest = max((reply.tag for reply in batch.replies), default=0)
+            for tag in range(self._latest_answered + 1, latest):
+                if tag in self._sent:
+                    self._sent[tag].overtaken_at = self._replied_at
+            self._latest_answered = max(self._latest_answered, latest)
         raise EOFError

@@ -36,7 +36,10 @@ impl From<u64> for Tag {
 #[derive(Clone, Copy)]
 pub(crate) struct Flight {
     pub(crate) node: u32,
-    pub(crate) sent_at: Instant,
+    /// Its place among all the copies that the lane has sent.
+    pub(crate) number: u64,
+    /// When it was sent, or last moved up in its node's queue.
+    pub(crate) since: Instant,
     /// Whether it counts against its group's window on that node.
     pub(crate) has_credit: bool,
     pub(crate) is_relayed: bool,
@@ -59,6 +62,10 @@ pub(crate) struct Call {
     pub(crate) hops: u8,
     /// Whether the latest refusal was BUSY.
     pub(crate) found_busy: bool,
+    /// Whether a copy has been given up on, with its link still open.
+    pub(crate) was_overdue: bool,
+    /// How often that was though the node was not silent.
+    pub(crate) times_forgotten: u8,
     copies: u16,
     /// Copies that were sent and not definitely refused. Any of them may take effect.
     copies_in_doubt: u32,
@@ -87,6 +94,8 @@ impl Call {
             is_held: false,
             hops: 0,
             found_busy: false,
+            was_overdue: false,
+            times_forgotten: 0,
             copies: 0,
             copies_in_doubt: 0,
             backoff: FIRST_BACKOFF,
@@ -108,6 +117,15 @@ impl Call {
     /// Notes that one copy had no effect and never will.
     pub(crate) fn rule_out_copy(&mut self) {
         self.copies_in_doubt = self.copies_in_doubt.saturating_sub(1);
+    }
+
+    pub(crate) fn note_overdue(&mut self, is_forgotten: bool) {
+        self.was_overdue = true;
+        self.times_forgotten += u8::from(is_forgotten);
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.untagged.len()
     }
 
     pub(crate) fn awaits(&self, copy: u16) -> bool {

@@ -6,22 +6,17 @@ use crate::{
     call::{Call, Flight, Tag},
     hints::Hints,
     link::{Closure, Event},
-    links::Links,
+    links::{Links, SWEEP_INTERVAL},
+    overdue,
     refresh::SharedMap,
     route::Route,
     windows::{Key, Windows},
 };
 use quillmark_proto::{Refusal, Reply, ReplyBatch, refusal::Reason, reply::Outcome};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// One pass over the open calls stands in for a timer on each.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
-/// How long past its deadline a copy's answer is awaited, since any answer beats "unknown".
-const GRACE: Duration = Duration::from_millis(50);
-/// A copy unanswered for this long is sent again, even if its node answers others.
-const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Redirects followed without a pause. More than this means that the nodes disagree.
 const HOPS: u8 = 2;
 
@@ -29,6 +24,7 @@ const HOPS: u8 = 2;
 pub(crate) struct Dispatcher {
     calls: FxHashMap<u64, Call>,
     last_id: u64,
+    last_flight: u64,
     paused: BinaryHeap<Reverse<(Instant, u64, Route)>>,
     next_sweep: Option<Instant>,
     hints: Hints,
@@ -43,6 +39,7 @@ impl Dispatcher {
         Dispatcher {
             calls: FxHashMap::default(),
             last_id: 0,
+            last_flight: 0,
             paused: BinaryHeap::new(),
             next_sweep: None,
             hints: Hints::new(),
@@ -75,8 +72,9 @@ impl Dispatcher {
     pub(crate) fn handle_event(&mut self, node: u32, event: Event, now: Instant) {
         match event {
             Event::Alive => self.links.heard_from(node),
-            Event::Replies(ReplyBatch { replies, windows }) => {
-                self.links.heard_from(node);
+            Event::Replies(batch) => {
+                self.links.replied(node, &batch, now);
+                let ReplyBatch { replies, windows } = batch;
                 if self.options.follow_windows {
                     windows.iter().for_each(|&window| self.windows.set(node, window, now));
                 }
@@ -106,6 +104,9 @@ impl Dispatcher {
     fn handle_reply(&mut self, node: u32, reply: Reply, now: Instant) {
         let Tag { call: id, copy } = reply.tag.into();
         let Some(mut call) = self.calls.remove(&id) else { return };
+        if let Some(flight) = call.flight.filter(|_| call.awaits(copy)) {
+            self.links.answered(flight);
+        }
         let Some(Outcome::Refusal(refusal)) = reply.outcome else {
             // A stand-in goes on leading for a while after the group's first node has returned.
             if call.was_resent() || self.map.load().nodes_of(call.group).first() != Some(&node) {
@@ -181,12 +182,14 @@ impl Dispatcher {
     }
 
     fn handle_closure(&mut self, node: u32, closure: &Closure, now: Instant) {
-        self.links.closed(node, matches!(closure, Closure::Busy), now);
+        self.links.closed(node, closure, now);
         if matches!(closure, Closure::Stranger) {
             self.map.note_stranger();
         }
-        for (id, mut call) in self.take_flights(|_, flight| flight.node == node) {
-            if !matches!(closure, Closure::Broken) {
+        let is_there = |call: &Call| call.flight.is_some_and(|flight| flight.node == node);
+        let ids = self.calls.iter().filter(|(_, call)| is_there(call)).map(|(&id, _)| id).collect();
+        for (id, mut call) in self.take_flights(ids) {
+            if !matches!(closure, Closure::Broken | Closure::Unanswered(_)) {
                 call.rule_out_copy();
             }
             match closure {
@@ -198,14 +201,7 @@ impl Dispatcher {
 
     /// Takes calls away from silent nodes, resends forgotten ones, and ends those out of time.
     fn sweep(&mut self, now: Instant) {
-        let flights = self.calls.values().filter_map(|call| call.flight);
-        let mut silent: FxHashSet<u32> = flights.map(|flight| flight.node).collect();
-        silent.retain(|&node| self.links.falls_silent(node));
-
-        let overdue = |call: &Call, flight: Flight| match now < call.deadline {
-            true => silent.contains(&flight.node) || now >= flight.sent_at + RESEND_AFTER,
-            false => now >= call.deadline + GRACE,
-        };
+        let overdue = overdue::find(&mut self.calls, &mut self.links, now);
         for (id, call) in self.take_flights(overdue) {
             let route = call.flight.map_or(Route::Leader, |flight| Route::After(flight.node));
             self.send(id, call, route, now);
@@ -232,11 +228,10 @@ impl Dispatcher {
         }
     }
 
-    /// Removes the calls in flight that `wanted` picks, and returns them oldest first.
-    fn take_flights(&mut self, wanted: impl Fn(&Call, Flight) -> bool) -> Vec<(u64, Call)> {
-        let picked = |_: &u64, call: &mut Call| call.flight.is_some_and(|it| wanted(call, it));
-        let mut calls: Vec<_> = self.calls.extract_if(picked).collect();
-        calls.sort_unstable_by_key(|(id, _)| *id);
+    /// Removes these calls, and returns them oldest first.
+    fn take_flights(&mut self, mut ids: Vec<u64>) -> Vec<(u64, Call)> {
+        ids.sort_unstable();
+        let mut calls: Vec<_> = ids.iter().filter_map(|id| self.calls.remove_entry(id)).collect();
         calls.iter_mut().for_each(|(_, call)| self.return_credit(call));
         calls
     }
@@ -258,7 +253,9 @@ impl Dispatcher {
                 self.calls.insert(id, call);
                 return;
             }
-            let flight = Flight { node, sent_at: now, has_credit: window.is_some(), is_relayed };
+            self.last_flight += 1;
+            let (number, has_credit) = (self.last_flight, window.is_some());
+            let flight = Flight { node, number, since: now, has_credit, is_relayed };
             let is_unhurried = window.as_ref().is_some_and(|window| window.is_deep());
             if self.links.send(node, call.launch(id, flight, is_unhurried), is_relayed) {
                 if let Some(window) = window {

@@ -34,6 +34,8 @@ mod links;
 mod map;
 mod node;
 mod options;
+mod overdue;
+mod patience;
 mod refresh;
 mod relay;
 mod route;

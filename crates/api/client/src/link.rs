@@ -5,19 +5,28 @@ use crate::{
     wire::{Batch, Tagged},
 };
 use futures::{Stream, StreamExt};
-use quillmark_proto::{CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, ReplyBatch, limits};
-use std::{pin::pin, sync::Arc, time::Duration};
+use quillmark_proto::{CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, ReplyBatch};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{sync::mpsc, time};
 use tonic::{Code, Status};
 
-/// How long a node may take to open a stream or to answer a probe. After that a new connection is
-/// made, since the old one may sit out a long retransmission timer after a partition has healed.
-const TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node may take to answer a probe, on a fast link. After that a new connection is made,
+/// since the old one may sit out a long retransmission timer after a partition has healed.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for opening a stream, which a crowded link holds up too.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Batches stop growing here. A node answers none of one before it has all, and meanwhile seems silent.
+pub(crate) const FULL_BATCH_BYTES: usize = 32 << 10;
 
 /// How long requests to busy groups wait for company. Each packet costs both ends a wake-up.
 const GATHERING: Duration = Duration::from_millis(1);
-/// No more than this gathers, since a quiet request that then comes is read after it all.
-const GATHERED_BYTES: usize = 32 << 10;
 
 /// What a link tells its lane. `Closed` is the last.
 pub(crate) enum Event {
@@ -39,6 +48,8 @@ pub(crate) enum Closure {
     Denied(String),
     /// Any request may have arrived.
     Broken,
+    /// The same, and it ended because nothing came in this time after a probe.
+    Unanswered(Duration),
 }
 
 impl From<Status> for Closure {
@@ -58,7 +69,7 @@ pub(crate) struct Link {
     pub(crate) address: String,
     requests: mpsc::Sender<Tagged>,
     relays: mpsc::Sender<Tagged>,
-    probes: mpsc::Sender<()>,
+    probes: mpsc::Sender<Duration>,
 }
 
 impl Link {
@@ -89,9 +100,9 @@ impl Link {
         queue.try_send(request).is_ok()
     }
 
-    /// Leads to `Alive` or to `Closed`.
-    pub(crate) fn probe(&self) {
-        let _ = self.probes.try_send(());
+    /// Leads to `Alive`, to `Replies` or to `Closed`.
+    pub(crate) fn probe(&self, limit: Duration) {
+        let _ = self.probes.try_send(limit);
     }
 }
 
@@ -113,36 +124,43 @@ async fn run(
     options: &Options,
     queued: mpsc::Receiver<Tagged>,
     to_relay: mpsc::Receiver<Tagged>,
-    mut probes: mpsc::Receiver<()>,
+    mut probes: mpsc::Receiver<Duration>,
     reporter: &Reporter,
 ) -> Result<std::convert::Infallible, Closure> {
     let node = NodeConnection::open(address, options.tls.as_ref()).await;
     let node = node.map_err(|_| Closure::Unreachable)?.only_in(cluster);
-    let opened = time::timeout(TIMEOUT, node.pipeline(batches(queued))).await?;
+    let opened = time::timeout(OPENING_TIMEOUT, node.pipeline(batches(queued))).await?;
     let mut replies = opened.map_err(refused)?;
     reporter.report(Event::Alive).await;
 
+    let has_replied = AtomicBool::new(false);
+    let pass_on = |batch| {
+        has_replied.store(true, Relaxed);
+        reporter.report(Event::Replies(batch))
+    };
     let read = async {
         while let Some(batch) = replies.message().await? {
-            reporter.report(Event::Replies(batch)).await;
+            pass_on(batch).await;
         }
         Err(Closure::Broken)
     };
     let probe = async {
-        while probes.recv().await.is_some() {
+        while let Some(limit) = probes.recv().await {
+            has_replied.store(false, Relaxed);
             let mut cluster = node.cluster();
-            let answer = time::timeout(TIMEOUT, cluster.get_status(GetStatusRequest::default()));
-            match answer.await? {
+            let answer = time::timeout(limit, cluster.get_status(GetStatusRequest::default()));
+            match answer.await {
+                // It is behind other bytes, and those are moving.
+                Err(_) if has_replied.load(Relaxed) => {}
+                Err(_) => return Err(Closure::Unanswered(limit)),
                 // Ending the stream would leave the writes that a busy node has started in doubt.
-                Err(status) if !is_busy(&status) => return Err(status.into()),
+                Ok(Err(status)) if !is_busy(&status) => return Err(status.into()),
                 _ => reporter.report(Event::Alive).await,
             }
         }
         Err(Closure::Broken)
     };
-    let report = |reply| {
-        reporter.report(Event::Replies(ReplyBatch { replies: vec![reply], windows: Vec::new() }))
-    };
+    let report = |reply| pass_on(ReplyBatch { replies: vec![reply], windows: Vec::new() });
     tokio::select! {
         () = relay::replies(&node, to_relay).for_each(report) => Err(Closure::Broken),
         ended = read => ended,
@@ -173,10 +191,9 @@ fn batches(queued: mpsc::Receiver<Tagged>) -> impl Stream<Item = Batch> {
         let mut gathered = pin!(async { time::sleep(GATHERING).await });
         while let Some(request) = next {
             bytes += request.length_in_batch();
-            may_wait &= request.is_unhurried && bytes < GATHERED_BYTES;
+            may_wait &= request.is_unhurried;
             requests.push(request);
-            // Stopping at half leaves room for the largest request.
-            if bytes >= limits::BATCH_BYTES / 2 {
+            if bytes >= FULL_BATCH_BYTES {
                 break;
             }
             next = queued.try_recv().ok();

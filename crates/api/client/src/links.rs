@@ -2,16 +2,22 @@
 
 use crate::{
     Map, Options,
-    link::{Event, Link},
+    call::Flight,
+    link::{self, Closure, Event, Link},
+    patience::Patience,
     wire::Tagged,
 };
+use prost::Message;
+use quillmark_proto::ReplyBatch;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{mem, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
-/// A node is silent after this many sweeps that found requests waiting on it, with no reply in
+/// One pass over the open calls stands in for a timer on each.
+pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+/// A node is silent after so long a run of sweeps that found requests waiting on it, with no reply in
 /// between. Counting sweeps, not time, keeps a client that was itself paused from blaming anyone.
-const SILENT_SWEEPS: u32 = 10;
+const SILENCE: Duration = Duration::from_millis(250);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// A failover takes no longer. A leader that is missed for so long may be one that others can reach.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
@@ -30,11 +36,23 @@ enum State {
     },
 }
 
+/// How a node's replies have been coming. It outlives a link.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub(crate) patience: Patience,
+    pub(crate) replied_at: Option<Instant>,
+    /// The greatest [`Flight::number`] that it has answered.
+    pub(crate) latest_answered: u64,
+    /// When it last fell silent, unless it has replied since.
+    pub(crate) silent_at: Option<Instant>,
+}
+
 pub(crate) struct Links {
     nodes: FxHashMap<u32, State>,
+    progress: FxHashMap<u32, Progress>,
     /// The nodes that had no room for the latest link.
     busy: FxHashSet<u32>,
-    missed_since: FxHashMap<u32, Instant>,
+    relay_from: FxHashMap<u32, Instant>,
     options: Arc<Options>,
     events: mpsc::Sender<(u32, Event)>,
 }
@@ -43,8 +61,9 @@ impl Links {
     pub(crate) fn new(options: Arc<Options>, events: mpsc::Sender<(u32, Event)>) -> Links {
         Links {
             nodes: FxHashMap::default(),
+            progress: FxHashMap::default(),
             busy: FxHashSet::default(),
-            missed_since: FxHashMap::default(),
+            relay_from: FxHashMap::default(),
             options,
             events,
         }
@@ -79,7 +98,8 @@ impl Links {
     /// Notes that `node` was wanted and not usable, and says whether that has gone on for long.
     /// One that says that it is busy has been reached.
     pub(crate) fn is_out_of_reach(&mut self, node: u32, now: Instant) -> bool {
-        now >= *self.missed_since.entry(node).or_insert(now) + RELAY_AFTER && !self.is_busy(node)
+        let wait = self.progress(node).patience.stretch(RELAY_AFTER);
+        now >= *self.relay_from.entry(node).or_insert(now + wait) && !self.is_busy(node)
     }
 
     /// Whether the request was queued.
@@ -89,7 +109,7 @@ impl Links {
 
     pub(crate) fn heard_from(&mut self, node: u32) {
         self.busy.remove(&node);
-        self.missed_since.remove(&node);
+        self.relay_from.remove(&node);
         let Some(state) = self.nodes.get_mut(&node) else { return };
         *state = match mem::replace(state, State::Closing) {
             State::Trusted { link, .. } | State::Doubted(link) => {
@@ -99,27 +119,56 @@ impl Links {
         };
     }
 
+    pub(crate) fn replied(&mut self, node: u32, batch: &ReplyBatch, now: Instant) {
+        self.heard_from(node);
+        let progress = self.progress(node);
+        (progress.replied_at, progress.silent_at) = (Some(now), None);
+        progress.patience.note_replies(|| batch.encoded_len(), now);
+    }
+
+    pub(crate) fn answered(&mut self, flight: Flight) {
+        let latest = &mut self.progress(flight.node).latest_answered;
+        *latest = flight.number.max(*latest);
+    }
+
+    pub(crate) fn progress(&mut self, node: u32) -> &mut Progress {
+        self.progress.entry(node).or_default()
+    }
+
     pub(crate) fn is_busy(&self, node: u32) -> bool {
         self.busy.contains(&node)
     }
 
-    pub(crate) fn closed(&mut self, node: u32, as_busy: bool, now: Instant) {
+    pub(crate) fn closed(&mut self, node: u32, how: &Closure, now: Instant) {
+        let as_busy = matches!(how, Closure::Busy);
         _ = if as_busy { self.busy.insert(node) } else { self.busy.remove(&node) };
         self.nodes.insert(node, State::Closed { retry_at: now + RECONNECT_PAUSE });
+        let patience = &mut self.progress(node).patience;
+        patience.end_wait();
+        if let Closure::Unanswered(limit) = *how {
+            patience.back_off(limit, now);
+        }
     }
 
-    /// Notes that a sweep found requests waiting on `node`, and says whether that makes it silent.
-    pub(crate) fn falls_silent(&mut self, node: u32) -> bool {
-        let Some(State::Trusted { unanswered_sweeps, .. }) = self.nodes.get_mut(&node) else {
-            return false;
-        };
-        *unanswered_sweeps += 1;
-        let silent = *unanswered_sweeps >= SILENT_SWEEPS;
-        if silent && let Some(State::Trusted { link, .. }) = self.nodes.remove(&node) {
-            // The stream stays open: if the node was only slow, its replies still count.
-            link.probe();
-            self.nodes.insert(node, State::Doubted(link));
+    /// Finds the nodes that have fallen silent. For one that requests wait on, `awaited` says how
+    /// many bytes may have to reach it before it can reply.
+    pub(crate) fn sweep(&mut self, awaited: impl Fn(u32) -> Option<usize>, now: Instant) {
+        for (&node, state) in &mut self.nodes {
+            let State::Trusted { unanswered_sweeps, .. } = state else { continue };
+            let progress = self.progress.entry(node).or_default();
+            let Some(bytes) = awaited(node) else {
+                progress.patience.end_wait();
+                continue;
+            };
+            progress.patience.note_waiting(bytes, now);
+            *unanswered_sweeps += 1;
+            if SWEEP_INTERVAL * *unanswered_sweeps >= progress.patience.stretch(SILENCE)
+                && let State::Trusted { link, .. } = mem::replace(state, State::Closing)
+            {
+                // The stream stays open: if the node was only slow, its replies still count.
+                link.probe(progress.patience.for_probe(link::TIMEOUT));
+                (*state, progress.silent_at) = (State::Doubted(link), Some(now));
+            }
         }
-        silent
     }
 }

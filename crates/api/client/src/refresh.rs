@@ -27,7 +27,7 @@ const PAUSE_PER_SPAN: Duration = Duration::from_micros(100);
 /// Keeps a page to about 300 kB.
 const PAGE_SPANS: u32 = 16_384;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long one node may take, before another is asked.
+/// How long one node may take, before all are asked. They have as long as connecting had.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the other seeds are awaited after one has answered, to see whether they all agree.
 const SECOND_OPINIONS: Duration = Duration::from_millis(250);
@@ -182,9 +182,9 @@ async fn keep_fresh(
         // A random node, so that no dead or lagging one is relied on twice.
         let chosen = *addresses.choose(&mut rand::rng()).expect("a seed gave the first map");
         let met_stranger = known.met_stranger.swap(false, Relaxed);
-        let found = match find_member(&[chosen], &map, &options).await {
-            member @ Found::Member { .. } => member,
-            Found::Nobody if !met_stranger && !is_routine => Found::Nobody,
+        let found = match time::timeout(TIMEOUT, greet(chosen, &map, &options)).await {
+            Ok(member @ Found::Member { .. }) => member,
+            Ok(Found::Nobody) if !met_stranger && !is_routine => Found::Nobody,
             _ => find_member(&addresses, &map, &options).await,
         };
         let mut pause = PAUSE;
@@ -222,13 +222,17 @@ enum Found<'a> {
 
 /// Asks at all the addresses at once, until a node of the map's cluster answers.
 async fn find_member<'a>(addresses: &[&'a str], map: &Map, options: &Options) -> Found<'a> {
-    let answers: FuturesUnordered<_> = addresses.iter().map(|it| greet(it, map, options)).collect();
-    let mut answers = pin!(answers.take_until(time::sleep(TIMEOUT)));
-    let mut found = Found::Nobody;
-    while let Some(answer) = answers.next().await {
+    let mut answers: FuturesUnordered<_> =
+        addresses.iter().map(|it| greet(it, map, options)).collect();
+    let (mut found, began) = (Found::Nobody, Instant::now());
+    let mut end = began + options.timeout.clamp(TIMEOUT, LONGEST_PAUSE);
+    while let Ok(Some(answer)) = time::timeout_at(end, answers.next()).await {
         match answer {
             Found::Member { .. } => return answer,
-            Found::Stranger => found = answer,
+            // A member that is as far away has had its time by then.
+            Found::Stranger => {
+                (found, end) = (answer, end.min(began + TIMEOUT.max(began.elapsed() * 2)))
+            }
             Found::Nobody => {}
         }
     }
@@ -249,7 +253,7 @@ async fn greet<'a>(address: &'a str, map: &Map, options: &Options) -> Found<'a> 
 }
 
 async fn newer_map(address: &str, node: NodeConnection, known: &Map) -> Option<Map> {
-    let page = time::timeout(TIMEOUT, fetch_page(address, &node, 0)).await.ok()?.ok()?;
+    let page = time::timeout(PAGE_TIMEOUT, fetch_page(address, &node, 0)).await.ok()?.ok()?;
     // Nodes of version 0.2 give no name, and ignore the one in a call.
     let is_ours = known.cluster().is_empty() || page.cluster == known.cluster();
     if !is_ours || page.version <= known.version() {

@@ -197,6 +197,21 @@ async fn a_link_to_a_name_ends_whenever_it_is_closed() {
     run(&mut python("clients/python/tests/close_a_named_link.py")).await.succeeds();
 }
 
+#[tokio::test]
+async fn it_is_served_though_a_connection_takes_over_a_second_to_make() {
+    run(python("clients/python/tests/slow_link.py").arg("far")).await.succeeds();
+}
+
+#[tokio::test]
+async fn writes_that_fill_a_slow_link_for_seconds_are_done() {
+    run(python("clients/python/tests/slow_link.py").arg("writes")).await.succeeds();
+}
+
+#[tokio::test]
+async fn a_reply_that_takes_longer_than_a_probe_may_arrives() {
+    run(python("clients/python/tests/slow_link.py").arg("read")).await.succeeds();
+}
+
 /// The counts order a counter's history, so checking it takes no search.
 fn check_counter(calls: Vec<Call>) {
     assert_eq!(calls.last().unwrap().2, "done", "the last read");

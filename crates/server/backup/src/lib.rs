@@ -34,6 +34,7 @@ mod series;
 mod server;
 mod succession;
 mod tally;
+mod throttle;
 mod verify;
 mod walk;
 

@@ -8,6 +8,7 @@ use crate::{
     contents::Contents,
     repository::heir_name,
     succession::{latest_complete, record_heir},
+    throttle::Throttle,
 };
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
@@ -84,9 +85,12 @@ async fn load(
     // Neighbouring slices mostly have one leader.
     slices.shuffle(&mut rand::rng());
     let at_once = (reader.client.map().nodes().len() * SLICES_PER_NODE).min(MAX_SLICES_AT_ONCE);
+    let throttle = Throttle::new();
     let load = async |slice @ (first_hash, _)| {
         backup
-            .read_slice(slice, tally, async |records| write(reader, claim, records).await)
+            .read_slice(slice, tally, async |records| {
+                write(reader, claim, &throttle, records).await
+            })
             .await?;
         claim.add(first_hash).await
     };
@@ -114,10 +118,15 @@ async fn load(
     }))
 }
 
-async fn write(reader: &Reader, claim: &Claim<'_>, records: Vec<Record>) -> Result<()> {
+async fn write(
+    reader: &Reader,
+    claim: &Claim<'_>,
+    throttle: &Throttle,
+    records: Vec<Record>,
+) -> Result<()> {
     let send = async |records: Vec<Record>, bytes: usize| {
         let account = &records[0].account;
-        let written = write_once(reader, claim, &records).await;
+        let written = throttle.run(bytes, write_once(reader, claim, &records)).await;
         written
             .map(|()| bytes)
             .with_context(|| format!("cannot write `{}`", account.escape_ascii()))

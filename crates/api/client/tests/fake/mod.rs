@@ -11,6 +11,9 @@ use tonic::{Response, Status, Streaming, transport::Server, transport::server::T
 pub(crate) enum Act {
     /// Answers with its own id as the version.
     Commit,
+    /// The same, with a value of so many bytes.
+    #[allow(dead_code, reason = "not every file of tests uses it")]
+    Return(usize),
     Refuse(Refusal),
     Ignore,
     BreakStream,
@@ -89,6 +92,10 @@ impl FakeNode {
         for request in batch.requests {
             let outcome = match (self.cluster.script)(self.id, &request) {
                 Act::Commit => reply::Outcome::Done(Done { results: vec![OpResult::default()] }),
+                Act::Return(bytes) => {
+                    let result = OpResult { value: Some(vec![0; bytes].into()), ..<_>::default() };
+                    reply::Outcome::Done(Done { results: vec![result] })
+                }
                 Act::Refuse(refusal) => reply::Outcome::Refusal(refusal),
                 Act::Ignore => continue,
                 Act::BreakStream => return Err(Status::unavailable("broken")),
