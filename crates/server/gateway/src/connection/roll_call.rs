@@ -16,7 +16,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
     },
     task::{Context, Poll, ready},
     time::{Duration, Instant},
@@ -38,6 +38,15 @@ const BRIEF: Duration = Duration::from_millis(10);
 #[derive(Debug, Clone, Default)]
 pub(crate) struct RollCall(Arc<Shared>);
 
+#[derive(Debug)]
+struct Epoch(Instant);
+
+impl Default for Epoch {
+    fn default() -> Epoch {
+        Epoch(Instant::now())
+    }
+}
+
 #[derive(Debug, Default)]
 struct Shared {
     is_http2: AtomicBool,
@@ -46,7 +55,9 @@ struct Shared {
     sent: AtomicU64,
     answered: watch::Sender<u64>,
     connection: AtomicWaker,
-    lag_micros: AtomicU64,
+    epoch: Epoch,
+    /// When the latest bytes that were read had come, since the epoch. It may be before that.
+    arrival_micros: AtomicI64,
     received: AtomicU64,
 }
 
@@ -64,7 +75,9 @@ impl RollCall {
     /// All that has been read had reached this machine by then, if it is `now`. Both are in Unix
     /// microseconds.
     pub(crate) fn last_arrival(&self, now: u64) -> u64 {
-        now.saturating_sub(self.0.lag_micros.load(SeqCst))
+        // The node may have stood still since they were read, as well as before.
+        let age = self.0.epoch.0.elapsed().as_micros() as i64 - self.0.arrival_micros.load(SeqCst);
+        now.saturating_sub(age.max(0) as u64)
     }
 
     /// How many bytes have been read from the connection.
@@ -110,7 +123,8 @@ impl<S> Attended<S> {
         let is_brief = self.last_fresh.is_some_and(|last| now - last < BRIEF);
         let lag = if is_brief { Duration::ZERO } else { since_last_data(self.socket) };
         self.last_fresh = lag.is_zero().then_some(now);
-        self.shared.lag_micros.store(lag.as_micros() as u64, SeqCst);
+        let read_at = (now - self.shared.epoch.0).as_micros() as i64;
+        self.shared.arrival_micros.store(read_at - lag.as_micros() as i64, SeqCst);
     }
 
     fn look_for_answer(&mut self, bytes: &mut [u8]) {

@@ -131,6 +131,7 @@ impl<B: Backend> Reader<B> {
             let now = self.ledger.backend.unix_micros();
             let arrival = self.caller.roll_call.last_arrival(now);
             let stalled = self.stalls.take(PREFIX_BYTES + batch.len());
+            self.stalls.note_backlog(arrival, batches.unread(self.ledger.shared.stream_window));
             self.deadline = of_call.or_default(stalled.map_or(arrival, |it| it.min(arrival)));
             let_cancellation_be_seen().await;
             self.is_oversized = batch.len() > BATCH_BYTES;

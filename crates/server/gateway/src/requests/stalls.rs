@@ -2,8 +2,12 @@
 //!
 //! While a client leaves its replies unread, HTTP/2 goes on taking its batches, and keeps no time for
 //! them. A default deadline runs from the arrival, so theirs must run from when the reader stopped.
+//! The whole node may stop too, with no notice, while batches wait.
 
 use std::collections::VecDeque;
+
+/// Arrivals this close share a record, which bounds their number.
+const CLOSE_MICROS: u64 = 10_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Stalls {
@@ -19,6 +23,16 @@ impl Stalls {
         let end = self.read + backlog as u64;
         if self.open.back().is_none_or(|&(earlier, _)| earlier < end) {
             self.open.push_back((end, since));
+        }
+    }
+
+    /// At most `backlog` bytes wait, and they had all come by `arrival`.
+    pub(crate) fn note_backlog(&mut self, arrival: u64, backlog: usize) {
+        match self.open.back_mut() {
+            Some((end, since)) if arrival.abs_diff(*since) < CLOSE_MICROS => {
+                *end = (self.read + backlog as u64).max(*end);
+            }
+            _ => self.note(arrival, backlog),
         }
     }
 

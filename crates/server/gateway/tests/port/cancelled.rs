@@ -44,6 +44,30 @@ async fn the_default_deadline_in_a_pipeline_counts_the_time_that_the_node_stood_
 }
 
 #[tokio::test]
+async fn it_does_so_too_for_a_batch_that_http2_had_taken_before() {
+    for has_newer_bytes in [false, true] {
+        let mut port = Port::open().await;
+        let mut wire = Wire::with_pipeline(&mut port).await;
+        let batch = |requests| {
+            let mut frame = message(1, RequestBatch { requests });
+            frame[4] &= !END_STREAM;
+            frame
+        };
+        // The reader lets others run several times within these, and the write waits behind them.
+        let filler = batch(vec![Default::default(); 4_000]);
+        wire.send([batch(vec![write(1, "first")]), filler, batch(vec![write(2, "late")])]).await;
+        assert_eq!(port.take().await.0.account, "first");
+        std::thread::sleep(Duration::from_micros(DEFAULT_DEADLINE_MICROS + 1_000_000));
+        if has_newer_bytes {
+            wire.send([batch(vec![])]).await;
+        }
+        let is_refused = || port.counter(r#"refusals_total{reason="expired"}"#) > 0;
+        until(|| is_refused() || !port.submitted.is_empty()).await;
+        assert!(port.submitted.is_empty(), "it was started");
+    }
+}
+
+#[tokio::test]
 async fn a_write_with_only_a_timeout_waits_for_a_cancellation_that_is_on_its_way() {
     let batch = RequestBatch { requests: vec![write(1, "late")] };
     for (method, late) in
