@@ -1,6 +1,6 @@
 # The client: one task for a lane, one sweep for every timer
 
-**Status:** in use. The client has since learnt to follow [windows](12-credits.md).
+**Status:** in use. The client has since learnt to follow [windows](12-credits.md), and to [wait longer on a slow link](bugs/185-slow-link.md).
 
 **The problem.** A load generator must send 300,000 requests/s from one process and add next to
 nothing to a 10 ms budget. A client must also notice a paused or cut-off leader well before its

@@ -178,3 +178,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |
 | 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed |
 | 175 | [A failed sync of the log's directory was a panic](175-sync-of-the-directory.md) | fixed |
+| 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed |
+| 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed |
+| 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed |

@@ -62,3 +62,5 @@ This is what became of each.
 | With syncs of 1.1 s, leaders change needlessly, and a write can go unanswered for 15 s. | Real: [bug 170](../bugs/170-handovers-on-slow-disks.md). Writes of up to 6.9 s were reproduced, and none of 15. |
 | A hot group began to answer `BUSY` 80 s after a jump of the clocks. | Not reproduced. The likely cause was mended with [bug 107](../bugs/107-jump-returns.md#fix). |
 | A move can remove the last witness to a caveat without comparing it. | True by reading, and not staged. A move compares that witness first, and waits for it. But it does not wait if the witness lags on a full disk, since moves are what make room there, nor in the metadata group (`scrub/spread.rs`). It then compares a copy that bears the same caveat, and the witness is deleted and not shelved. The caveat stays. That costs only the chance to notice damage that an unchecked snapshot has already spread. A surrender has no such gap: it needs the witness to equal the checksum, or another voter that does not bear the caveat. |
+| Behind a proxy, a write without an id can run twice though its caller never retries. | True, and not the node's doing. Behind HAProxy 2.6, grpc-js ran about 1% of such writes twice. HAProxy sends `REFUSED_STREAM` for calls that it has already passed on, and gRPC takes that to mean that they were not read. A stub server showed the same. So [writes that pass a proxy need ids](../../docs/guarantees.md), which the project's clients always give. |
+| A `Pipeline`'s default deadline may miss a pause that comes after HTTP/2 has taken the batch. | Real: [bug 186](../bugs/186-late-after-a-pause.md). |
