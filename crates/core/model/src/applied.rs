@@ -91,7 +91,7 @@ pub trait Data {
     fn is_unreadable(&self, group: GroupId) -> bool;
 
     /// Sets or lifts that mark. Only the group's applier may lift it, between two of its runs, or
-    /// a read that has failed could pass for one that found nothing.
+    /// a read that has failed could pass for one that found nothing. That also ends a suspension.
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool);
 
     /// Sets that mark, since `what` the copy holds cannot be decoded, or is missing.
@@ -101,7 +101,7 @@ pub trait Data {
 
     /// Whether `copy`, which is the group's current one, is unreadable or has been judged damaged.
     /// Nothing may come of it then. It never waits, and stays true until the copy is replaced,
-    /// or its applier lifts the mark of a failed read.
+    /// or its applier lifts the mark of a failed read or of a suspension.
     fn is_condemned(&self, group: GroupId, _copy: CopyId) -> bool {
         self.is_unreadable(group)
     }

@@ -41,5 +41,6 @@ pub use room::Room;
 pub use spool::Spool;
 pub use state::{
     Caveat, ChunkBuilder, Draft, Origin, Passage, Reading, Shelved, SnapshotReader, Staging, State,
+    Suspension,
 };
 pub use store::Store;

@@ -2,6 +2,10 @@
 //!
 //! A node first *doubts* its copy, and only then asks whether another voter has one that is neither
 //! condemned nor doubted. So of two that ask at once, at least one sees the other's doubt.
+//!
+//! A copy that is to give way to a named one is then *suspended*, so that it gets no further. The verdict
+//! is stored only once another voter has come as far, durably. Until then a restart undoes it, and so
+//! does [`reread`](super::reread) if nobody catches up.
 
 use super::{
     caveats::{Testimony, hear, witnessed_by},
@@ -100,20 +104,52 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
         });
         return Ok(());
     }
+    if kept.is_none() {
+        block_in_place(|| condemn(&node, group, &applied));
+    } else if let Err(refusal) = condemn_once_overtaken(&node, group, &applied).await {
+        return if block_in_place(|| is_current(&node, group, &applied)) {
+            Err(refusal)
+        } else {
+            Ok(())
+        };
+    }
     let (stored, is_stored) = oneshot::channel();
-    condemn(&node, group, &applied);
     block_in_place(|| node.state.store_verdict(group, applied.copy, || _ = stored.send(())));
     is_stored.await.map_err(|_| Status::unavailable("the node is stopping"))
 }
 
 /// Has the copy that `applied` describes replaced by its leader's. A restart forgets it. May block.
 fn condemn(node: &Node, group: GroupId, applied: &Applied) {
-    let is_current = node.state.applied(group).is_some_and(|it| it.copy == applied.copy);
-    if is_current && node.state.condemn(group, applied.copy) {
-        node.metrics.scrub.damaged.add(1);
-        tracing::error!(group, "this node's copy is damaged, and is being replaced");
-        quillmark_wiring::snapshots::condemn(node, group, applied.replica);
+    if is_current(node, group, applied) && node.state.condemn(group, applied.copy) {
+        announce(node, group, applied.replica);
     }
+}
+
+/// The same, but it stops the copy first, and goes on only if another voter then reaches it.
+async fn condemn_once_overtaken(node: &Node, group: GroupId, own: &Applied) -> Result<(), Status> {
+    let is_news = !node.state.is_condemned(group, own.copy);
+    let behind = || refusal(group, "no other voter has caught up with this copy");
+    let (suspension, own) =
+        block_in_place(|| node.state.suspend(group, own.copy)).ok_or_else(behind)?;
+    match is_news {
+        true => announce(node, group, own.replica),
+        false => quillmark_wiring::snapshots::condemn(node, group, own.replica),
+    }
+    let is_overtaken = has_replacement(node, group, own.replica, None, own.position.index).await;
+    (is_overtaken && node.state.condemn_suspended(group, suspension))
+        .then_some(())
+        .ok_or_else(behind)
+}
+
+fn announce(node: &Node, group: GroupId, replica: ReplicaId) {
+    node.metrics.scrub.damaged.add(1);
+    tracing::error!(group, "this node's copy is damaged, and is being replaced");
+    quillmark_wiring::snapshots::condemn(node, group, replica);
+}
+
+/// May block.
+fn is_current(node: &Node, group: GroupId, applied: &Applied) -> bool {
+    node.state.applied(group).is_some_and(|it| it.copy == applied.copy)
 }
 
 /// Deletes the copy that `applied` describes, if its group, which is known to have `committed` that
@@ -178,7 +214,7 @@ fn can_do_without<'a>(own: Progress, others: impl Iterator<Item = &'a Digest>) -
     own.committed > own.logged && others.filter(is_as_good).count() >= 2
 }
 
-/// Whether another voter has a sound copy, which is `kept` if that is given, and reaches `index`.
+/// Whether another voter has a sound copy, which is `kept` if that is given, and reaches `index` durably.
 pub(super) async fn has_replacement(
     node: &Node,
     group: GroupId,
@@ -194,7 +230,7 @@ pub(super) async fn has_replacement(
     let until = Instant::now() + LAG_TIMEOUT;
     loop {
         let described = join_all(others.iter().map(|&id| peers::describe(node, group, id))).await;
-        match described.iter().flatten().filter(is_fit).map(|it| it.index).max() {
+        match described.iter().flatten().filter(is_fit).map(durable_index).max() {
             Some(reached) if reached >= index => return true,
             Some(_) if Instant::now() < until => sleep(LAG_POLL).await,
             _ => return false,
@@ -223,6 +259,11 @@ fn others(node: &Node, group: GroupId, own: ReplicaId) -> Vec<ReplicaId> {
     let view = node.view.load();
     let assignment = view.as_ref().and_then(|view| view.assignment(group));
     assignment.into_iter().flat_map(|it| it.replicas()).filter(|&id| id != own).collect()
+}
+
+/// How far the copy would come again after a crash, with no help.
+fn durable_index(digest: &Digest) -> u64 {
+    digest.index.saturating_sub(digest.unsynced)
 }
 
 fn is_voters_sound_copy(digest: &Digest) -> bool {

@@ -105,7 +105,9 @@ pub(super) async fn while_advancing(
 }
 
 fn describe_current(node: &Node, group: GroupId) -> Digest {
-    node.state.applied(group).map(|it| describe(node, group, &it)).unwrap_or_default()
+    let digest = node.state.applied(group).map(|it| describe(node, group, &it)).unwrap_or_default();
+    let secured = node.replicas.inspect(group, |it| it.secured()).flatten();
+    Digest { unsynced: secured.map_or(0, |it| digest.index.saturating_sub(it)), ..digest }
 }
 
 /// All of a digest that takes no reading. May block.

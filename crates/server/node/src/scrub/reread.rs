@@ -3,6 +3,8 @@
 //! A failed read takes a copy out of service at once, without a look at the others. So a passing fault of
 //! storage that several nodes share can take all of a group's. A restart forgets a failed read too, and
 //! so this trusts a copy no further than that does. It never lifts a verdict.
+//!
+//! The same goes for a copy that was suspended for a verdict that did not follow.
 
 use super::{
     condemn::has_replacement,
@@ -49,7 +51,7 @@ pub(crate) async fn run(node: Arc<Node>) {
             }
             (group, (since, next))
         };
-        watched = node.state.merely_unreadable().into_iter().map(watch).collect();
+        watched = node.state.resumable_groups().into_iter().map(watch).collect();
         stream::iter(due).for_each_concurrent(AT_ONCE, |group| reread(&node, group)).await;
     }
 }
@@ -58,7 +60,8 @@ async fn reread(node: &Node, group: GroupId) {
     let status = block_in_place(|| node.replicas.inspect(group, |it| it.status()));
     let Some((replica, index)) = status.and_then(|it| Some((it.id?, it.applied))) else { return };
     // A copy that lags behind this replica can neither lead nor send it a snapshot.
-    if has_replacement(node, group, replica, None, index).await || !node.state.is_unreadable(group)
+    if has_replacement(node, group, replica, None, index).await
+        || !node.state.holds_resumable(group)
     {
         return;
     }

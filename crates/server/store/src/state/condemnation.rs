@@ -53,7 +53,18 @@ impl State {
 
     /// Whether the group's current copy is condemned, or cannot be read. It never waits.
     pub fn holds_condemned(&self, group: GroupId) -> bool {
-        self.0.condemnations.has_group(group) || self.0.damage.is_unreadable(group)
+        self.0.condemnations.has_group(group) || self.holds_resumable(group)
+    }
+
+    /// Whether the group's current copy has failed a read, or is suspended. It never waits.
+    pub fn holds_resumable(&self, group: GroupId) -> bool {
+        self.0.damage.is_unreadable(group) || self.0.suspensions.copy_of(group).is_some()
+    }
+
+    /// Whether the copy is condemned or suspended, so that nothing more may be written to it.
+    pub(super) fn is_stopped(&self, group: GroupId, copy: CopyId) -> bool {
+        self.0.suspensions.copy_of(group) == Some(copy)
+            || self.0.condemnations.contains(group, copy)
     }
 
     /// Has later boots find the copy condemned, and calls `then` once they would.
@@ -112,6 +123,7 @@ impl State {
 
     /// The copy is no longer current.
     pub(super) fn forget_verdict(&self, group: GroupId, copy: CopyId) {
+        self.0.suspensions.lift(group, copy);
         if self.0.condemnations.set(group, copy, false) {
             self.delete_verdicts(group, copy);
         }

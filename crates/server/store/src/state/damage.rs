@@ -73,9 +73,10 @@ impl Damage {
 }
 
 impl State {
-    /// The groups whose copies are out of service for a failed read, and for no other reason.
-    pub fn merely_unreadable(&self) -> Vec<GroupId> {
-        let mut groups = Vec::from_iter(self.0.damage.unreadable.lock().iter().copied());
+    /// The groups whose copies are out of service for a failed read or a suspension, and have no verdict.
+    pub fn resumable_groups(&self) -> BTreeSet<GroupId> {
+        let mut groups = self.0.damage.unreadable.lock().clone();
+        groups.extend(self.0.suspensions.groups());
         groups.retain(|&group| !self.0.condemnations.has_group(group));
         groups
     }

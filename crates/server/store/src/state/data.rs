@@ -56,7 +56,11 @@ impl Data for State {
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool) {
         match is_unreadable {
             true => _ = self.0.damage.mark(group),
-            false => self.0.damage.forget(group),
+            false => {
+                self.0.damage.forget(group);
+                let suspensions = &self.0.suspensions;
+                suspensions.copy_of(group).into_iter().for_each(|it| suspensions.lift(group, it));
+            }
         }
     }
 
@@ -67,7 +71,7 @@ impl Data for State {
     }
 
     fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
-        self.is_unreadable(group) || self.0.condemnations.contains(group, copy)
+        self.is_unreadable(group) || self.is_stopped(group, copy)
     }
 
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
@@ -78,8 +82,8 @@ impl Data for State {
         let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
         let mut is_condemned = false;
         self.write_buffer(group, |stripe| {
-            // It may have been surrendered while this waited. The log must then keep these entries.
-            is_condemned = self.0.condemnations.contains(group, applied.copy);
+            // It may have been surrendered or suspended while this waited. The log must then keep these entries.
+            is_condemned = self.is_stopped(group, applied.copy);
             if is_condemned {
                 return;
             }

@@ -40,6 +40,7 @@ mod scans;
 mod shelf;
 mod snapshot;
 mod staging;
+mod suspension;
 mod table_writer;
 mod tables;
 mod tuning;
@@ -57,6 +58,7 @@ pub use readings::{Passage, Reading};
 pub use shelf::Shelved;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
+pub use suspension::Suspension;
 
 use crate::{
     Descriptors, OpenError, Options, Room,
@@ -96,6 +98,7 @@ use std::{
     thread::JoinHandle,
     time::Duration,
 };
+use suspension::Suspensions;
 use warming::Warming;
 
 const READ: &str = "read the state store";
@@ -131,6 +134,7 @@ struct Inner {
     warming: Warming,
     damage: Damage,
     condemnations: Condemnations,
+    suspensions: Suspensions,
     caveats: Caveats,
     readings: Readings,
     shelf: Shelf,
@@ -180,6 +184,7 @@ impl State {
             warming: Warming::default(),
             damage: Damage::default(),
             condemnations: Condemnations::default(),
+            suspensions: Suspensions::default(),
             caveats: Caveats::default(),
             readings: Readings::default(),
             shelf: Shelf::default(),

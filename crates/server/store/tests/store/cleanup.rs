@@ -109,3 +109,25 @@ fn a_surrender_that_comes_after_the_replacement_condemns_nothing() {
     assert!(!node.state.surrender(1, &applied(2), || ()));
     assert!(!node.state.holds_condemned(1));
 }
+
+#[test]
+fn a_suspended_copy_gets_no_further_and_is_condemned_only_if_it_was_not_resumed_meanwhile() {
+    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
+    let node = Node::open(&directory);
+    node.fill(1, 100);
+    let (first, stopped_at) = node.state.suspend(1, copy).unwrap();
+    node.state.write(1, &applied(3), &[]);
+    assert_eq!(node.state.applied(1), Some(stopped_at));
+    assert!(node.state.is_condemned(1, copy) && node.state.resumable_groups().contains(&1));
+
+    node.state.set_unreadable(1, false);
+    node.state.write(1, &applied(3), &[]);
+    let (second, stopped_at) = node.state.suspend(1, copy).unwrap();
+    assert_eq!(stopped_at, applied(3));
+    assert!(!node.state.condemn_suspended(1, first) && node.state.condemn_suspended(1, second));
+    node.state.set_unreadable(1, false);
+    assert!(node.state.is_condemned(1, copy) && node.state.resumable_groups().is_empty());
+
+    node.state.install(1, &node.stage(1, 1));
+    assert!(node.state.suspend(1, copy).is_none() && !node.state.holds_condemned(1));
+}
