@@ -45,7 +45,9 @@ pub(crate) async fn run(Arguments { location, id, no_wait, target }: Arguments) 
         eprintln!(
             "Waiting {seconds:.1} s, until no client can resend a write that the backup holds."
         );
-        tokio::time::sleep(window).await;
+    }
+    if !no_wait {
+        restored.outlast_resends(&reader).await?;
     }
     Ok(output::line(format_args!("Restored backup {name}: {done}."))?)
 }

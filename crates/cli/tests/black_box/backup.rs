@@ -255,6 +255,22 @@ async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
     assert_eq!(cluster.client.get("shop", "balance").await.unwrap().unwrap(), "5");
 }
 
+#[tokio::test]
+async fn a_restore_waits_for_the_nodes_clocks_though_its_own_is_ahead_of_them() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let late = Cluster::start_with_clocks(3).await;
+    (1..=3).for_each(|node| late.set_clock(node, -20));
+    let mut deposit = request("shop", [Op::add("balance", 5, None)]);
+    deposit.deadline_unix_micros = quillmark_proto::unix_micros() + 15_000_000;
+    assert_eq!(cluster.client.request(deposit.clone()).await.version, 1);
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    late.shell(&format!("restore {}", directory.path().display())).await.succeeds();
+    for node in 1..=3 {
+        _ = late.connect(node).await.ledger().execute(deposit.clone()).await;
+    }
+    assert_eq!(late.shell("get shop balance").await.succeeds().trim(), "5");
+}
+
 /// An S3 server, which ends when this is dropped.
 pub(crate) struct S3 {
     pub(crate) endpoint: String,

@@ -13,25 +13,17 @@
 use crate::{
     Bookmark, Reader,
     bookmark::{ACCOUNT, ensure_empty, read_keys, read_version},
+    clocks::{self, Judgement},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
 use quillmark_client::{Committed, Error, Op};
-use quillmark_proto::{
-    Refusal, Reply, Request, RequestBatch,
-    limits::{DEADLINE_AHEAD_MICROS, OPERATIONS},
-    refusal::Reason,
-    unix_micros,
-};
+use quillmark_proto::{Refusal, Reply, Request, limits::OPERATIONS, unix_micros};
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
-};
+use tokio::{sync::Mutex, time::sleep};
 
 /// These two keys come after the bookmark's others.
 const OWNER: &str = "owner";
@@ -41,10 +33,6 @@ const UNCHECKED: &str = "unchecked";
 const BEGUN: &str = "begun";
 
 const LEASE_MICROS: u64 = 10_000_000;
-/// How far behind the clock of a node may be that cannot be asked.
-const CLOCK_MARGIN_MICROS: u64 = 5_000_000;
-const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const CLAIM_ATTEMPTS: u32 = 8;
 /// Each retry raises the epoch, so a group that is no further ahead than this is simply overtaken.
 const MAX_EPOCHS_AHEAD: u64 = 16;
@@ -151,23 +139,17 @@ impl<'a> Claim<'a> {
         if end == 0 {
             return Ok(());
         }
-        // Nodes accept no deadline further ahead.
-        let longest = DEADLINE_AHEAD_MICROS + CLOCK_MARGIN_MICROS;
-        let left = end.saturating_add(CLOCK_MARGIN_MICROS).saturating_sub(unix_micros());
-        sleep(Duration::from_micros(left.min(longest))).await;
+        let left = end.saturating_add(clocks::MARGIN_MICROS).saturating_sub(unix_micros());
+        sleep(Duration::from_micros(left).min(clocks::LONGEST_WAIT)).await;
         loop {
-            let map = self.reader.client.map();
-            let ask = async |node| {
-                let answer = timeout(CLOCK_TIMEOUT, has_passed_on(self.reader, node, end)).await;
-                (answer == Ok(Some(false))).then_some(node)
-            };
-            let answers = join_all(map.nodes().iter().map(|node| ask(node.id))).await;
-            let Some(node) = answers.into_iter().flatten().next() else { return Ok(()) };
+            let answers = clocks::ask_all(self.reader, end).await;
+            let behind = answers.iter().find(|it| it.1.is_some_and(|it| it != Judgement::Passed));
+            let Some((node, _)) = behind else { return Ok(()) };
             ensure!(
-                began.elapsed() < Duration::from_micros(2 * longest),
+                began.elapsed() < 2 * clocks::LONGEST_WAIT,
                 "node {node} would still run an earlier write of this restore. Check its clock"
             );
-            sleep(CLOCK_INTERVAL).await;
+            sleep(clocks::INTERVAL).await;
         }
     }
 
@@ -244,15 +226,4 @@ async fn send(
     let request =
         Request { account, ops, deadline_unix_micros, restore_epoch, ..Request::default() };
     reader.client.request(request).await
-}
-
-/// Whether that node's own clock has passed the deadline, or `None` if it does not answer.
-async fn has_passed_on(reader: &Reader, node: u32, deadline_unix_micros: u64) -> Option<bool> {
-    let (account, ops) = (ACCOUNT.into(), vec![Op::get(OWNER)]);
-    let requests = vec![Request { account, ops, deadline_unix_micros, ..Request::default() }];
-    let batches = stream::iter([RequestBatch { requests }]);
-    let mut ledger = reader.client.node(node).await.ok()?.ledger();
-    let mut replies = ledger.pipeline(batches.chain(stream::pending())).await.ok()?.into_inner();
-    let reply = replies.message().await.ok()??.replies.pop()?;
-    Some(reply.refusal().is_some_and(|refusal| refusal.reason() == Reason::Expired))
 }

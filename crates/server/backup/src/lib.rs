@@ -18,6 +18,7 @@ mod block;
 mod bookmark;
 mod bucket;
 mod claim;
+mod clocks;
 mod contents;
 mod copies;
 mod export;

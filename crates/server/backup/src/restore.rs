@@ -5,6 +5,7 @@ use crate::{
     Reader, Tally, Verified,
     block::Record,
     claim::{Claim, Outbid},
+    clocks,
     contents::Contents,
     repository::heir_name,
     succession::{latest_complete, record_heir},
@@ -18,7 +19,8 @@ use quillmark_proto::{
     unix_micros,
 };
 use rand::seq::SliceRandom;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
 
 const SLICES_PER_NODE: usize = 4;
 /// Each holds a part in memory.
@@ -41,11 +43,22 @@ pub struct Restored {
 }
 
 impl Restored {
-    /// How long clients must still be kept away. A backup has no request ids, so until their
-    /// deadlines have passed, a write in it that is sent again would run a second time.
+    /// How long clients must still be kept away, by this machine's clock. A backup has no request ids, so
+    /// until their deadlines have passed, a write in it that is sent again would run a second time.
     pub fn resend_window(&self) -> Duration {
         let left = self.resendable_until_unix_micros.saturating_sub(unix_micros());
         Duration::from_micros(left.min(DEADLINE_AHEAD_MICROS))
+    }
+
+    /// Waits until those deadlines have passed, both here and on the nodes.
+    pub async fn outlast_resends(&self, reader: &Reader) -> Result<()> {
+        let (end, began) = (self.resendable_until_unix_micros, Instant::now());
+        if end == 0 {
+            return Ok(());
+        }
+        sleep(self.resend_window()).await;
+        let outlasted = clocks::outlast(reader, end, began).await;
+        outlasted.context("all of the backup is restored, but clients must still be kept away")
     }
 }
 
