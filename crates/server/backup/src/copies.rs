@@ -47,15 +47,17 @@ pub(crate) async fn send_group<S: Source>(
     let copy = Arc::new(copy);
     let read = || pieces(source.clone(), group, copy.clone(), revision, call);
     if let Some(known) = known
-        && (Revision { origin, checksum: 0, ..known }) == revision
+        && (Revision { origin, checksum: 0, second_origin: 0, node: 0, ..known }) == revision
     {
         // The same history has the same contents, unless one of the two copies is damaged.
-        let mut found = Revision { checksum: known.checksum, ..revision };
-        if known.origin != origin {
+        // A single reading may also have met damage in memory, which can go away unnoticed.
+        let mut found = known;
+        if known.second_origin == 0 || ![known.origin, known.second_origin].contains(&origin) {
+            let second_origin = if known.origin == origin { 0 } else { known.origin };
             let mut pieces = read();
             while let Some(piece) = pieces.try_next().await? {
                 if let Some(Kind::End(end)) = piece.kind {
-                    found = end;
+                    found = Revision { second_origin, ..end };
                 }
                 // So that heartbeats go on.
                 yield_now().await;

@@ -98,11 +98,13 @@ impl Reader {
         self.failures.lock().insert(node, Instant::now());
     }
 
-    /// The preferred leader, which is the likeliest to be up to date, unless it has failed lately.
-    pub(crate) fn node_for(&self, group: u64) -> u32 {
+    /// The preferred leader, which is the likeliest to be up to date, unless it has failed lately or is
+    /// the `last_choice`.
+    pub(crate) fn node_for(&self, group: u64, last_choice: Option<u32>) -> u32 {
         let (map, failures) = (self.client.map(), self.failures.lock());
         let failed_at = |node: &u32| failures.get(node).filter(|at| at.elapsed() < AVOIDANCE);
-        map.nodes_of(group).iter().copied().min_by_key(failed_at).expect("a group has a node")
+        let rank = |node: &u32| (failed_at(node), Some(*node) == last_choice);
+        map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
     }
 
     /// Starts a call. Its stream has no heartbeats, and fails if the node falls silent.

@@ -109,7 +109,7 @@ impl Saver<'_> {
         let starts: Vec<u64> = slices.iter().map(|&hash| self.reader.group_at(hash)).collect();
         let mut shares = BTreeMap::<u32, Vec<Range<u64>>>::new();
         for (&start, &end) in starts.iter().zip(starts[1..].iter().chain([&self.reader.groups()])) {
-            shares.entry(self.reader.node_for(start)).or_default().push(start..end);
+            shares.entry(self.reader.node_for(start, None)).or_default().push(start..end);
         }
         let save = async |groups: Range<u64>| {
             let checksum = self.save_slice(groups.clone()).await?;

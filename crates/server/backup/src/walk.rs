@@ -3,7 +3,7 @@
 use crate::{Pieces, Reader, Repository, pack::pack};
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::join_all};
-use quillmark_proto::{ReadGroupsRequest, WantedGroup, piece::Kind};
+use quillmark_proto::{ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
@@ -90,9 +90,10 @@ impl<'a> Walk<'a> {
             }
         }
         match kind {
-            Ok(Some(kind)) => {
+            Ok(Some(mut kind)) => {
                 self.trouble.has_advanced = true;
-                if let Kind::End(_) | Kind::Unchanged(_) = kind {
+                if let Kind::End(revision) | Kind::Unchanged(revision) = &mut kind {
+                    revision.node = node;
                     self.groups.pop_front();
                     self.trouble = Trouble::default();
                 }
@@ -109,7 +110,11 @@ impl<'a> Walk<'a> {
     async fn call_nodes(&mut self) {
         let mut shares = BTreeMap::<u32, Vec<WantedGroup>>::new();
         for (wanted, node) in &mut self.groups {
-            *node = self.reader.node_for(wanted.group);
+            // What only one node has read is to be compared with another's copy.
+            let is_unconfirmed =
+                |it: &Revision| it.second_origin == 0 && it.version == wanted.min_version;
+            let last_choice = wanted.known.filter(is_unconfirmed).map(|it| it.node);
+            *node = self.reader.node_for(wanted.group, last_choice);
             shares.entry(*node).or_default().push(*wanted);
         }
         let is_direct = |node: &u32| !self.reader.relayed.lock().contains_key(node);

@@ -96,3 +96,29 @@ async fn another_copy_with_the_same_contents_is_not_sent_and_is_read_only_once()
     let unread = Node { balance: "would differ", ..node };
     assert_eq!(read(&other, unread, Some(second)).await, Kind::Unchanged(second));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_read_from_damaged_memory_is_not_kept_once_that_damage_has_gone() {
+    let server = Server::new(Handle::current());
+    let mut known = None;
+    // The same node agrees with itself for as long as the damage lasts, which proves nothing.
+    for _ in 0..3 {
+        let last = read(&server, Node { copy: 0, balance: "900" }, known).await;
+        let (Kind::End(revision) | Kind::Unchanged(revision)) = last else { panic!("{last:?}") };
+        known = Some(revision);
+    }
+    let last = read(&server, Node { copy: 0, balance: "100" }, known).await;
+    assert!(matches!(last, Kind::End(_)), "{last:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_of_two_copies_that_have_agreed_is_read_again() {
+    let (server, other) = (Server::new(Handle::current()), Server::new(Handle::current()));
+    let node = Node { copy: 0, balance: "100" };
+    let Kind::End(first) = read(&server, node, None).await else { panic!("it was not sent") };
+    let Kind::Unchanged(second) = read(&other, node, Some(first)).await else {
+        panic!("it was sent")
+    };
+    let unread = Node { balance: "would differ", ..node };
+    assert_eq!(read(&server, unread, Some(second)).await, Kind::Unchanged(second));
+}
