@@ -20,6 +20,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(150);
 /// A real vote takes two syncs or more, and starting again discards it. So each candidate that
 /// gets no result waits twice as long as the last time, up to this often, even with a client waiting.
 const CANDIDATE_DOUBLINGS: u8 = 7;
+/// The same for one that is offered the lead again and again, and loses it to another each time.
+const HANDOVER_DOUBLINGS: u8 = 5;
 /// A candidate whose disk took longer than this was stalled, which says nothing of the voters'.
 const LONGEST_VOTE_SYNC: Duration = Duration::from_secs(5);
 /// How often a waiting client makes a member look again for a majority that has lost the leader.
@@ -49,6 +51,9 @@ pub(super) struct Election {
     attempts: u8,
     /// How many of them got past the pre-vote.
     candidacies: u8,
+    /// How often it has been offered the lead since it last led. Unlike the rest, this outlives the
+    /// next leader, who may have won only because this member gave up too soon.
+    offers: u8,
     /// How long its vote for itself in this term took to become durable, once it has.
     vote_sync_millis: Option<u16>,
     holding_since: Option<Moment>,
@@ -82,7 +87,8 @@ impl Election {
 
     pub(super) fn follow(&mut self, leader: ReplicaId, world: &dyn World) {
         if let Some(presence) = world.presence(leader) {
-            *self = Election::new(Some((leader, presence.boot)));
+            *self =
+                Election { offers: self.offers, ..Election::new(Some((leader, presence.boot))) };
         }
     }
 
@@ -94,6 +100,16 @@ impl Election {
     /// This member leads, or asks for real votes.
     pub(super) fn stand(&mut self) {
         self.has_stood = true;
+    }
+
+    /// This member has become a candidate at its leader's request.
+    pub(super) fn take_offer(&mut self) {
+        self.offers = (self.offers + 1).min(HANDOVER_DOUBLINGS + 1);
+        self.candidacies = self.candidacies.max(self.offers);
+    }
+
+    pub(super) fn lead(&mut self) {
+        self.offers = 0;
     }
 
     pub(super) fn new_term(&mut self, as_candidate: bool, now: Moment) {

@@ -92,7 +92,10 @@ impl<T> Member<T> {
         if self.consensus.term() != term_before {
             election.new_term(self.consensus.is_candidate(), turn.now);
             turn.effects.elections += u64::from(self.consensus.is_candidate());
-            turn.effects.handovers += u64::from(self.consensus.is_candidate() && leader_transfer);
+            if self.consensus.is_candidate() && leader_transfer {
+                election.take_offer();
+                turn.effects.handovers += 1;
+            }
         }
         let voted_for_sender = campaigning && self.consensus.hard_state().vote == Some(from);
         if term == self.consensus.term() && (from_leader || voted_for_sender) {

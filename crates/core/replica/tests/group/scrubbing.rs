@@ -11,7 +11,7 @@ use quillmark_proto::{Op, Request, refusal::Reason};
 use quillmark_replica::{
     Applier, Budget, Input, Limits, Outcome, Role, Snapshot, Task, is_loadable,
 };
-use std::{cell::Cell, fmt::Debug};
+use std::{cell::Cell, collections::VecDeque, fmt::Debug, time::Duration};
 
 /// Lets the group run, with its snapshots, and returns who sent one to whom.
 fn settle(group: &mut Group, is_up: impl Fn(NodeId) -> bool) -> Vec<(NodeId, NodeId)> {
@@ -496,4 +496,27 @@ fn a_condemned_leader_turns_to_another_successor_if_the_first_stays_silent() {
     group.turn(1, Some(Input::Condemn(id(1))));
     let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, |node| node != 2)).collect();
     assert_eq!(transfers, [(3, 1)]);
+}
+
+#[test]
+fn the_only_sound_copy_takes_the_lead_however_slow_its_links_are() {
+    const STEP: Duration = Duration::from_millis(10);
+    for (keeper, millis) in [(2, 150), (3, 150), (2, 400), (3, 400)] {
+        let mut group = written_once();
+        for node in (1..=3).filter(|&node| node != keeper) {
+            group.turn(node, Some(Input::Condemn(id(node))));
+        }
+        let mut on_the_way = VecDeque::new();
+        for _ in 0..6000 {
+            let slow = group.deliver(|it| it.from.node() != keeper && it.to.node() != keeper);
+            let due = group.now + Duration::from_millis(millis);
+            on_the_way.extend(slow.into_iter().map(|it| (due, it)));
+            while let Some((_, envelope)) = on_the_way.pop_front_if(|it| it.0 <= group.now) {
+                group.receive(envelope);
+            }
+            group.wait(STEP);
+        }
+        assert_eq!(group.status(keeper).role, Role::Leader, "node {keeper} at {millis} ms");
+        assert!(!group.orders.is_empty());
+    }
 }
