@@ -181,3 +181,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed |
 | 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed |
 | 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed |
+| 180 | [A crash just after `keep-copy` left acknowledged writes only in condemned copies](180-condemned-ahead-of-the-kept-copy.md) | fixed |
+| 181 | [`restore` went by its own clock, so a resent write ran twice](181-restore-goes-by-its-own-clock.md) | fixed |
+| 182 | [A value that one backup read from damaged memory stayed in every later backup](182-backup-keeps-damage-from-the-cache.md) | fixed |
+| 183 | [After `keep-copy`, a node with slow links never won the lead](183-handover-over-a-slow-link.md) | fixed |
