@@ -56,7 +56,7 @@ This is what became of each.
 | A snapshot that does not fit is begun a second time. | Not settled. `a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_room` failed in 1 of 9 runs, at a load of about 200 on 32 cores, and in none of 8 with 0b2396f. The disk was full for 4.5 s, had room for 0.9 s, and was full again. |
 | A large snapshot crawls on a starved machine. | It does, by design, and no hang was found. At a load of about 200 on 32 cores, `a_node_that_missed_more_than_is_kept_catches_up_from_a_snapshot` failed in 5 of 9 runs, and in 3 of 8 with 0b2396f. The threads that compare, send and store a copy get a sixth of a core that they share, and queue for it again after each 128 KiB of I/O. On two cores beside 14 busy loops, the same catch-up advanced steadily and took 55 s, which is the test's limit. The sender's threads ran for 0.8 s of that, and waited 41 s for a core. Beside it, with the hints to the scheduler disabled, it took 13 s. Those hints protect quiet writes, so they stay, and the test is unchanged. It later passed 7 times of 7 at a like load, in 44 to 63 s in all. A change of leader, which starvation can cause, begins the comparison again. |
 | With syncs of 300 ms on a crowded machine, `Execute` without an id gets `OUTCOME_UNKNOWN` long before its deadline. | True, and no promise is broken. At a load of 180 on 32 cores, 14 of 951 such writes got it within 0.5 s, while 12 groups held 29 elections. A leader that is deposed, or misses its majority, answers so for what it has proposed (`replica/member/requests.rs`), since that may yet commit. Without an id the node must not send it again. With one it does, until the deadline. |
-| A restarted node that waits for its vote floors is sent the same snapshots again and again. | Seen, and not traced. With no spool and the third node dead, it received over 120 snapshots for 60 groups in a minute. 0b2396f does the same. No promise was broken, and all served once the third node was back. |
+| A restarted node that waits for its vote floors is sent the same snapshots again and again. | Real: [bug 173](../bugs/173-snapshots-for-a-silent-replica.md). |
 | An entry of the metadata group may be too large for a frame. | Real: [bug 168](../bugs/168-large-record-of-the-map.md). |
 | An abandoned restored cluster can take a series if it is backed up first. | It can, and that [loses nothing](../bugs/138-abandoned-heir.md#review), unless the two backups overlap: [bug 169](../bugs/169-overlapping-backups.md). |
 | With syncs of 1.1 s, leaders change needlessly, and a write can go unanswered for 15 s. | Real: [bug 170](../bugs/170-handovers-on-slow-disks.md). Writes of up to 6.9 s were reproduced, and none of 15. |
