@@ -14,5 +14,6 @@ mod log;
 mod manifest;
 mod model;
 mod recovery;
+mod salvage;
 mod snapshots;
 mod unapplied;
