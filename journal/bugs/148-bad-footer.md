@@ -57,3 +57,10 @@ I/O errors from the tables of all three nodes during start-up set nothing aside,
 
 The undoing was then run once more by another tester. With a bad footer in a table of data on all three nodes, none was set aside, and every key was there.
 With one in a table of their own records, all three still set their stores aside, as 0b2396f does.
+
+### Of the stand-in
+
+A tester found no lost key and no wrong answer, in [the trials of salvage](44-bad-block-costs-too-much.md#of-salvage). Over 2,000 of their flips were in footers, some on all four nodes at once.
+No store was set aside. Tables of a node's own records were not damaged, and reads were not made to fail with I/O errors.
+
+Without the wrapper, `damage_to_the_end_of_a_file_is_reported_or_spares_later_copies` fails, and so do three of the four other tests in the store's `footers.rs`.

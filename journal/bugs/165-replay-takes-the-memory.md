@@ -55,3 +55,6 @@ So each group's last large write was held until replay ended, flushed or not, up
 
 The first reproduction passes, and fails on 0b2396f. Under large overwrites, one node or all three were killed 11 times: none of 7,919 acknowledged writes was lost, and the peak was 133 MiB.
 A minute of the checker of every operation, with kills and a stop, found nothing. The fix changed no existing test, beyond removing its expected failure.
+
+A second tester tried the later parts. Three real nodes with 256 MiB took writes of 60 kB that overwrote each other. They were killed eight times, singly or together, and also stopped by [a failed sync](175-sync-of-the-directory.md).
+None of 15,209 acknowledged writes was lost, and the highest peak read before a kill was 132 MiB. `writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply` fails without the first part.

@@ -25,3 +25,8 @@ To sync the directory just before the engine does would miss a failure that begi
 ## Cost
 
 None in speed. The hook depends on the name of a file of the engine, which the test would show to have changed.
+
+## Review
+
+A tester had every sync of the log's directories fail on one, two and all three real nodes, under large writes. Seven processes met the failure, and each ended with code 74: five by this hook, and two as they freed old files.
+After their restarts, none of 15,209 acknowledged writes was lost. The test fails without the hook.

@@ -80,3 +80,27 @@ Each write also read its keys back, and at the end an export and all copies were
 
 - One stopped all cleanup on its node. That is [bug 157](157-files-that-share-a-key.md).
 - The other had in its range a snapshot that a restart had broken off. That is kept for ten minutes, in case it is resumed, unless the disk stays full for 4 s. The file went once it had.
+
+### Of salvage
+
+A tester found no lost key and no wrong answer. Four real nodes ran under puts, deletes, moves and kills. Half of the groups had their copies compared with a model throughout, and the rest had their histories checked.
+
+| Damage to tables of data | Files | Outcome |
+|---|---|---|
+| A bit flipped on one, two or all nodes, and put back within 7 s of the start | 3,175 | 5,152 copies equalled the model |
+| The same for 12 s, in every file that 670c927 had written, as all nodes were upgraded | 108 | 740 copies equalled it |
+| Lasting, on one node at a time | 73 | All copies equalled it, and each file went within about 35 s |
+| Lasting, on two nodes at once, with another node away for 14 s | 15 | All copies equalled it. Two files were still there after two minutes |
+
+The last row was repeated three times, with a build that names the copies in the way. In two of those, files stayed for shelved copies, as "Limits" says. The operator's guide now says so too.
+In the third, the two damaged nodes had also taken writes that a sound one had missed, and 17 of 48 groups then refused to serve. That is damage to a majority, and `status` reported it. It was not tried further.
+
+Salvage drops any copy that has no record. So a trial build looked for one in every file at each purge, under the faults of the third row. It found none in 71 purges.
+It also trusts a file's filter where a seek fails. With all blocks of a file of 18,000 small copies zeroed, every one was in the way, and no scan took one for empty.
+A byte was also flipped at 280 random places of a file with deletions, and put back after a try at salvage. No key was lost or returned.
+
+Faults were then planted in salvage itself:
+
+- Without it, the first three of its tests above fail.
+- **`a_damaged_file_is_rewritten_with_the_copies_that_are_arriving` guarded nothing.** It passed with such copies dropped, since it damaged another file. It is mended, and now fails then.
+- The new `no_key_is_lost_or_returns_whichever_part_of_a_file_was_bad_during_a_salvage` fails if deletions are dropped, or a failed read is taken for a copy's end. The comparison with a model caught neither.

@@ -928,6 +928,12 @@ But that fix weakened tests that it did not touch: [two quick restarts](../bugs/
 | `a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound` damages the new copy's own file. | It relied on two files with equal counts of entries, which a detour now tells apart. | Its assertions are the same. |
 | `known-issues/plain/restart_after_wide_writes.py` is removed. | No. [Bug 165](../bugs/165-replay-takes-the-memory.md) is fixed. | `a_start_keeps_only_the_unflushed_of_one_large_write_to_each_of_many_groups` takes its place. |
 
+**Second reading.** Agreed, for all four. The second lets the file go while sound copies lie in its range, but compares all their values before and after. The last now counts a store's allocations, and not a real node's memory, which [the review](../bugs/165-replay-takes-the-memory.md#review) read.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_damaged_file_is_rewritten_with_the_copies_that_are_arriving` damages the arriving copy's file, and not the largest. | Yes. It passed when salvage was made to drop such copies. | Stricter. Its assertions are the same, and it now fails then. |
+
 ## Landmarks, and malformed records
 
 For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167-malformed-record.md).
