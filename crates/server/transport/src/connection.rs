@@ -39,7 +39,7 @@ pub(crate) async fn dial(address: &str, hello: Hello, shared: &Shared) -> io::Re
     greet(reach(address, &shared.options).await?, hello, shared).await
 }
 
-/// The first half of a [`dial`].
+/// The first half of a [`dial()`].
 pub(crate) async fn reach(address: &str, options: &Options) -> io::Result<TcpStream> {
     timeout(options.stall_timeout, connect(address)).await?
 }
