@@ -60,9 +60,27 @@ impl NodeConnection {
         address: &str,
         tls: Option<&Credentials>,
     ) -> Result<NodeConnection, ConnectError> {
+        NodeConnection::open_with(address, tls, None).await
+    }
+
+    /// The same, but calls fail soon after the node has left a ping unanswered for `patience`, as when
+    /// it is paused, or a firewall has forgotten the connection. Later calls connect again.
+    pub async fn open_pinged(
+        address: &str,
+        tls: Option<&Credentials>,
+        patience: Duration,
+    ) -> Result<NodeConnection, ConnectError> {
+        NodeConnection::open_with(address, tls, Some(patience)).await
+    }
+
+    async fn open_with(
+        address: &str,
+        tls: Option<&Credentials>,
+        patience: Option<Duration>,
+    ) -> Result<NodeConnection, ConnectError> {
         // Connecting finds the outcome again, and reports a failure.
         let _ = dial::resolve(address).await;
-        match tokio::time::timeout(CONNECT_TIMEOUT, connect(address, tls)).await {
+        match tokio::time::timeout(CONNECT_TIMEOUT, connect(address, tls, patience)).await {
             Ok(Ok(channel)) => Ok(NodeConnection { channel, cluster: ClusterName::default() }),
             Ok(Err(error)) => Err(ConnectError::caused_by(address, &error)),
             Err(_) => Err(ConnectError::new(address, "timed out")),
@@ -125,8 +143,13 @@ impl NodeConnection {
 async fn connect(
     address: &str,
     tls: Option<&Credentials>,
+    patience: Option<Duration>,
 ) -> Result<Channel, tonic::transport::Error> {
-    quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?
+    let mut endpoint = quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?;
+    if let Some(patience) = patience {
+        endpoint = endpoint.http2_keep_alive_interval(patience / 4).keep_alive_timeout(patience);
+    }
+    endpoint
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .connect_with_connector(dial::connector(CONNECT_TIMEOUT, Some(PROBE_INTERVAL)))
@@ -142,7 +165,7 @@ mod tests {
     async fn a_silent_connection_is_probed() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let _channel = connect(&address.to_string(), None).await.unwrap();
+        let _channel = connect(&address.to_string(), None, None).await.unwrap();
         let port = format!(":{:04X}", address.port());
         // The columns are the remote address and the kernel's timer, where 2 stands for keepalive.
         let is_probed = |line: &str| {

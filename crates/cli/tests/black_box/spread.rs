@@ -77,3 +77,22 @@ async fn a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members(
     assert_eq!(await_all_like(&cluster, &nodes, group, &sound).await, sound.checksum);
     filling.verify(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_move_ends_though_a_firewall_has_forgotten_the_connections_between_nodes() {
+    let cluster = Cluster::launch(4, |options| {
+        (options.proxied, options.forwarding_proxied) = (true, true);
+        options.node_arguments.extend(FLAGS.map(Into::into));
+    })
+    .await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let group = cluster.group_led_by(1);
+    let [1, staying, leaving] = cluster.client.map().nodes_of(group)[..] else { panic!("1 leads") };
+    let new = (2..=4).find(|it| ![staying, leaving].contains(it)).unwrap();
+    Filling::write_without_ids(&cluster, group, 1).await;
+    // Node 1 keeps the connections by which it compares the copies.
+    Move::new(&[group], leaving, new).finish(&cluster).await;
+    Move::new(&[group], new, leaving).finish(&cluster).await;
+    cluster.nodes.network().forget_connections();
+    Move::new(&[group], staying, new).finish(&cluster).await;
+}

@@ -1,6 +1,6 @@
 //! Proxies between nodes, so that links can be cut and healed without privileges.
 
-use std::{collections::BTreeSet, io, net::Ipv4Addr};
+use std::{collections::BTreeSet, future, io, net::Ipv4Addr};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,6 +17,7 @@ pub(crate) type Link = (u32, u32);
 #[derive(Debug, Clone, Default)]
 pub struct Network {
     cuts: watch::Sender<BTreeSet<Link>>,
+    forgettings: watch::Sender<()>,
 }
 
 impl Network {
@@ -28,6 +29,13 @@ impl Network {
     /// Undoes every cut.
     pub fn heal_all(&self) {
         self.cuts.send_modify(BTreeSet::clear);
+    }
+
+    /// Silences the open connections to client ports for good, like a firewall that loses its state.
+    /// New ones work. Peer links are spared: they would notice that nothing is acknowledged, but a
+    /// proxy's kernel goes on acknowledging.
+    pub fn forget_connections(&self) {
+        self.forgettings.send_replace(());
     }
 
     /// Listens on `port`, and returns the task that relays its connections to `target`.
@@ -63,11 +71,18 @@ impl Network {
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-        tokio::try_join!(
-            self.carry(from_caller, to_callee, route.outward),
-            self.carry(from_callee, to_caller, route.back),
-        )?;
-        Ok(())
+        let mut forgettings = self.forgettings.subscribe();
+        let both_ways = async {
+            tokio::try_join!(
+                self.carry(from_caller, to_callee, route.outward),
+                self.carry(from_callee, to_caller, route.back),
+            )
+        };
+        tokio::select! {
+            biased;
+            _ = forgettings.changed(), if route.is_to_client_port() => future::pending().await,
+            carried = both_ways => carried.map(drop),
+        }
     }
 
     async fn carry(
@@ -102,6 +117,13 @@ pub(crate) struct Route {
     pub(crate) outward: Link,
     /// Carries what the callee sends.
     pub(crate) back: Link,
+}
+
+impl Route {
+    /// Both ways of a peer connection belong to one link.
+    fn is_to_client_port(&self) -> bool {
+        self.back != self.outward
+    }
 }
 
 #[cfg(test)]

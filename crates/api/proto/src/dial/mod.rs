@@ -14,6 +14,9 @@ use tower::{service_fn, util::BoxService};
 
 /// How long one of a name's addresses is tried alone, before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// A connection is given up once it has been silent for so many of its probes' intervals.
+#[cfg(target_os = "linux")]
+const SILENT_INTERVALS: u32 = 10;
 
 /// Connects to the first of `addresses` that accepts. One that is silent does not hide the rest.
 pub async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
@@ -49,6 +52,9 @@ pub fn connector(
         if let Some(interval) = probe_interval {
             let probes = TcpKeepalive::new().with_time(interval).with_interval(interval);
             SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+            // No probe is sent while data is unacknowledged, which would go on for 15 minutes.
+            #[cfg(target_os = "linux")]
+            SockRef::from(&socket).set_tcp_user_timeout(Some(interval * SILENT_INTERVALS))?;
         }
         Ok(TokioIo::new(socket))
     }))
@@ -64,6 +70,18 @@ mod tests {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         socket
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn data_that_is_never_acknowledged_ends_a_probed_connection_as_silence_does() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let uri = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let interval = Duration::from_secs(15);
+        let mut connector = connector(Duration::from_secs(50), Some(interval));
+        let socket = tower::Service::call(&mut connector, uri).await.unwrap();
+        let limit = SockRef::from(socket.inner()).tcp_user_timeout().unwrap();
+        assert_eq!(limit, Some(interval * SILENT_INTERVALS));
     }
 
     #[tokio::test]

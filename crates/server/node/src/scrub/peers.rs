@@ -16,6 +16,8 @@ use tonic::{Code, Response, Status};
 const MAX_CONNECTIONS: usize = 16;
 const PRESENCE_POLL: Duration = Duration::from_millis(250);
 const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// That a node is heard on its link says nothing of this connection, which a firewall may have forgotten.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Peers(Mutex<FxHashMap<NodeId, (Terms, NodeConnection)>>);
@@ -81,8 +83,18 @@ pub(super) async fn while_heard<T>(
 /// How the copy of `replica` stands, if its node says. It is not read.
 pub(super) async fn describe(node: &Node, group: GroupId, replica: ReplicaId) -> Option<Digest> {
     let request = ExamineCopyRequest { group, index: None };
-    let asked = ask(node, replica, |it| async move { it.admin().examine_copy(request).await });
-    timeout(DESCRIPTION_TIMEOUT, asked).await.ok()?.filter(|it| it.replica == replica.0)
+    let connections = &node.scrubber.peers.0;
+    // Much is decided without a copy that is not described, so an old connection must not hide one.
+    let tries = 1 + usize::from(connections.lock().contains_key(&replica.node()));
+    for _ in 0..tries {
+        let asked = ask(node, replica, |it| async move { it.admin().examine_copy(request).await });
+        match timeout(DESCRIPTION_TIMEOUT, asked).await {
+            Ok(Some(digest)) => return (digest.replica == replica.0).then_some(digest),
+            Ok(None) => {}
+            Err(_) => drop(connections.lock().remove(&replica.node())),
+        }
+    }
+    None
 }
 
 async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
@@ -93,7 +105,8 @@ async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
         return Some(connection.clone());
     }
     let tls = node.identity.as_ref().map(Identity::credentials);
-    let opened = NodeConnection::open(&terms.address, tls.as_ref()).await.ok()?;
+    let opened =
+        NodeConnection::open_pinged(&terms.address, tls.as_ref(), PING_TIMEOUT).await.ok()?;
     let opened = opened.only_in(&node.cluster_name()).only_to(id);
     let mut connections = connections.lock();
     if connections.len() >= MAX_CONNECTIONS {
