@@ -158,4 +158,27 @@ mod tests {
         assert!(reader.read_on(&mut visit).unwrap());
         assert_eq!(values, [[2; 5_000], [3; 5_000]].concat());
     }
+
+    #[test]
+    fn an_appointment_is_kept_however_large_the_unflushed_values_are() {
+        let path = tempfile::tempdir().unwrap();
+        let options = Options { buffer_bytes: 512 << 20, ..Options::new(1) };
+        let (store, _) = Store::open(path.path(), options, Arc::default()).unwrap();
+        let (state, (sender, delivered)) = (store.state(), mpsc::channel());
+        let write = |index: u64| {
+            let value = Bytes::from(vec![index as u8; 60_000]);
+            let change = |key: u32| (key.to_be_bytes().to_vec(), Some(value.clone()));
+            state.write(1, &applied_at(index), &Vec::from_iter((0..1_000).map(change)));
+        };
+        write(2);
+        state.snapshot_at(1, 3, move |reader| sender.send(reader).unwrap());
+        (3..=4).for_each(write);
+        let (mut reader, mut keys) = (delivered.try_recv().unwrap().unwrap(), 0);
+        let mut visit = |_: &[u8], value: &[u8]| {
+            keys += 1;
+            value == [3; 60_000]
+        };
+        assert!(reader.read_on(&mut visit).unwrap());
+        assert_eq!(keys, 1_000);
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::{
     Current, Key, READ, State,
-    buffer::{Changes, SortKey, Value, copy_of},
+    buffer::{Changes, SortKey, Value, copied_bytes, copy_of},
     caching::uncached,
     chunk::ChunkBuilder,
     cleanup::Pin,
@@ -30,6 +30,7 @@ use std::{
 /// Copying this many changes of each table holds the buffer's lock for about a millisecond.
 const MAX_LOCKED_CHANGES: usize = 2_000;
 /// A group's writer copies its changes in pages of this size, and gives up at what its clients would notice.
+/// Large values do not count. So it gives up only on so many changes that a late snapshot has them flushed.
 const PAGE_BYTES: usize = 256 << 10;
 const MAX_WRITER_BYTES: usize = 24 << 20;
 const CHANGE_OVERHEAD_BYTES: usize = 128;
@@ -92,7 +93,7 @@ impl State {
                 let (stripe, limit) = (self.0.buffer.stripe(group), bytes + PAGE_BYTES);
                 let page = copy_of(stripe.active.ascending(borrowed(&rest)).take_while(|it| {
                     let has_room = bytes < limit;
-                    bytes += CHANGE_OVERHEAD_BYTES + it.0.len() + it.1.map_or(0, <[u8]>::len);
+                    bytes += CHANGE_OVERHEAD_BYTES + copied_bytes(it);
                     has_room
                 }));
                 drop(stripe);

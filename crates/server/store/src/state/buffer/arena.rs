@@ -1,12 +1,13 @@
 //! Keys and their values, packed into chunks that are freed all together.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
 const CHUNK_BYTES: usize = 8 << 10;
 /// The first chunks are smaller, since every stripe has an arena.
 const FIRST_CHUNK_BYTES: usize = 512;
-/// A larger value has an allocation of its own, which is freed when the value is replaced.
-const MAX_PACKED_BYTES: usize = 512;
+/// A larger value has an allocation of its own, which snapshots share. It is let go when the value
+/// is replaced.
+pub(super) const MAX_PACKED_BYTES: usize = 512;
 const HEADER_BYTES: usize = 12;
 
 /// A chunk's number and an offset within it.
@@ -16,7 +17,7 @@ pub(super) type Address = u32;
 pub(super) struct Arena {
     full: Vec<Vec<u8>>,
     open: Vec<u8>,
-    large: Vec<Box<[u8]>>,
+    large: Vec<Arc<[u8]>>,
     bytes: usize,
 }
 
@@ -76,6 +77,15 @@ impl Arena {
         }
     }
 
+    /// The value, to keep. Only a small one is copied.
+    pub(super) fn share(&self, address: Address) -> Option<Arc<[u8]>> {
+        match self.header(address) {
+            Header { length: DELETED | WITHDRAWN, .. } => None,
+            Header { room: 0, place, .. } => Some(Arc::clone(&self.large[place as usize])),
+            _ => self.value(address).map(Arc::from),
+        }
+    }
+
     fn store(&mut self, address: Address, mut header: Header, value: Option<&[u8]>) {
         if header.room == 0 && header.length < WITHDRAWN {
             self.bytes -= mem::take(&mut self.large[header.place as usize]).len();
@@ -85,7 +95,7 @@ impl Arena {
             Some(value) if value.len() > MAX_PACKED_BYTES => {
                 (header.room, header.place) = (0, self.large.len() as u32);
                 self.large.push(value.into());
-                self.bytes += value.len() + size_of::<Box<[u8]>>();
+                self.bytes += value.len() + size_of::<Arc<[u8]>>();
             }
             Some(value) if header.room > 0 && value.len() <= header.room.into() => {
                 self.at_mut(header.place)[..value.len()].copy_from_slice(value);

@@ -4,6 +4,7 @@
 //! scans and by the flush. So new keys are only listed, and sorted once they make up a run.
 
 use super::{
+    Value,
     arena::{Address, Arena},
     order::{Head, head, sort},
 };
@@ -72,18 +73,19 @@ impl Layer {
             + self.runs_within(range).map(<[Slot]>::len).sum::<usize>()
     }
 
+    /// Each key, with a value that outlasts the layer.
     pub(in crate::state) fn ascending(
         &self,
         range: Range<&[u8]>,
-    ) -> impl Iterator<Item = Change<'_>> {
+    ) -> impl Iterator<Item = (&[u8], Value)> {
         self.walk(range, false)
     }
 
-    pub(super) fn descending(&self, range: Range<&[u8]>) -> impl Iterator<Item = Change<'_>> {
+    pub(super) fn descending(&self, range: Range<&[u8]>) -> impl Iterator<Item = (&[u8], Value)> {
         self.walk(range, true)
     }
 
-    fn walk(&self, range: Range<&[u8]>, reverse: bool) -> impl Iterator<Item = Change<'_>> {
+    fn walk(&self, range: Range<&[u8]>, reverse: bool) -> impl Iterator<Item = (&[u8], Value)> {
         let mut newest: Vec<_> = self.unsorted_within(range.clone()).collect();
         sort(&mut newest, &|address| self.arena.key(address));
         let keyed = |(_, address): Slot| (self.arena.key(address), address);
@@ -93,7 +95,8 @@ impl Layer {
                 iter::from_fn(move || if reverse { run.next_back() } else { run.next() }).map(keyed)
             })
             .kmerge_by(move |a: &(&[u8], _), b: &(&[u8], _)| (a.0 < b.0) != reverse)
-            .filter_map(|(_, address)| self.change(address))
+            .filter(|&(_, address)| !self.arena.is_withdrawn(address))
+            .map(|(key, address)| (key, self.arena.share(address)))
     }
 
     fn unsorted_within(&self, range: Range<&[u8]>) -> impl Iterator<Item = Slot> {
@@ -187,7 +190,11 @@ mod tests {
                 let all = || model.iter().map(|(key, value)| (&key[..], value.as_deref()));
                 let (start, end) = (random_key(random), random_key(random));
                 let range = &start[..]..&end[..];
-                let within = || all().filter(|(key, _)| range.contains(key));
+                let within = || {
+                    all()
+                        .filter(|(key, _)| range.contains(key))
+                        .map(|(key, value)| (key, value.map(Into::into)))
+                };
                 assert!(layer.ascending(range.clone()).eq(within()));
                 assert!(layer.descending(range.clone()).eq(within().rev()));
                 assert!(layer.count(range.clone()) >= within().count());

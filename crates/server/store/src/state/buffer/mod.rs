@@ -11,6 +11,7 @@ mod order;
 pub(super) use layer::{Change, in_order};
 
 use crate::signal::Signal;
+use arena::MAX_PACKED_BYTES;
 use layer::Layer;
 use parking_lot::{Mutex, MutexGuard};
 use quillmark_model::GroupId;
@@ -44,7 +45,7 @@ impl From<Vec<u8>> for SortKey {
 }
 
 /// `None` is a deletion.
-pub(super) type Value = Option<Box<[u8]>>;
+pub(super) type Value = Option<Arc<[u8]>>;
 /// A copy of some of the buffer.
 pub(super) type Changes = BTreeMap<SortKey, Value>;
 
@@ -200,10 +201,15 @@ impl Stripe {
 }
 
 /// Of two changes to one key, the later is kept.
-pub(super) fn copy_of<'a>(changes: impl Iterator<Item = Change<'a>>) -> Changes {
+pub(super) fn copy_of<'a>(changes: impl Iterator<Item = (&'a [u8], Value)>) -> Changes {
     let mut copied = Changes::new();
-    copied.extend(changes.map(|(key, value)| (key.to_vec().into(), value.map(Box::from))));
+    copied.extend(changes.map(|(key, value)| (key.to_vec().into(), value)));
     copied
+}
+
+/// How many bytes it takes to copy a change. A large value is shared, and takes none.
+pub(super) fn copied_bytes((key, value): &(&[u8], Value)) -> usize {
+    key.len() + value.as_deref().map(<[u8]>::len).filter(|&it| it <= MAX_PACKED_BYTES).unwrap_or(0)
 }
 
 fn bytes_of<'a>(range: &Range<&'a SortKey>) -> Range<&'a [u8]> {
