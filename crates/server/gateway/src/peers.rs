@@ -8,7 +8,10 @@ use quillmark_proto::{
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 use tokio::time::timeout;
@@ -23,7 +26,10 @@ pub(crate) const DEADLINE_HEADER: &str = "quillmark-deadline";
 
 /// A node that has not been heard from for this long is probed before it gets a request.
 const FRESH: Duration = Duration::from_millis(50);
+/// How much longer than a round trip a request waits for that.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Allows for connecting, a handshake and two round trips, each as long as a connection bears.
+const MEASURING_TIMEOUT: Duration = Duration::from_secs(8);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Peers {
@@ -40,6 +46,9 @@ pub(crate) struct Peer {
     cluster: String,
     channel: NamedChannel,
     heard: Mutex<Option<Instant>>,
+    /// The shortest since it was last measured, and zero if that failed or was never called for.
+    round_trip: Mutex<Duration>,
+    is_being_measured: AtomicBool,
 }
 
 impl Peers {
@@ -60,9 +69,16 @@ impl Peers {
     ) -> Option<Arc<Peer>> {
         let peer = self.find(node, address)?;
         if peer.heard.lock().is_none_or(|heard| heard.elapsed() > FRESH) {
-            let mut health = HealthClient::new(peer.channel.clone());
-            let probe = health.check(HealthCheckRequest::default());
-            timeout(time.min(PROBE_TIMEOUT), probe).await.ok()?.ok()?;
+            let (mut probe, patience) =
+                (Box::pin(peer.probe()), *peer.round_trip.lock() + PROBE_TIMEOUT);
+            let Ok(answer) = timeout(time.min(patience), &mut probe).await else {
+                if !peer.is_being_measured.swap(true, Relaxed) {
+                    tokio::spawn(peer.measure_after(probe));
+                }
+                return None;
+            };
+            let (took, mut round_trip) = (answer?, peer.round_trip.lock());
+            *round_trip = took.min(*round_trip);
             *peer.heard.lock() = Some(Instant::now());
         }
         Some(peer)
@@ -79,10 +95,17 @@ impl Peers {
                 .inspect_err(|error| tracing::debug!(node, address, %error, "cannot forward"))
                 .ok()?;
             let channel = ClusterName::new(&cluster).with_node(node).on(channel);
-            known.insert(
-                node,
-                Arc::new(Peer { address, generation, cluster, channel, heard: Mutex::new(None) }),
-            );
+            let (heard, round_trip, is_being_measured) = Default::default();
+            let peer = Peer {
+                address,
+                generation,
+                cluster,
+                channel,
+                heard,
+                round_trip,
+                is_being_measured,
+            };
+            known.insert(node, Arc::new(peer));
         }
         known.get(&node).cloned()
     }
@@ -97,6 +120,27 @@ impl Peers {
 }
 
 impl Peer {
+    /// How long the node takes to answer.
+    fn probe(&self) -> impl Future<Output = Option<Duration>> + use<> {
+        let mut health = HealthClient::new(self.channel.clone());
+        async move {
+            let began = Instant::now();
+            health.check(HealthCheckRequest::default()).await.ok().map(|_| began.elapsed())
+        }
+    }
+
+    /// Finds out whether a probe is `late` because the node is far. It may instead have waited for a
+    /// connection, or for a pause to end, so the next is the one that is timed.
+    async fn measure_after(self: Arc<Self>, late: impl Future<Output = Option<Duration>>) {
+        let next = async {
+            late.await?;
+            self.probe().await
+        };
+        let measured = timeout(MEASURING_TIMEOUT, next).await.ok().flatten();
+        *self.round_trip.lock() = measured.unwrap_or_default();
+        self.is_being_measured.store(false, Relaxed);
+    }
+
     pub(crate) fn admin(&self) -> AdminClient<NamedChannel> {
         AdminClient::new(self.channel.clone())
     }

@@ -5,8 +5,17 @@ use quillmark_proto::{
     Op, Refusal, Reply, Request, ledger_client::LedgerClient, limits, refusal::Reason::*,
     unix_micros,
 };
-use std::time::Duration;
-use tokio::{net::TcpListener, task::JoinHandle};
+use std::{net::SocketAddr, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::mpsc,
+    task::JoinHandle,
+    time::{Instant, sleep_until},
+};
 use tonic::{Status, transport::Channel};
 
 pub(crate) fn execute(channel: Channel, request: Request) -> JoinHandle<Result<Reply, Status>> {
@@ -249,4 +258,47 @@ async fn a_write_with_an_id_is_answered_by_a_leader_that_takes_a_second_over_eac
         answer = call => assert_eq!(refusal(answer.unwrap()), None),
         () = serve => {}
     }
+}
+
+/// An address that leads to `target`, with a `delay` each way.
+async fn far_from(target: SocketAddr, delay: Duration) -> SocketAddr {
+    let carry = move |mut from: OwnedReadHalf, mut to: OwnedWriteHalf| async move {
+        let (sender, mut under_way) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut buffer = [0; 4096];
+            while let Ok(length @ 1..) = from.read(&mut buffer).await {
+                _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
+            }
+        });
+        while let Some((due, bytes)) = under_way.recv().await {
+            sleep_until(due).await;
+            _ = to.write_all(&bytes).await;
+        }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            let (from_caller, to_caller) = caller.into_split();
+            let (from_callee, to_callee) = TcpStream::connect(target).await.unwrap().into_split();
+            tokio::spawn(carry(from_caller, to_callee));
+            tokio::spawn(carry(from_callee, to_caller));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_write_is_forwarded_over_a_long_round_trip() {
+    let (mut near, mut far) = (Port::open().await, Port::open().await);
+    let detour = far_from(far.address, Duration::from_millis(300)).await;
+    *near.node.peers.lock() = vec![near.address, detour];
+    let call = execute(near.channel(), patient());
+    tokio::spawn(async move {
+        loop {
+            redirect(&mut near, 2).await;
+        }
+    });
+    far.take().await.1.reply(done());
+    assert!(call.await.unwrap().is_ok());
 }
