@@ -1,5 +1,6 @@
 //! `quillmark cluster keep-copy`
 
+use super::second_copy::check_room;
 use crate::{confirm::confirm, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -76,15 +77,18 @@ impl Dispute<'_> {
             "node {node} has no copy of group {group} that votes yet"
         );
         let kept = CopyName { replica: first.replica, copy: first.copy };
-        self.check_kept(kept, &self.examine_kept(Some(0)).await?)?;
+        let read = self.examine_kept(Some(0)).await?;
+        self.check_kept(kept, &read)?;
         let survey = async || self.survey(kept, None).await?.context("a voter has no copy to show");
         let mut others = persist(survey).await?;
         others.remove(0);
         let furthest = others.iter().filter(|it| !it.is_condemned).map(|it| it.index).max();
         persist(async || self.check_reached(furthest.unwrap_or(0)).await).await?;
+        let warning = check_room(group, &read, &others)?;
         let stakes = format!(
             "The other copies of group {group} will be replaced by the one on node {node}. Whatever \
-             only they hold is lost. The group serves nothing until one of them has been replaced."
+             only they hold is lost. The group serves nothing until one of them has been replaced.\
+             {warning}"
         );
         confirm(&stakes, yes)?;
         for _ in 0..ROUNDS {

@@ -6,6 +6,7 @@ mod follow;
 mod keep_copy;
 mod reach;
 mod recover;
+mod second_copy;
 
 use crate::{confirm::confirm, target::Target};
 use anyhow::Result;

@@ -30,6 +30,7 @@ mod health;
 mod ids;
 mod init;
 mod interim_disks;
+mod keep_copy_room;
 mod kept_copy;
 mod ledger;
 mod listing;

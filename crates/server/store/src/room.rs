@@ -56,6 +56,14 @@ impl Room {
         self.free_bytes.saturating_sub(self.reserve_bytes / 4) / 2
     }
 
+    /// What one snapshot that replaces a copy may take: what is spare, and then its share of a full disk.
+    /// That share shrinks by half of what is written, so only two thirds of it can be had.
+    pub fn second_copy_bytes(&self) -> u64 {
+        let spare_bytes = if self.is_full { 0 } else { self.spare_bytes() };
+        let when_full = Room { free_bytes: self.free_bytes - spare_bytes, ..*self };
+        spare_bytes + when_full.replacement_bytes() / 3 * 2
+    }
+
     /// Whether more may be written of a snapshot whose copy was deleted to make room for it.
     pub fn takes_surrendered(&self) -> bool {
         self.free_bytes > self.reserve_bytes / 16 * 5
@@ -196,5 +204,18 @@ mod tests {
             room.is_full
         });
         assert_eq!(verdicts, [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn the_room_for_a_second_copy_is_what_a_snapshot_gets_as_the_disk_fills() {
+        for free in [400, 1000, 1600, 5000] {
+            let before = Room { reserve_bytes: 1600, ..Room::default() }.with_free(free);
+            let (mut room, mut taken) = (before, 0);
+            while !room.is_full || taken < room.replacement_bytes() {
+                taken += u64::from(room.is_full);
+                room = room.with_free(room.free_bytes - 1);
+            }
+            assert!(before.second_copy_bytes().abs_diff(free - room.free_bytes) <= 1, "{free}");
+        }
     }
 }

@@ -134,6 +134,7 @@ fn describe(node: &Node, group: GroupId, applied: &Applied) -> Digest {
         written_off: voters().filter(is_gone).map(|id| id.0).collect(),
         caveats: node.state.caveats(group, applied.copy).iter().map(|it| it.id).collect(),
         shelved: node.state.shelved(group).len() as u32,
+        room_bytes: (group != METADATA_GROUP).then(|| node.state.room().second_copy_bytes()),
         ..Digest::default()
     }
 }
@@ -185,7 +186,12 @@ async fn take(
     let mut digest = describe_in_touch(&node, group, &applied, GRACE).await;
     match read {
         _ if digest.replica == 0 || digest.is_condemned => {}
-        Ok(sum) => digest.checksum = sum.to_le_bytes().to_vec().into(),
+        Ok(sum) => {
+            digest.checksum = sum.to_le_bytes().to_vec().into();
+            if index.is_none() {
+                digest.stored_bytes = block_in_place(|| copy.stored_bytes());
+            }
+        }
         Err(error) => {
             tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
             digest.is_unreadable = true;

@@ -64,6 +64,8 @@ pub struct SnapshotReader {
     /// By table.
     windows: Mutex<[Window; TABLES]>,
     permit: OnceLock<Arc<()>>,
+    /// Of the keys and values that [`SnapshotReader::read_on`] has handed over.
+    read_bytes: u64,
 }
 
 impl State {
@@ -127,6 +129,7 @@ impl State {
             next,
             windows,
             permit,
+            read_bytes: 0,
         })
     }
 
@@ -185,6 +188,7 @@ impl State {
             next,
             windows,
             permit,
+            read_bytes: 0,
         })
     }
 }
@@ -213,6 +217,15 @@ impl SnapshotReader {
         };
         let ahead: usize = self.windows.lock().iter().map(Window::memory_bytes).sum();
         ahead + self.changes.iter().map(bytes).sum::<usize>()
+    }
+
+    /// Roughly the room that another disk needs for the copy, once that has been read. What was read
+    /// may compress, and the files here may hold dead values, so it is the less of the two. May block.
+    pub fn stored_bytes(&self) -> u64 {
+        let ranges = ranges_of(self.pin.number());
+        let ranges = ranges.each_ref().map(|it| rocksdb::Range::new(&it.start, &it.end));
+        let sizes = self.frozen.borrow_owner().0.database.get_approximate_sizes(&ranges);
+        self.read_bytes.min(sizes.iter().sum::<u64>() + self.memory_bytes() as u64)
     }
 
     /// Makes the next chunk start at `key`, or at the first key after it. It may go back.
@@ -244,9 +257,10 @@ impl SnapshotReader {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<bool, Unreadable> {
         let Some(first) = self.next.clone() else { return Ok(true) };
-        let mut declined = None;
+        let (mut declined, mut bytes) = (None, 0);
         let mut visit = |key: &[u8], value: &[u8]| {
             declined = (!visit(key, value)).then(|| key.to_vec());
+            bytes += if declined.is_none() { key.len() + value.len() } else { 0 };
             declined.is_none()
         };
         for table in Table::DATA.into_iter().filter(|&table| table >= Table::of(&first)) {
@@ -254,7 +268,7 @@ impl SnapshotReader {
                 break;
             }
         }
-        self.next = declined;
+        (self.next, self.read_bytes) = (declined, self.read_bytes + bytes as u64);
         Ok(self.next.is_none())
     }
 
