@@ -31,4 +31,4 @@ After a move, a repair or a restart, the next backup has the node read those gro
 Its reproduction was run again, and held. The code was read, and no other damage was staged.
 
 **A gap was found later, on real nodes.** A bit was flipped in a node's block cache, a backup read it, and other reads then evicted that block, so that all three copies were right again.
-The origin had not changed, so two more backups called the group unchanged, and a restore gave the damaged value. That was so in 2 runs of 2, and not without the flip.
+The origin had not changed, so two more backups called the group unchanged, and a restore gave the damaged value. That was so in 2 runs of 2, and not without the flip. That is [bug 182](182-backup-keeps-damage-from-the-cache.md), which is fixed.

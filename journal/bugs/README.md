@@ -185,3 +185,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 181 | [`restore` went by its own clock, so a resent write ran twice](181-restore-goes-by-its-own-clock.md) | fixed |
 | 182 | [A value that one backup read from damaged memory stayed in every later backup](182-backup-keeps-damage-from-the-cache.md) | fixed |
 | 183 | [After `keep-copy`, a node with slow links never won the lead](183-handover-over-a-slow-link.md) | fixed |
+| 187 | [After a cut, comparisons waited on a dead connection, though its node was heard](187-dead-connection-for-comparing.md) | fixed |
+| 188 | [A busy group with large values could not be compared](188-large-values-are-not-compared.md) | fixed |
+| 189 | [No request was forwarded to a node that was over 250 ms away](189-far-nodes-are-not-forwarded-to.md) | fixed |
+| 190 | [`keep-copy` stopped a group whose other nodes had no room for a second copy](190-keep-copy-without-room.md) | fixed |

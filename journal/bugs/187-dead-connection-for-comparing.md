@@ -1,0 +1,31 @@
+# 187. After a cut, comparisons waited on a dead connection, though its node was heard
+
+**Status:** fixed.
+
+**Found by** a tester of the core, on real processes.
+
+## How it showed
+
+A node keeps its connections for comparing copies. When their packets were dropped for good, as by a firewall that has lost its state, a move that takes 1 s had not ended after 240 s. The tester saw about 15 minutes.
+After a cut of the client ports for 120 s, a move waited 94 s more. No answer was wrong.
+
+## Cause
+
+A reading may take hours, so a call was awaited for as long as its node was heard. But that is heard on the peer link, which is another connection. TCP sends no probes while data is unacknowledged,
+and resends ever more seldom, for about 15 minutes. A description did time out after 5 s, but left the dead connection in the cache.
+
+## Fix
+
+- These connections are pinged while a call is open, and end once a ping has gone unanswered for 10 s (`scrub/peers.rs`).
+- A description that times out drops its connection. If that was an old one, it is asked for again on a new one, since much is decided without a copy that is not described.
+- The command line's long calls had the same gap. On Linux, data that is not acknowledged now ends any connection of the Rust client after 150 s, as silence does (`proto/dial`).
+
+## Test
+
+`a_move_ends_though_a_firewall_has_forgotten_the_connections_between_nodes` and `data_that_is_never_acknowledged_ends_a_probed_connection_as_silence_does`.
+Each fails without the fix. On real processes the first case now takes 6 s, and in the second the move ends 1.4 s after the cut does.
+
+## Cost
+
+One ping every 2.5 s while a reading is awaited. A reading is begun again if its node's client port stands still for 10 s. A node that is heard but does not answer holds a description up for 10 s, where it was 5 s.
+No format changed.
