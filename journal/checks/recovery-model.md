@@ -141,9 +141,15 @@ These searches are not in the counts above.
 | `PartingOvertakes`, `PartWhileSilent`, `PartingWithoutAnswer` | As for a mark. |
 | `FencedWitnesses`, `MarkAfterParting` | B has a parting from A, and a mark for C. One boot uses the mark, and commits with A unseen by C. The fence is lifted, and the next uses the parting. |
 | `NewcomerWitnesses` | A later boot needs no answer from a newcomer, which then knows nothing of it. |
+| `MarkOutranksParting` | B takes the floors of an old mark that does not count, and not those of its parting. That is [bug 191](../bugs/191-mark-hides-a-parting.md). It shows only if a fenced disk answers, as a real one does. Only two searches let it. |
+| `CommitsTellNoBoots` | B parts from the leader C, and is cloned. C has already sent D the entry that makes it a voter, and the witness gets that only after it has answered. So the clone never asks D, which counts a vote of the original. |
 
-The rule holds in all of them. The largest, with a move, has 12 million states. Leaving out the read of the metadata group failed no search with one move. That clause is there for a destroyed disk that still runs, which this model lacks.
+The last needs D to learn that the entry is committed, and not of the clone. The other searches allow that, since they let a member apply a change with no message at all.
+A real one hears it from a leader that has had the witness's or the clone's acknowledgement, and every frame waits for its sender's roll. So the searches with partings and twins assume that much, and partings are safe only because of it.
+
+The rule holds in all of them. The largest, in which the leaver is cloned, has 31 million states. Leaving out the read of the metadata group failed no search with one move. That clause is there for a destroyed disk that still runs, which this model lacks.
 Only one disk parts, and from one other at a time. The searches with a move have one term and no writes, so their only entries are the changes of membership.
+With a move, any disk may restart, or any go back, but only the one that parts does both. With fences, only that one is at fault. Searches without those limits, or with laggards besides, ran out of 14 GB. They had found nothing by then.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 use zerocopy::{Immutable, IntoBytes};
 
-const MAX_ENTRIES: usize = 11;
+pub(crate) const MAX_ENTRIES: usize = 11;
 
 /// A write, or one of the four changes of membership that make up a move.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

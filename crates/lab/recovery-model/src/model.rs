@@ -36,6 +36,8 @@ pub(crate) struct Model {
     pub(crate) fence_edits: u8,
     /// The disks that may lack a fence when it is marked, besides those that a move drops.
     pub(crate) laggards: Set,
+    /// Whether a fenced disk still answers and is answered, as the real one is.
+    pub(crate) answers_cross_fences: bool,
     /// The disk that may part from another.
     pub(crate) parter: Option<usize>,
     /// The disks that it may part from.
@@ -131,6 +133,10 @@ pub(crate) enum Variant {
     PartingOvertakes,
     /// A member that has parted may still mark the fence of its witness.
     MarkAfterParting,
+    /// The answer in a standing mark is taken for the parting's, though that mark has an exception.
+    MarkOutranksParting,
+    /// A member may learn that a change is committed, and not of the boots that its leader knew of.
+    CommitsTellNoBoots,
     /// A map does not bring the boots that the metadata group knew of.
     MapsTellNoBoots,
     /// The heartbeats that a mark waits for do not bring the boots that their senders knew of.
@@ -175,15 +181,21 @@ impl Model {
 
     /// Whether the two can meet, and neither has parted from the other.
     pub(crate) fn can_talk(&self, s: &State, one: usize, other: usize) -> bool {
-        self.can_meet(s, one, other)
+        self.can_meet(s, one, other, false)
             && !has(s.members[one].parted_from, other)
             && !has(s.members[other].parted_from, one)
     }
 
-    /// Whether neither ignores the other, as fenced, as dropped or as an earlier boot.
-    pub(crate) fn can_meet(&self, s: &State, one: usize, other: usize) -> bool {
-        let ignored =
-            |map: &Map| map.dropped | if self.is(Variant::LiftByContact) { 0 } else { map.fenced };
+    /// Whether neither ignores the other, as dropped, as an earlier boot, or as fenced unless `crosses_fences`.
+    pub(crate) fn can_meet(
+        &self,
+        s: &State,
+        one: usize,
+        other: usize,
+        crosses_fences: bool,
+    ) -> bool {
+        let crosses_fences = crosses_fences || self.is(Variant::LiftByContact);
+        let ignored = |map: &Map| map.dropped | if crosses_fences { 0 } else { map.fenced };
         !has(ignored(s.map(one)), other)
             && !has(ignored(s.map(other)), one)
             && !Twins::shuts_out(s, one, other)

@@ -2,7 +2,7 @@
 
 use crate::{
     disks::{DISKS, INITIAL, Set, each, has},
-    log::{Log, Position},
+    log::{Log, MAX_ENTRIES, Position},
     metadata::{Map, Metadata},
     steps::Twins,
 };
@@ -165,6 +165,8 @@ pub(crate) struct State {
     /// One for each rollback to come.
     pub(crate) backups: [Backup; 2],
     pub(crate) committed: Log,
+    /// For each change in that, the latest boot that every leader knew of when it found it committed.
+    pub(crate) boots_at_commits: [u8; MAX_ENTRIES],
     /// A bit for each term that has had a leader.
     pub(crate) elected_terms: u8,
     pub(crate) at_fault: Set,

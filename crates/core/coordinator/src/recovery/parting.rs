@@ -73,8 +73,30 @@ impl Parting {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use quillmark_model::DiskId;
+    use super::{
+        super::{mark::Mark, rule::Evidence},
+        *,
+    };
+    use quillmark_model::{DiskId, VoteFloor};
+
+    #[test]
+    fn the_answer_in_a_parting_is_not_hidden_by_an_earlier_one_in_a_mark() {
+        let [own, absent, witness] = [1, 2, 3].map(|node| Disk { node, id: DiskId(7) });
+        let answer = |covers, term| {
+            let floors = vec![(0, VoteFloor { term, ..VoteFloor::default() })];
+            Arc::new(Answer { floors, ..Answer::empty(absent, covers) })
+        };
+        let (marked, nothing) = (answer(5, 1), Arc::new(Answer::empty(absent, 0)));
+        for (parted, term) in [(answer(6, 2), 2), (answer(5, 2), 2), (nothing, 1)] {
+            let (answers, newcomers) = (vec![parted], BTreeSet::new());
+            let parting = Parting { boot: BootId(1), answers, version: 6, newcomers };
+            let mut evidence = Evidence::new(own, true, Some(parting));
+            let mark = Mark { fence: 5, answer: marked.clone(), exceptions: [witness].into() };
+            evidence.marks.insert(absent, mark);
+            evidence.witnesses.insert(witness);
+            assert_eq!(evidence.answer_of(absent).unwrap().floor(0).unwrap().term, term);
+        }
+    }
 
     #[test]
     fn the_sample_of_a_parting_is_still_read() {

@@ -86,9 +86,12 @@ impl Evidence {
 
     /// What `disk` has told this boot, or else an earlier one.
     pub(super) fn answer_of(&self, disk: Disk) -> Option<&Arc<Answer>> {
-        let marked = || Some(&self.marks.get(&disk)?.answer);
-        let parted = || self.witnessed_parting()?.answer_of(disk);
-        self.answers.get(&disk).or_else(marked).or_else(parted)
+        self.answers.get(&disk).or_else(|| {
+            let marked = self.marks.get(&disk).map(|mark| &mark.answer);
+            let parted = self.witnessed_parting().and_then(|it| it.answer_of(disk));
+            // A mark may be from an earlier boot than the parting, and lack what that one was told.
+            marked.into_iter().chain(parted).max_by_key(|answer| answer.covers)
+        })
     }
 
     pub(super) fn witnessed_parting(&self) -> Option<&Parting> {

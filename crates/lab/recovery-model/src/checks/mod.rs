@@ -47,6 +47,7 @@ const LEAST: Model = Model {
     fenceable: 0,
     fence_edits: 0,
     laggards: 0,
+    answers_cross_fences: false,
     parter: None,
     partable: 0,
     partings: 0,

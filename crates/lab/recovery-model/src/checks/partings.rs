@@ -28,12 +28,30 @@ pub(super) fn small() -> Vec<Vec<Check>> {
             &[(NoWitness, Lost), (PartingWithoutAnswer, Lost)],
         ),
         check("parting, twins", Model { twins: true, ..PARTING }, &[(NoWitness, Lost)]),
+        check(
+            "parting, a mark with an exception",
+            Model {
+                partable: ONLY_A,
+                fenceable: ONLY_A,
+                fence_edits: 1,
+                laggards: ONLY_C,
+                answers_cross_fences: true,
+                restarts: 1,
+                restartable: ONLY_B,
+                ..TWICE
+            },
+            &[(MarkOutranksParting, Lost)],
+        ),
     ]
 }
 
 pub(super) fn large() -> Vec<Vec<Check>> {
     let fences = Model { fenceable: ONLY_A | ONLY_C, fence_edits: 2, ..TWICE };
+    let late = Model { terms: 2, unsynced_leaders: true, late_appends: true, ..PARTING };
+    let cloned = Model { twins: true, restarts: 0, rollbacks: &[ONLY_B], ..MOVING };
     vec![
+        check("parting of a follower, late appends", late, &[]),
+        check("parting of the leader, late appends", Model { first_leader: B, ..late }, &[]),
         check(
             "parting, two terms",
             Model { terms: 2, separate_votes: true, partings: 2, restarts: 2, ..PARTING },
@@ -47,15 +65,7 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         ),
         check(
             "parting, fences and twins",
-            Model {
-                twins: true,
-                partable: ONLY_A,
-                fenceable: ONLY_C,
-                restarts: 1,
-                restartable: ONLY_B,
-                rollbacks: &[ONLY_B],
-                ..fences
-            },
+            Model { twins: true, restarts: 1, restartable: ONLY_B, rollbacks: &[ONLY_B], ..fences },
             &[],
         ),
         check(
@@ -66,6 +76,21 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         check(
             "parting of the leaver",
             Model { parter: Some(A), restartable: ONLY_A, rollbacks: &[ONLY_A], ..MOVING },
+            &[],
+        ),
+        check("parting, a move and twins", cloned, &[(CommitsTellNoBoots, Lost)]),
+        check("parting of the leader, a move and twins", Model { first_leader: B, ..cloned }, &[]),
+        check("parting, twins and a leader that leaves", Model { first_leader: A, ..cloned }, &[]),
+        check(
+            "parting of the leaver, twins",
+            Model { parter: Some(A), rollbacks: &[ONLY_A], ..cloned },
+            &[],
+        ),
+        check("parting, a move and any restart", Model { rollbacks: &[], ..MOVING }, &[]),
+        check("parting, a move and any rollback", Model { restarts: 0, ..MOVING }, &[]),
+        check(
+            "parting, fences that answers cross",
+            Model { answers_cross_fences: true, restarts: 1, restartable: ONLY_B, ..fences },
             &[],
         ),
         twins::walks_of(check(

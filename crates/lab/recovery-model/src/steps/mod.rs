@@ -99,7 +99,7 @@ impl Step {
         for disk in each(model.disks()) {
             raft::commit(model, state, disk)?;
             fence::apply_marks(model, state, disk);
-            parting::apply(state, disk);
+            parting::apply(model, state, disk);
             verdict::settle(model, state, disk)?;
             if !matches!(self, Step::Move(Move::Apply(applier)) if applier == disk) {
                 moves::forget_commit(state, disk);

@@ -8,7 +8,7 @@ use super::{Twins, recovery};
 use crate::{
     disks::{Set, bit, each, has, name, pairs},
     model::{Model, Variant::*},
-    state::{Answer, Parting, State},
+    state::{Answer, Disk, Mark, Parting, State},
 };
 
 #[derive(Clone, Copy)]
@@ -73,7 +73,7 @@ pub(super) fn meet(model: &Model, s: &mut State, one: usize, other: usize) {
 }
 
 /// Has `disk` take its parting for the answer that it lacks.
-pub(super) fn apply(s: &mut State, disk: usize) {
+pub(super) fn apply(model: &Model, s: &mut State, disk: usize) {
     let me = &s.members[disk];
     let Parting { absent, answer, settled, .. } = me.disk.parting;
     let listed = s.map(disk).listed();
@@ -83,7 +83,11 @@ pub(super) fn apply(s: &mut State, disk: usize) {
         && me.witnesses & settled & listed & !absent != 0
     {
         for absent in each(absent & listed & !me.heard) {
-            recovery::excuse(s, disk, absent, answer);
+            let Disk { marks, map, .. } = s.members[disk].disk;
+            let mark = has(model.fenceable, absent).then(|| marks[model.mark_slot(absent)]);
+            let stands = |it: &Mark| it.fence != 0 && it.fence == s.metadata.fence(map, absent);
+            let mark = mark.filter(|it| model.is(MarkOutranksParting) && stands(it));
+            recovery::excuse(s, disk, absent, mark.map_or(answer, |it| it.answer));
         }
     }
 }

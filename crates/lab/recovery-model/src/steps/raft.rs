@@ -4,6 +4,7 @@
 //! and a late append is a shorter prefix. A leader's `matched` outlives its follower's restart, so
 //! it may count an acknowledgement that has been forgotten.
 
+use super::twins;
 use crate::{
     Failure,
     disks::{DISKS, Set, bit, each, has, name, pairs, those},
@@ -201,11 +202,13 @@ pub(super) fn commit(model: &Model, s: &mut State, disk: usize) -> Result<(), Fa
     if prefix.last_term() != me.term {
         return Ok(());
     }
+    twins::note_commit(model, s, disk, &prefix);
     if prefix.starts_with(&s.committed) {
         s.committed = prefix;
     } else if !s.committed.starts_with(&prefix) {
         return Err(Failure::Lost);
     }
+    let me = &s.members[disk];
     if (me.applied + 1..=prefix.len().min(me.synced())).contains(&log.last_change()) {
         apply_change(model, s, disk);
         if !s.members[disk].leads {

@@ -57,7 +57,7 @@ impl Recovery {
                 };
                 (lacks_answer(requester, responder) || asks_again)
                     && (has(up, requester) && has(up, responder))
-                    && model.can_meet(s, requester, responder)
+                    && model.can_meet(s, requester, responder, model.answers_cross_fences)
                     && lists_both()
             }
             Recovery::Confirm(disk) => m[disk].silent && !m[disk].confirmed && has(up, disk),

@@ -8,6 +8,7 @@
 use super::{Election, Move, Raft, Recovery, Step, faults};
 use crate::{
     disks::{Set, bit, each, has, name},
+    log::Log,
     model::{Model, Variant::*},
     state::{Member, State},
 };
@@ -123,6 +124,11 @@ pub(super) fn spread(model: &Model, s: &mut State, step: Step) {
         _ if model.is(MessagesTellNoBoots) => return,
         Step::Election(Election::Vote { voter, candidate }) => (candidate, bit(voter)),
         Step::Election(Election::Elect { candidate, voters }) => (candidate, voters),
+        Step::Move(Move::Apply(disk)) => {
+            let index = s.members[disk].disk.log.last_change();
+            tell(s, disk, s.boots_at_commits[index as usize - 1]);
+            return;
+        }
         Step::Move(Move::Snapshot { leader, newcomer, .. }) => (leader, bit(newcomer)),
         Step::Raft(
             Raft::Append { leader, follower, .. } | Raft::Heartbeat { leader, follower },
@@ -133,6 +139,18 @@ pub(super) fn spread(model: &Model, s: &mut State, step: Step) {
     for other in each(others) {
         let answered_with = tell(s, other, asked_with);
         tell(s, one, answered_with);
+    }
+}
+
+/// The `leader` finds `prefix` committed. Others learn that only from messages, which bring the boots that
+/// it knew of. Only partings rely on this, so the other searches do without it.
+pub(super) fn note_commit(model: &Model, s: &mut State, leader: usize, prefix: &Log) {
+    if model.twins && model.parter.is_some() && !model.is(CommitsTellNoBoots) {
+        let boot = s.members[leader].disk.latest_boot;
+        for (index, _) in prefix.changes() {
+            let known = &mut s.boots_at_commits[index as usize - 1];
+            *known = if index > s.committed.len() { boot } else { boot.min(*known) };
+        }
     }
 }
 
