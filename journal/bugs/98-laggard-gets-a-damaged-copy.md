@@ -57,7 +57,7 @@ Two cases are only not done. One is [bug 164](164-witness-passes-the-checksum.md
 ## Test
 
 `a_laggard_gets_no_copy_that_differs_from_the_third_members`, `a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members`, `a_first_move_passes_on_no_copy_that_differs`.
-Those of the second half are in `black_box/caveats.rs`, beginning with `a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs`. The surrender of a last witness, and the move of one, have no test.
+Those of the second half are in `black_box/caveats.rs`, beginning with `a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs`. The surrender of a last witness has no test. The move of one is [bug 194](194-move-deletes-the-last-witness.md).
 
 ## Cost
 

@@ -1,11 +1,13 @@
 //! A snapshot that could not be checked costs no group its last independent copy, and is checked later.
 
 use crate::{
+    full_disk::{start_with_flags, unmount},
+    full_disk_snapshots::free_mib,
     harness::{Cluster, Filling, Load, Move, account_in, until},
     scrub::{await_all_alike, digests, holders, total},
 };
 use quillmark_proto::{ExamineCopyRequest, InjectFaultRequest};
-use std::time::Duration;
+use std::{fs, time::Duration};
 use tokio::time::sleep;
 
 /// With no spool, a member that has been away needs a snapshot.
@@ -20,7 +22,24 @@ struct Stage {
 
 impl Stage {
     async fn new(nodes: u32, is_damaged: bool) -> Stage {
-        let cluster = Cluster::start_with(nodes, &FLAGS).await;
+        Stage::on(Cluster::start_with(nodes, &FLAGS).await, is_damaged).await
+    }
+
+    /// Node 3 is the last witness. It lags, and has no room for a snapshot.
+    async fn with_full_witness(is_damaged: bool) -> Option<Stage> {
+        let flags = [&FLAGS[..], &["--memory=1GiB"]].concat();
+        let mut stage = Stage::on(start_with_flags(4, 320, &flags).await?, is_damaged).await;
+        stage.send_unchecked().await;
+        stage.cluster.kill(3).await;
+        let ballast = vec![1; (free_mib(&stage.cluster) as usize - 20) << 20];
+        fs::write(stage.cluster.path("node-3/.other-program"), ballast).unwrap();
+        stage.cluster.nodes.restart(3).await.unwrap();
+        let is_heard = async || stage.cluster.inspect(1).await.counters["peers_down"] == 0;
+        until("it is heard", is_heard).await;
+        Some(stage)
+    }
+
+    async fn on(cluster: Cluster, is_damaged: bool) -> Stage {
         cluster.shell("cluster pause-rebalancer").await.succeeds();
         let group = cluster.group_led_by(1);
         let account = account_in(group, "precious");
@@ -224,6 +243,34 @@ async fn the_copy_that_an_unchecked_snapshot_replaced_outlives_the_third_disk() 
     let all = await_all_alike(cluster, &[1, 2, 4], stage.group).await;
     assert!(all.iter().all(|it| !it.caveats.is_empty()), "it passes for a witness");
     stage.assert_shelved_value_is_right(2).await;
+}
+
+#[tokio::test]
+async fn a_move_off_a_full_disk_keeps_a_last_witness_that_differs() {
+    let Some(stage) = Stage::with_full_witness(true).await else { return };
+    let (cluster, group) = (&stage.cluster, stage.group);
+    let moving = Move::new(&[group], 3, 4).insist(cluster.connect(1).await);
+    let is_disputed = async || total(cluster, "scrub_disputed_total").await > 0;
+    tokio::select! {
+        () = moving => panic!("the last right copy was deleted"),
+        () = until("the damage is shown", is_disputed) => {}
+    }
+    let mut admin = cluster.connect(3).await.admin();
+    let request = ExamineCopyRequest { group, index: None };
+    until("its own copy is still there", async || {
+        let digest = admin.examine_copy(request).await.unwrap().into_inner();
+        digest.replica != 0 && digest.copy == 0 && !digest.is_condemned
+    })
+    .await;
+    unmount(cluster);
+}
+
+#[tokio::test]
+async fn a_move_off_a_full_disk_goes_on_once_the_last_witness_is_found_equal() {
+    let Some(stage) = Stage::with_full_witness(false).await else { return };
+    Move::new(&[stage.group], 3, 4).finish(&stage.cluster).await;
+    stage.await_settled(&[1, 2, 4]).await;
+    unmount(&stage.cluster);
 }
 
 #[tokio::test]

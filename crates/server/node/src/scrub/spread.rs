@@ -10,7 +10,8 @@
 //! If no other copy can be read, the snapshot goes all the same, with [a caveat](super::caveats).
 
 use super::{
-    compare::{compare, conclude, report_dispute},
+    caveats::{Testimony, is_witness, strike, weigh},
+    compare::{compare, conclude, read, report_dispute},
     digest::Pace,
     peers::{self, is_written_off},
     verdict::{CopyName, Verdict, agreed_in, is_independent, name_of},
@@ -18,7 +19,7 @@ use super::{
 use crate::Node;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
+use quillmark_model::{CopyId, Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_proto::Digest;
 use quillmark_replica::SnapshotOrder;
 use rustc_hash::FxHashMap;
@@ -42,22 +43,24 @@ pub(crate) enum Check {
 type Outcome = Result<Check, &'static str>;
 const DIFFERS: Outcome = Err("another voter's copy differs from this one");
 
-/// A group's copies, what came of comparing them, and when.
-type Finding = (Vec<CopyName>, Outcome, Instant);
+/// A group's copies, the replica for whose snapshot they were compared, what came of it, and when.
+type Finding = (Vec<CopyName>, ReplicaId, Outcome, Instant);
 
 /// For each group whose snapshot is likely to be ordered again.
 #[derive(Default)]
 pub(super) struct Findings(Mutex<FxHashMap<GroupId, Finding>>);
 
 impl Findings {
-    fn note(&self, group: GroupId, copies: Vec<CopyName>, outcome: Outcome) {
-        self.0.lock().insert(group, (copies, outcome, Instant::now()));
+    fn note(&self, group: GroupId, copies: Vec<CopyName>, to: ReplicaId, outcome: Outcome) {
+        self.0.lock().insert(group, (copies, to, outcome, Instant::now()));
     }
 
-    fn recent(&self, group: GroupId, copies: &[CopyName]) -> Option<Outcome> {
+    /// A snapshot for another replica takes the place of another copy, so only a difference holds for all.
+    fn recent(&self, group: GroupId, copies: &[CopyName], to: ReplicaId) -> Option<Outcome> {
         let (mut findings, now) = (self.0.lock(), Instant::now());
         findings.retain(|_, (.., at)| now - *at < RECHECK_INTERVAL);
-        findings.get(&group).filter(|(known, ..)| known == copies).map(|it| it.1)
+        let (known, target, outcome, _) = findings.get(&group)?;
+        (known == copies && (*target == to || outcome.is_err())).then_some(*outcome)
     }
 }
 
@@ -95,7 +98,7 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
         awaited == lost && lasting().filter(|it| is_independent(it, &agreed)).count() >= 2;
 
     let names: Vec<_> = sound.iter().copied().map(name_of).collect();
-    if let Some(outcome) = node.scrubber.findings.recent(group, &names) {
+    if let Some(outcome) = node.scrubber.findings.recent(group, &names, order.to) {
         return outcome;
     }
     let reference = lasting()
@@ -103,22 +106,28 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
         .max_by_key(|it| (it.index, is_independent(it, &agreed)))
         .map(|it| ReplicaId(it.replica));
     let is_full = |id: ReplicaId| view.presence(id).is_some_and(|it| it.is_disk_full);
-    let is_last_witness = |leaving: &Digest| {
-        let is_borne_by_all = |id| lasting().all(|it| it.caveats.contains(id));
-        lasting()
-            .flat_map(|it| &it.caveats)
-            .any(|id| is_borne_by_all(id) && !leaving.caveats.contains(id))
+    let is_last_witness = |id: ReplicaId| {
+        let leaving = sound.iter().find(|it| it.replica == id.0);
+        let is_borne_by_all = |caveat| lasting().all(|it| it.caveats.contains(caveat));
+        let lacks = |caveat| leaving.is_none_or(|it| !it.caveats.contains(caveat));
+        lasting().flat_map(|it| &it.caveats).any(|it| is_borne_by_all(it) && lacks(it))
     };
-    let witnesses = sound.iter().filter(|it| is_move && is_last_witness(it));
-    let witnesses: Vec<_> = witnesses.map(|it| ReplicaId(it.replica)).collect();
+    let witnesses = sound.iter().map(|it| ReplicaId(it.replica));
+    let witnesses: Vec<_> = witnesses.filter(|&id| is_move && is_last_witness(id)).collect();
     let (first, second) = match has_independent_reference {
         _ if !witnesses.is_empty() => (&witnesses[..], reference.as_slice()),
         true => (reference.as_slice(), &awaited[..]),
         false => (&awaited[..], reference.as_slice()),
     };
-    // A node with a full disk may never catch up, and moves are what make room on it.
-    let must_wait = !has_independent_reference && !awaited.iter().all(|&id| is_full(id));
-    let likeness = match liken(node, group, order.from, first).await {
+    // A node with a full disk may never catch up, and moves are what make room on it. But a last
+    // witness need not catch up, and nothing could take its place.
+    let must_wait = !has_independent_reference && !awaited.iter().all(|&id| is_full(id))
+        || awaited.iter().any(|&id| is_last_witness(id));
+    let mut likeness = liken(node, group, order.from, first).await;
+    if let (Likeness::Unknown, &[witness]) = (&likeness, &witnesses[..]) {
+        likeness = liken_to_caveats(node, group, applied.copy, witness).await;
+    }
+    let likeness = match likeness {
         Likeness::Unknown if must_wait => return Err("the copy that leaves cannot be compared"),
         Likeness::Unknown | Likeness::Unreadable => liken(node, group, order.from, second).await,
         known => known,
@@ -126,11 +135,11 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     let check = if matches!(likeness, Likeness::Equal) { Check::Equal } else { Check::Impossible };
     let Likeness::Different(digests) = likeness else {
         if is_full(order.to) {
-            node.scrubber.findings.note(group, names, Ok(check));
+            node.scrubber.findings.note(group, names, order.to, Ok(check));
         }
         return Ok(check);
     };
-    node.scrubber.findings.note(group, names, DIFFERS);
+    node.scrubber.findings.note(group, names, order.to, DIFFERS);
     let all = sound.iter().map(|it| ReplicaId(it.replica)).filter(|&id| id != order.to);
     raise(node, group, &Vec::from_iter(all), &digests).await;
     DIFFERS
@@ -152,6 +161,36 @@ pub(super) enum Likeness {
     /// Some of them are, and the rest are equal.
     Unreadable,
     Unknown,
+}
+
+/// Compares a `witness` that lags with a checksum of the `own` copy's caveats, if it stands at one.
+///
+/// That tells nothing of the own copy as it is now. So if it is equal, the caveats are struck and the
+/// answer is still `Unknown`. The next order then finds no last witness.
+async fn liken_to_caveats(
+    node: &Node,
+    group: GroupId,
+    own: CopyId,
+    witness: ReplicaId,
+) -> Likeness {
+    let Some(described) = peers::describe(node, group, witness).await else {
+        return Likeness::Unknown;
+    };
+    let mut caveats = node.state.caveats(group, own);
+    caveats.retain(|it| is_witness(&described, it));
+    let mut positions = caveats.iter().flat_map(|it| &it.checksums).map(|it| it.0);
+    if let Some(position) = positions.find(|it| it.index == described.index)
+        && let Some(digest) = read(node, group, witness, position.index, Pace::Awaited).await
+        && (digest.copy, digest.index) == (described.copy, position.index)
+        && let Ok(sum) = digest.checksum[..].try_into()
+    {
+        match weigh((position, u128::from_le_bytes(sum)), &caveats) {
+            Testimony::Equal(ids) => strike(node, group, own, |it| ids.contains(&it.id)),
+            Testimony::Different => return Likeness::Different(vec![digest]),
+            Testimony::None => {}
+        }
+    }
+    Likeness::Unknown
 }
 
 pub(super) async fn liken(
