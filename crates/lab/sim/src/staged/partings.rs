@@ -2,12 +2,13 @@
 
 use super::SEEDS;
 use crate::{
-    disk::Disk,
+    disk::{Disk, is_mark},
     event_queue::{MILLISECOND, Micros, SECOND},
+    oracle::Deposit,
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::{Body, GroupId, NodeId};
+use quillmark_model::{Body, GroupId, NodeId, Urgency};
 
 const STOPPED: NodeId = 7;
 const DEAD: NodeId = 1;
@@ -80,5 +81,43 @@ fn a_witness_that_has_restarted_since_the_parting_says_nothing_of_it() {
         simulation.start(STOPPED);
         assert!(!simulation.run_until(15 * SECOND, |it| it.speaks(STOPPED, group)), "seed {seed}");
         simulation.recover_unaided();
+    }
+}
+
+/// The simulated log fails any run in which one does. But that takes a queue of hot writes at that very moment.
+#[test]
+fn neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups() {
+    for is_stopped in [false, true] {
+        let mut queues = 0;
+        for seed in 0..SEEDS {
+            let mut simulation = Simulation::calm(seed, 7, 35);
+            let is_shared = |&group: &GroupId| simulation.nodes_of(group).contains(&STOPPED);
+            let groups = Vec::from_iter((0..35).filter(is_shared));
+            let sync = if is_stopped { 700 } else { 150 };
+            simulation.set_all_syncs(sync * MILLISECOND, Micros::MAX);
+            simulation.begin_absence(Absence::Down(DEAD));
+            is_stopped.then(|| simulation.terminate(STOPPED));
+            let is_queued = |it: &Simulation| {
+                it.running(STOPPED).unwrap().log.waiting.iter().any(|job| is_mark(&job.write))
+            };
+            for round in 0.. {
+                assert!(round < 300, "seed {seed} wrote neither");
+                for &group in &groups {
+                    let deposit = Deposit { amount: 1, padding: 60_000, has_id: true };
+                    let write = simulation.begin_operation(group, Some(deposit), 5 * SECOND);
+                    for node in simulation.nodes_of(group).into_iter().filter(|&it| it != DEAD) {
+                        simulation.attempt(write, node);
+                    }
+                }
+                if simulation.run_until(100 * MILLISECOND, is_queued) {
+                    break;
+                }
+            }
+            let waiting = simulation.process(STOPPED).log.waiting.iter();
+            let hot = waiting.filter(|job| job.owner().is_some() && job.urgency == Urgency::Hot);
+            queues += u64::from(hot.count() > 1);
+            simulation.run_for(3 * SECOND);
+        }
+        assert!(queues >= SEEDS / 2, "only {queues} seeds had a queue");
     }
 }
