@@ -30,3 +30,11 @@ It does not help a group that has never forgotten an outcome. And the rule is st
 ## Cost
 
 One more entry, or a few, in each group that is written during a step ahead of the clocks. After a short jump, a quiet group's summary can be up to 420 bytes longer until the true time gets there, as it is after a long one. No format changed.
+
+## Review
+
+A tester who had not written the fix ran the test's eight short jumps and its long one on three real nodes, with resent writes, and killed two of them in turn meanwhile. All four groups took writes with ids a second after the last return.
+None of 675 resent writes ran twice, and none of 3,588 acknowledged ones was lost. That was one run, and none was made without the fix.
+
+By reading, no time of an entry can make a write run twice, and the backdated one asks for no other. A follower keeps such a request while it is awake, and proposes it if it comes to lead.
+If that time is from a long jump that has since ended, the group forgets its present outcomes early, and refuses their deadlines, as at the start of a long jump. That was not staged.

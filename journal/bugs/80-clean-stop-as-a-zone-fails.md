@@ -80,3 +80,16 @@ Eight stops took 5.4 to 7.8 s. One took 12.7 s, and outlived even SIGKILL by 2 s
 No safe way was found to close what is left.
 
 A further reader saw the test of the early names fail without that clause. The clause only adds to the neighbours of which most must agree, so it finds no node down that was not found so before.
+
+### Review of partings
+
+A tester who had not written them found **one hole, which is mended**: [bug 191](191-mark-hides-a-parting.md).
+
+- **The model.** No earlier search was narrowed. The new ones were narrow, and [are now wider](../checks/recovery-model.md#partings). None had both a move and a clone, and that search failed at first.
+  Its sequence cannot happen on real nodes, by reading: it needs a member to learn of a commit without a message.
+- **Five real nodes,** under a checked load, before bug 191 was mended. Only the link between B and A was cut, so A lived and no fence came, and B was stopped. It served again within 2 s of its start, also from a copy that was taken in the middle of its stop.
+  After a later boot had committed with A alone, the copy with the parting stayed silent: put back, as a clone beside that boot, after the witness had restarted, and after a second parting.
+  So did B when its witness came back on an old or an empty disk, and so did a boot that reached all but the witness. Each was staged once. None of 20,698 acknowledged writes was lost, and no answer was wrong.
+- **By reading,** a witness that has itself been cloned, and has not yet exited, can vouch for a copy that it should not. That is a second disk at fault, and its answer alone is as misleading without partings.
+
+Not tried on real nodes: partings together with moves, and slow syncs.

@@ -189,3 +189,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 188 | [A busy group with large values could not be compared](188-large-values-are-not-compared.md) | fixed |
 | 189 | [No request was forwarded to a node that was over 250 ms away](189-far-nodes-are-not-forwarded-to.md) | fixed |
 | 190 | [`keep-copy` stopped a group whose other nodes had no room for a second copy](190-keep-copy-without-room.md) | fixed |
+| 191 | [An old mark could hide the floors in a parting](191-mark-hides-a-parting.md) | fixed |
+| 194 | [A move off a full disk could delete a group's last independent copy uncompared](194-move-deletes-the-last-witness.md) | fixed |

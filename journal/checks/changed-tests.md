@@ -946,6 +946,12 @@ For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167
 | `a_malformed_summary_stops_no_node` is no longer expected to fail. | No. Bug 167 is fixed. | Yes. It also demands that the copy is marked. |
 | Three tests demanded a panic at an entry or a summary that cannot be decoded. They are now `an_entry_that_cannot_be_decoded_is_no_batch`, `a_summary_of_another_version_makes_its_copy_unreadable` and `a_committed_entry_that_cannot_be_decoded_is_not_passed_over`. | Yes. That panic was bug 167. | Yes, in that nothing may be passed over. Their inputs are the same, with one more. |
 | The ledger's fixture stores nothing once its copy is marked, as the applier does not. The simulator's oracle still panics at an entry that it cannot decode. | No. | Yes. But a stale index of outcomes now marks a copy, where it panicked. |
+
+## With partings
+
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The simulator's oracle of restarts (`oracle/restarts.rs`) lets a replica do without the answer of a disk that its node has [parted from](../bugs/80-clean-stop-as-a-zone-fails.md#partings), unless it has spoken in a boot in between. | No. The rule has a new clause. | Yes for every other restart. It judges a parting by what was really sent, and not by the witness's word. A parting is also held to the order of writes that a mark is. |
+
+**Second reading.** Agreed. The oracle excuses only the disks that the stored parting names, and still forbids the replica to help elect a log that lacks a committed entry. No earlier search of the model has changed its bounds.
+The reader widened `parting, fences and twins`, and added to the searches with partings and twins that [news of a commit brings its leader's boots](recovery-model.md#partings). That affects only searches with a move, of which there had been none.

@@ -61,6 +61,7 @@ This is what became of each.
 | An abandoned restored cluster can take a series if it is backed up first. | It can, and that [loses nothing](../bugs/138-abandoned-heir.md#review), unless the two backups overlap: [bug 169](../bugs/169-overlapping-backups.md). |
 | With syncs of 1.1 s, leaders change needlessly, and a write can go unanswered for 15 s. | Real: [bug 170](../bugs/170-handovers-on-slow-disks.md). Writes of up to 6.9 s were reproduced, and none of 15. |
 | A hot group began to answer `BUSY` 80 s after a jump of the clocks. | Not reproduced. The likely cause was mended with [bug 107](../bugs/107-jump-returns.md#fix). |
-| A move can remove the last witness to a caveat without comparing it. | True by reading, and not staged. A move compares that witness first, and waits for it. But it does not wait if the witness lags on a full disk, since moves are what make room there, nor in the metadata group (`scrub/spread.rs`). It then compares a copy that bears the same caveat, and the witness is deleted and not shelved. The caveat stays. That costs only the chance to notice damage that an unchecked snapshot has already spread. A surrender has no such gap: it needs the witness to equal the checksum, or another voter that does not bear the caveat. |
+| A move can remove the last witness to a caveat without comparing it. | Real, if that witness lags on a full disk: [bug 194](../bugs/194-move-deletes-the-last-witness.md). A surrender has no such gap: it needs the witness to equal the checksum, or another voter that does not bear the caveat. |
 | Behind a proxy, a write without an id can run twice though its caller never retries. | True, and not the node's doing. Behind HAProxy 2.6, grpc-js ran about 1% of such writes twice. HAProxy sends `REFUSED_STREAM` for calls that it has already passed on, and gRPC takes that to mean that they were not read. A stub server showed the same. So [writes that pass a proxy need ids](../../docs/guarantees.md), which the project's clients always give. |
 | A `Pipeline`'s default deadline may miss a pause that comes after HTTP/2 has taken the batch. | Real: [bug 186](../bugs/186-late-after-a-pause.md). |
+| The planted bug `mark-ahead-of-queue` may no longer be caught. | It still was, but barely: by 1 of the first 3,500 seeds, number 2970, and by no staged test. So `SEEDS=2000` would have missed it. It takes a queue of hot writes just as a mark is written. `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` now stages that. It fails with the bug, and passes without. |
