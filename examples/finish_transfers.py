@@ -1,6 +1,7 @@
 """Finds the transfers of which a restored ledger has only one leg, and says how to finish them.
 
-    quillmark export | python3 examples/finish_transfers.py > finish.sh
+    quillmark export > ledger.jsonl &&
+      python3 examples/finish_transfers.py < ledger.jsonl > finish.sh
 
 It takes each leg to be one request that adds to `balance`, and puts a key under `transfer/` with the
 value {"from": ..., "to": ..., "amount": ...}, as clients/python/examples/transfer.py does. Running a

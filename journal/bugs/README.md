@@ -191,3 +191,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 190 | [`keep-copy` stopped a group whose other nodes had no room for a second copy](190-keep-copy-without-room.md) | fixed |
 | 191 | [An old mark could hide the floors in a parting](191-mark-hides-a-parting.md) | fixed |
 | 194 | [A move off a full disk could delete a group's last independent copy uncompared](194-move-deletes-the-last-witness.md) | fixed |
+| 195 | [Under a long gRPC timeout, a write without a deadline could wait for over a minute and still run](195-limit-on-a-long-timeout.md) | fixed |
+| 196 | [`get` exited as for a missing key if it had no file descriptors](196-get-without-descriptors.md) | fixed |

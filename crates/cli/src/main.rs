@@ -38,6 +38,7 @@ mod up;
 use anyhow::Result;
 use clap::Parser;
 use std::process::ExitCode;
+use tokio::runtime::{Builder, Runtime};
 
 /// A replicated ledger whose quiet accounts never wait for its busy ones.
 #[derive(Parser)]
@@ -90,7 +91,9 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run(arguments),
         Command::Init(arguments) => block_on(init::run(arguments)),
         Command::Up(arguments) => block_on(up::run(arguments)),
-        Command::Get(arguments) => block_on(get::run(arguments)),
+        Command::Get(arguments) => {
+            runtime().map_err(exit::unanswered).and_then(|it| it.block_on(get::run(arguments)))
+        }
         Command::Put(arguments) => block_on(put::run(arguments)),
         Command::Add(arguments) => block_on(add::run(arguments)),
         Command::Delete(arguments) => block_on(delete::run(arguments)),
@@ -113,5 +116,9 @@ fn main() -> ExitCode {
 
 /// Runs a command that needs no more than one thread.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+    runtime()?.block_on(command)
+}
+
+fn runtime() -> Result<Runtime> {
+    Ok(Builder::new_current_thread().enable_all().build()?)
 }

@@ -42,6 +42,18 @@ async fn an_unknown_outcome_and_a_missing_answer_have_exit_codes_of_their_own() 
     .await;
 }
 
+#[test]
+fn a_get_that_has_no_descriptors_to_start_with_does_not_pass_for_a_missing_key() {
+    for limit in 4..8 {
+        // The loader needs one, so none may be inherited.
+        let get = "exec \"$0\" get a k --address 127.0.0.1:1";
+        let line = format!("exec 3>&- 4>&- 5>&- 6>&- && ulimit -n {limit} && {get}");
+        let mut shell = std::process::Command::new("sh");
+        let output = shell.args(["-c", &line, env!("CARGO_BIN_EXE_quillmark")]).output().unwrap();
+        assert_eq!(output.status.code(), Some(5), "{limit}: {output:?}");
+    }
+}
+
 #[tokio::test]
 async fn different_values_are_printed_differently_and_on_one_line() {
     let cluster = Cluster::start(3).await;

@@ -33,7 +33,10 @@ impl CallDeadline {
     pub(crate) fn or_default(self, arrived: u64) -> CallDeadline {
         match self {
             CallDeadline::None => CallDeadline::Relative(arrived + DEFAULT_DEADLINE_MICROS),
-            given => given,
+            CallDeadline::Relative(call) => {
+                CallDeadline::Relative(call.min(arrived + DEADLINE_AHEAD_MICROS))
+            }
+            absolute @ CallDeadline::Absolute(_) => absolute,
         }
     }
 
@@ -82,5 +85,14 @@ mod tests {
             metadata.insert("grpc-timeout", timeout.parse().unwrap());
             assert_eq!(CallDeadline::new(&metadata, 100).resolve(requested, 100), expected);
         }
+    }
+
+    #[test]
+    fn the_limit_on_a_long_timeout_counts_from_the_arrival_and_not_from_the_reading() {
+        let (arrived, read) = (100, 70_000_100);
+        let hour = CallDeadline::Relative(3_600_000_000);
+        assert_eq!(hour.or_default(arrived).resolve(0, read), 60_000_100);
+        assert_eq!(hour.or_default(read).resolve(0, read), 130_000_100);
+        assert_eq!(CallDeadline::Relative(200).or_default(arrived).resolve(0, arrived), 200);
     }
 }
