@@ -16,6 +16,7 @@ pub struct MemoryData {
     current: RefCell<BTreeMap<GroupId, Applied>>,
     copies: RefCell<BTreeMap<(GroupId, CopyId), Contents>>,
     is_evicted: Cell<bool>,
+    may_be_malformed: Cell<bool>,
     unreadable: RefCell<BTreeSet<GroupId>>,
     condemned: RefCell<BTreeSet<(GroupId, CopyId)>>,
 }
@@ -42,6 +43,11 @@ impl MemoryData {
             self.discard(group, copy);
             self.unreadable.borrow_mut().insert(group);
         }
+    }
+
+    /// For a test that damages records. In any other, one that is malformed or missing shows a bug, and panics.
+    pub fn allow_malformed(&self) {
+        self.may_be_malformed.set(true);
     }
 
     /// Keeps the verdict that a copy is damaged.
@@ -94,6 +100,13 @@ impl Data for MemoryData {
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool) {
         let mut unreadable = self.unreadable.borrow_mut();
         _ = if is_unreadable { unreadable.insert(group) } else { unreadable.remove(&group) };
+    }
+
+    fn note_malformed(&self, group: GroupId, what: &'static str) {
+        // A repair would hide the bug.
+        let is_explained = self.may_be_malformed.get() || self.is_unreadable(group);
+        assert!(is_explained, "group {group}: {what} is malformed, though nothing damaged it");
+        self.set_unreadable(group, true);
     }
 
     fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {

@@ -205,6 +205,7 @@ fn an_entry_that_cannot_be_decoded_is_no_batch() {
 fn a_summary_of_another_version_makes_its_copy_unreadable() {
     let mut group = Group::default();
     group.run([Op::put("key", "value")]);
+    group.data.allow_malformed();
     group.summary = [&[group.summary[0] + 1], &group.summary[1..]].concat().into();
     group.run([Op::get("key")]);
     assert!(group.data.is_unreadable(0));

@@ -20,6 +20,7 @@ fn restarted_group() -> Group {
         group.apply(time, vec![deposit(time.into(), time + SECOND)]);
     }
     group.apply(NOW, deposits());
+    group.data.allow_malformed();
     Group { cache: Cache::default(), ..group }
 }
 
@@ -57,6 +58,7 @@ fn resend(group: &mut Group) -> bool {
 fn a_malformed_summary_stops_no_node() {
     let mut group = Group::default();
     group.apply(1, Vec::new());
+    group.data.allow_malformed();
     group.summary = vec![crate::format::FIRST_VERSION, 0x80].into();
     group.apply(2, Vec::new());
     assert!(group.data.is_unreadable(0));

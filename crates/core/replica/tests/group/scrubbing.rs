@@ -97,6 +97,7 @@ fn a_follower_whose_summary_is_malformed_gets_its_leaders_copy() {
     let applied = group.node(2).data.applied(0).unwrap();
     let applied = Applied { summary: applied.summary.slice(..3), ..applied };
     group.node(2).data.write(0, &applied, &[]);
+    group.node(2).data.allow_malformed();
     group.restart(2);
     group.write(1);
     assert_eq!(settle(&mut group, |_| true), [(1, 2)]);

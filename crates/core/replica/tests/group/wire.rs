@@ -92,6 +92,7 @@ fn a_committed_entry_that_cannot_be_decoded_is_not_passed_over() {
     let entries = vec![Entry { term: 5, kind: EntryKind::Requests, data: "noise".into() }];
     let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
     let mut group = Group::new();
+    group.node(2).data.allow_malformed();
     group.receive(envelope(1, 2, 5, append));
     let data = &group.node(2).data;
     assert!(data.is_unreadable(0));
