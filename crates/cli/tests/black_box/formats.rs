@@ -26,6 +26,12 @@ async fn disks_of_format_7_can_still_be_read_and_written() {
     read_and_write("disks-7").await;
 }
 
+/// These are the disks of format 7, after an unchecked snapshot. A log holds its witness's reading.
+#[tokio::test]
+async fn disks_of_format_8_can_still_be_read_and_written() {
+    read_and_write("disks-8").await;
+}
+
 /// A sample is three nodes that were killed, with some writes in the state store and later ones
 /// only in the log. Its map has been edited, and one disk was filled by snapshots.
 async fn read_and_write(name: &str) {
