@@ -68,10 +68,11 @@ In each the copy stays shelved, and the log says so after half a minute. No disp
 `a_witness_that_caught_up_from_the_log_and_was_away_again_still_shows_that_it_differs` stages the third cause with damage, and fails on the build before. `long_pauses_of_two_nodes_in_turn_leave_nothing_shelved` is the case that first showed the bug, with 60 groups.
 Of the store alone are `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment` and `not_even_the_start_is_read_of_entries_that_are_lost`. The fifth cause has no test of its own.
 `known-issues/plain/witness_passes_the_checksum.py` has the twelve short pauses. It depends on timing, and now seldom shows the bug.
+`witness_reaches_no_checksum.py`, beside it, depends on none: a damaged copy is repaired while the third member is away and has missed writes. It left a copy shelved in four runs of four, and none without the damage.
 
 ## Cost
 
-**Protocol 7 and format 8.** There is a new message, which goes only to peers that speak 7, and the log's values hold the readings. The sample of that format is one such record, and no whole directory.
+**Protocol 7 and format 8.** There is a new message, which goes only to peers that speak 7, and the log's values hold the readings. The samples of that format are one such record, and the directories of three nodes.
 While a group bears a caveat with a checksum, most of its messages are preceded by a small one, and take a lock. A witness that catches up from the log is read once or twice more, at the pace of a backup, and each order and each checksum is a write to the log.
 A writer with over 24 MiB of its group unflushed at a landmark waits for the buffer to be frozen. None of this was measured.
 A follower that holds more than its leader knows could say so in answer to the probe that is no longer sent. It now gets a snapshot that it did not need.
@@ -87,3 +88,13 @@ This is of the first two fixes. A tester who wrote neither found no fault in the
 - The two new tests wait for no thread or clock, and passed 20 times. They were not run again without their fixes.
 
 By reading, a group still has only one order, so an ordinary one for the same group displaces a firm one. The runs with a scrub did not show it. Second readings in more than 1,024 groups at once were not tried.
+
+### Of the landmarks' formats
+
+Another tester tried what [the manual](../../docs/operations.md#a-rolling-restart) says of upgrades, on real processes under load, and found it true.
+
+- A cluster of 670c927 was upgraded one node at a time, with six short pauses and a spool of 64 KiB after each step. One of 7c70588 was upgraded with every node stopped. No write was lost, and the scrubber found no damage or dispute.
+  Each node held three shelved copies just after the last pauses of the first. Those were not followed up.
+- Both releases then refused a directory of format 8, and left its files in place. A node of 670c927 was not admitted to a cluster that this build had founded.
+
+Format 8 had no sample of whole directories, as each earlier one has. `disks-8` is one, with a witness's reading in it.

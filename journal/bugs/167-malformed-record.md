@@ -39,3 +39,22 @@ That a node then sets its directory aside, and that a backup passes over a malfo
 
 Each reply in a record is decoded whenever the record is read: after a restart, for a resend, and for a checksum. This was not measured.
 An index of outcomes that a bug had left stale would now cost a copy, and not stop the node. A group whose only current copy is malformed serves nothing, as with a bad block. `InjectFault` has a new field.
+
+## Review
+
+A tester who did not write the fix found no fault in the node, but one in the tests.
+
+**The fix had all but blinded the simulator to a stale index of outcomes,** since it repaired the copy that the ledger marked. With the planted bug `keep-stale-index`, 8 seeds of 500 failed.
+The store of the simulator and of the core's tests now panics at a record that is malformed or missing, unless the test has damaged it. Then 90 of those seeds fail, and without the planted bug 6,000 others pass.
+
+**Without the fix.** The tests were not built on the old code, whose functions differ. In its place, the mark was made to panic, and then to do nothing. Either way the ledger's six tests of damage failed, and the replica's two.
+The test of a membership failed without its check. The test on real processes was not run so.
+
+**On real processes,** under a load of additions that were also resent:
+
+- A record of outcomes was cut short 23 times, on one node or two, and some or all nodes were then killed. Every such copy was replaced, no node exited, an export always succeeded, and 12,956 additions counted once each.
+- A bit of an entry was flipped in a stopped node's log, and its checksum made right. On one node or on two, the copy was replaced, and nothing was lost. 670c927 aborted.
+- The same with a bit that made the entry a malformed membership. The node set its directory aside and was rebuilt, where 670c927 aborted. If the others had restarted too, they waited for `cluster destroyed`, as they do for an empty disk.
+- The scrubber took no copy that 670c927 or 7c70588 had written under that load for malformed.
+
+A malformed summary was not tried on real processes.

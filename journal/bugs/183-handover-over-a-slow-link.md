@@ -24,3 +24,8 @@ A member counts how often it has been offered the lead since it last led, and do
 ## Cost
 
 Over such links the first offers still fail, so the group waits a few seconds. A member that has lost five offers in a row waits up to 7 s for the votes of the next.
+
+## Review
+
+A tester who did not write the fix saw its test fail with the count of offers taken out. [The attack on bug 180's fix](180-condemned-ahead-of-the-kept-copy.md#review) kept a node whose links took 150 or 300 ms each way, on real processes,
+and the group always served again. With no other fault that took 5 to 15 s in four runs, on a crowded machine. With kills and pauses it took up to 31 s.

@@ -947,6 +947,9 @@ For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167
 | Three tests demanded a panic at an entry or a summary that cannot be decoded. They are now `an_entry_that_cannot_be_decoded_is_no_batch`, `a_summary_of_another_version_makes_its_copy_unreadable` and `a_committed_entry_that_cannot_be_decoded_is_not_passed_over`. | Yes. That panic was bug 167. | Yes, in that nothing may be passed over. Their inputs are the same, with one more. |
 | The ledger's fixture stores nothing once its copy is marked, as the applier does not. The simulator's oracle still panics at an entry that it cannot decode. | No. | Yes. But a stale index of outcomes now marks a copy, where it panicked. |
 
+**Second reading,** of the changes for bug 167, and of the expected format. The last one was looser: the simulator repaired such a copy, and [seldom noticed](../bugs/167-malformed-record.md#review). `MemoryData` now panics there again,
+unless a test allows malformed records, as those that damage one do. The others are as strict. The first two rows were not read.
+
 ## With partings
 
 | Change | Was it wrong? | As strict? |
