@@ -40,13 +40,13 @@ A tester who did not write the fix found no way to lose a write, on real process
 - **`keep-copy` was begun 65 times on a busy group,** whose kept node had links of up to 300 ms and syncs of up to 500 ms, with and without a spool. Up to 1.2 s after the first suspension, any or all of the nodes were killed,
   or the kept one was paused or stopped, or the command was killed. Once all nodes were back, the group served within 31 s, and no copy had to be reinstated. Some 25,000 acknowledged additions counted once each, though many were resent.
   Suspended copies resumed dozens of times. On 670c927, the fifth such round left the group serving nothing.
-- **The scrubber's verdicts** met such faults 31 times. No addition was lost or doubled, and in 30 the copy was replaced.
+- **The scrubber's verdicts** met such faults 32 times. Every sum that was answered was right, and in 31 the copy was replaced.
 
 Two costs showed that are not named above.
 
 - If the kept node dies just after the suspensions and stays away, the others resume within seconds, but in half of the runs served only after 30 to 34 s. That is how long their doubts last.
   By reading, the leader still means to send the snapshot that its follower had asked for, and a doubt withholds it. Where both verdicts had been stored, the group waited for the kept node, as documented.
-- In the 31st, all nodes were killed just after the suspension, and before the verdict was stored. The scrubber had also lost its newest record of which copies were independent, so it reported a dispute, and the damaged copy stayed in service.
+- In the other one, all nodes were killed just after the suspension, and before the verdict was stored. The scrubber had also lost its newest record of which copies were independent, so it reported a dispute, and the damaged copy stayed in service.
   A crash before the verdict's flush could always do that, but the fix makes that time longer.
 
 Verdicts during a move were not tried.
