@@ -52,8 +52,12 @@ impl Draft<'_> {
         }
         record.states.remove(&disk);
         record.location = location.clone();
-        self.map.rebalancer.has_work |= std::mem::take(&mut record.given_up);
+        let was_given_up = std::mem::take(&mut record.given_up);
+        self.map.rebalancer.has_work |= was_given_up;
         self.set_node(node, record);
+        if was_given_up {
+            self.recall_repairs(node);
+        }
         if is_other_disk {
             self.rebuild_in_place(node, u64::MAX);
         }
@@ -196,35 +200,5 @@ impl Draft<'_> {
             edits.extend(survey.redirect(span, node));
         }
         self.overwrite(edits);
-    }
-
-    /// Calls off the moves whose target is gone and has no successor, if the node that they leave
-    /// has since become able to stay. Returns whether there were any.
-    pub(crate) fn recall_stranded_moves(&mut self) -> bool {
-        let is_stranded = |span: &Span| {
-            let mut wanted = span.assignment.wanted.iter().map(|id| id.node());
-            let gone = wanted.find(|node| self.map.nodes[node].is_gone())?;
-            Some((span.clone(), gone, self.recallable(&span.assignment)?))
-        };
-        let stranded: Vec<_> = self.map.moving_spans().filter_map(is_stranded).collect();
-        if stranded.is_empty() {
-            return false;
-        }
-        let (mut survey, mut edits) = (Survey::of(self), Vec::new());
-        for (span, gone, to) in stranded {
-            if survey.successor(&span, gone).is_none() {
-                edits.push(survey.transfer(span, gone, to));
-            }
-        }
-        let is_needed = !edits.is_empty();
-        self.overwrite(edits);
-        is_needed
-    }
-
-    /// A node that the group is leaving, and could go back to. In a small cluster it may be the
-    /// only one left.
-    pub(crate) fn recallable(&self, assignment: &Assignment) -> Option<NodeId> {
-        let leaving = assignment.leaving.iter().filter(|&&id| self.map.is_current(id));
-        leaving.map(|id| id.node()).find(|&node| self.map.nodes[&node].stays())
     }
 }

@@ -20,7 +20,7 @@ impl Draft<'_> {
             // Only a group that cannot stay where it is may gain a second provisional replica.
             let must_move = self.recallable(&span.assignment).is_none();
             if survey.has_sound_successor(span, full)
-                || must_move && survey.successor(span, full).is_some_and(|to| self.is_open(to))
+                || must_move && survey.open_successor(span, full).is_some()
             {
                 edits
                     .extend(survey.scatter(span.clone(), full, survey.piece()).unwrap_or_default());

@@ -34,6 +34,7 @@ mod plan;
 mod provisional;
 mod quorum;
 mod rebalance;
+mod recall;
 mod reservations;
 mod span;
 mod spans;

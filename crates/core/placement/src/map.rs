@@ -196,7 +196,12 @@ impl Map {
     ///
     /// Compare [`Map::metadata`] and [`Map::nodes`] too: fencing a disk changes no span.
     pub fn changed_since(&self, earlier: &Map) -> Vec<Range<GroupId>> {
-        self.spans.changed_since(&earlier.spans).into_iter().map(|span| span.groups).collect()
+        // Pins concern only the planners.
+        let is_moved = |span: &Span| {
+            earlier.spans_in(span.groups.clone()).any(|old| old.assignment != span.assignment)
+        };
+        let changed = self.spans.changed_since(&earlier.spans).into_iter();
+        changed.filter(is_moved).map(|span| span.groups).collect()
     }
 
     /// Whether an operator has paused the rebalancer.

@@ -35,9 +35,21 @@ impl Draft<'_> {
                 .collect(),
         };
         for edit in &mut edits {
-            let to = edit.assignment.wanted.iter().max().expect("the newest replica").node();
-            self.check_move(edit, to)?;
-            pin(edit, [from, to]);
+            let target = edit.assignment.wanted.iter().max().expect("the newest replica").node();
+            self.check_move(edit, target)?;
+            // Only a node that the operator chose is waited for until it has room.
+            if to == 0 && self.is_full(target) {
+                return Err(Refused::NowhereToPut(edit.groups.start));
+            }
+            pin(edit, &[from, target]);
+        }
+        // A move that was under way is now the operator's, and so outlasts the return of `from`.
+        for group in groups {
+            let mut span = self.span_of(group).over(group..group + 1);
+            if span.assignment.moving.is_some() && !span.pins.contains(&from) {
+                pin(&mut span, &[from]);
+                edits.push(span);
+            }
         }
         self.overwrite(edits);
         self.remember(move_id)?;
@@ -208,8 +220,8 @@ impl Draft<'_> {
 }
 
 /// Notes the two ends of a move. Only the latest few are kept.
-fn pin(span: &mut Span, ends: [NodeId; 2]) {
-    for node in ends {
+fn pin(span: &mut Span, ends: &[NodeId]) {
+    for &node in ends {
         span.pins.retain(|pinned| *pinned != node);
         if span.pins.len() == span.pins.inline_size() {
             span.pins.remove(0);

@@ -119,6 +119,11 @@ impl<'a> Survey<'a> {
         best.map(|(&node, _)| node)
     }
 
+    /// The same, if it can be given a replica now.
+    pub(crate) fn open_successor(&self, span: &Span, from: NodeId) -> Option<NodeId> {
+        self.successor(span, from).filter(|to| self.nodes[to].open)
+    }
+
     /// Whether `node`, which must be one that stays, gives a group no second provisional replica.
     /// Once it has twice its share it is no better than one that does, since the last few nodes
     /// whose disks are not provisional would otherwise be given every group.
@@ -131,8 +136,7 @@ impl<'a> Survey<'a> {
     /// Whether `span` can leave `from` for a node that is open and prudent.
     pub(crate) fn has_sound_successor(&self, span: &Span, from: NodeId) -> bool {
         let others = others(trio(&span.assignment), from);
-        let is_sound = |to| self.nodes[&to].open && self.is_prudent(to, others);
-        self.successor(span, from).is_some_and(is_sound)
+        self.open_successor(span, from).is_some_and(|to| self.is_prudent(to, others))
     }
 
     /// A node that `span` is leaving, and that it could go back to in place of `from` without
@@ -143,17 +147,19 @@ impl<'a> Survey<'a> {
         back.filter(|&back| self.draft.provisional_beside(back, others).is_none())
     }
 
-    /// Sends a move that is under way to another node than `from`, or else calls it off. Returns
-    /// no edit if neither is possible.
+    /// Sends a move that is under way to an open node in place of `from`, or else calls it off.
+    /// Returns no edit if neither is possible.
     pub(crate) fn redirect(&mut self, span: &Span, from: NodeId) -> Vec<Span> {
         let others = others(trio(&span.assignment), from);
-        let back = match self.successor(span, from) {
+        let successor = self.open_successor(span, from);
+        let back = match successor {
             Some(to) if self.is_prudent(to, others) => None,
             Some(_) => self.sound_way_back(span, from),
             None => self.draft.recallable(&span.assignment),
         };
         match back {
             Some(back) => vec![self.transfer(span.clone(), from, back)],
+            None if successor.is_none() => Vec::new(),
             None => self.scatter(span.clone(), from, self.piece()).unwrap_or_default(),
         }
     }

@@ -101,7 +101,7 @@ impl Step<'_> {
 
     fn destination(&self, span: &Span, from: NodeId, reason: Reason) -> Option<NodeId> {
         let (survey, trio) = (&self.survey, trio(&span.assignment));
-        let to = survey.successor(span, from).filter(|to| survey.nodes[to].open)?;
+        let to = survey.open_successor(span, from)?;
         let spreads = survey.fit(to, others(trio, from)).spread > survey.zones.spread(trio)
             && survey.draft.provisional_beside(to, others(trio, from)).is_none();
         (reason != Reason::SharedZone || spreads && !span.pins.contains(&to)).then_some(to)

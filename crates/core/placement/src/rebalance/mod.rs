@@ -26,7 +26,7 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
         map.nodes.iter().filter(|(_, it)| it.stays() && !it.is_missing() && it.disks().count() > 1);
     let room = |node| MAX_ARRIVING.saturating_sub(map.loads()[node].arriving);
     if swapped.any(|(node, _)| draft.rebuild_in_place(*node, room(node)))
-        || draft.recall_stranded_moves()
+        || draft.redirect_stranded_moves()
     {
         return draft.into_delta();
     }

@@ -8,3 +8,4 @@ mod moves;
 mod nodes;
 mod provisional;
 mod rebalancing;
+mod recall;

@@ -1,0 +1,73 @@
+//! Calling moves off. The replica that was leaving is wanted again, and the newcomer leaves instead.
+
+use crate::{
+    NodeState, Span,
+    census::is_arriving,
+    disks::MAX_SPANS_PER_EDIT,
+    draft::Draft,
+    quorum::has_majority,
+    survey::{Survey, others, trio},
+};
+use quillmark_model::{Assignment, NodeId};
+
+impl Draft<'_> {
+    /// Calls off the repairs that are taking replicas from `node`, which was given up on and is back.
+    /// Each would copy a group that it still holds, and the rebalancer would then copy another to it.
+    pub(crate) fn recall_repairs(&mut self, node: NodeId) {
+        if self.map.nodes[&node].standing != NodeState::Active || self.is_full(node) {
+            return;
+        }
+        let recalled = |span: &Span| {
+            let assignment = self.restoring(&span.assignment, node)?;
+            // An operator asked for that removal.
+            (!span.pins.contains(&node)).then(|| Span { assignment, ..span.clone() })
+        };
+        let edits = self.map.moving_spans().filter_map(recalled).take(MAX_SPANS_PER_EDIT).collect();
+        self.overwrite(edits);
+    }
+
+    /// `assignment` with the voters from before its move, if the one on `node` is all that it replaces,
+    /// and every other member is there to see that through.
+    fn restoring(&self, assignment: &Assignment, node: NodeId) -> Option<Assignment> {
+        self.leaving_on(assignment, node).filter(|&id| !is_arriving(assignment, id))?;
+        let mut newcomers = assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id));
+        let target = newcomers.next()?.node();
+        let is_plain = newcomers.next().is_none()
+            && assignment.wanted.iter().all(|&id| self.is_sound(id))
+            && self.provisional_beside(node, others(trio(assignment), target)).is_none();
+        is_plain.then(|| self.replacing(assignment, target, node))
+    }
+
+    /// Calls off or redirects the moves that still want a node which is gone, as there was nowhere to
+    /// send them then, unless an ordinary repair will take them. Returns whether there were any.
+    pub(crate) fn redirect_stranded_moves(&mut self) -> bool {
+        let (mut survey, mut edits) = (None, Vec::new());
+        for span @ Span { assignment, .. } in self.map.moving_spans() {
+            let gone = assignment.wanted.iter().find(|id| self.map.nodes[&id.node()].is_gone());
+            let is_stranded =
+                |id| is_arriving(assignment, id) || self.recallable(assignment).is_some();
+            let Some(gone) = gone.filter(|&&id| is_stranded(id)).map(|id| id.node()) else {
+                continue;
+            };
+            let survey = survey.get_or_insert_with(|| Survey::of(self));
+            if survey.open_successor(span, gone).is_none()
+                || !has_majority(assignment, |id| self.is_sound(id))
+            {
+                edits.extend(survey.redirect(span, gone));
+            }
+            if edits.len() >= MAX_SPANS_PER_EDIT {
+                break;
+            }
+        }
+        let is_needed = !edits.is_empty();
+        self.overwrite(edits);
+        is_needed
+    }
+
+    /// A node that the group is leaving, and could go back to. In a small cluster it may be the
+    /// only one left.
+    pub(crate) fn recallable(&self, assignment: &Assignment) -> Option<NodeId> {
+        let leaving = assignment.leaving.iter().filter(|&&id| self.map.is_current(id));
+        leaving.map(|id| id.node()).find(|&node| self.map.nodes[&node].stays())
+    }
+}
