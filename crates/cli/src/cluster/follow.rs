@@ -9,13 +9,17 @@ use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
 use quillmark_client::{Client, NodeConnection};
 use quillmark_health::Verdict;
-use quillmark_proto::{GetStatusRequest, InspectRequest, Inspection, NodeStatus, NodeView};
+use quillmark_proto::{
+    ClusterHealth, GetStatusRequest, InspectRequest, Inspection, NodeStatus, NodeView,
+};
 use rand::seq::IndexedRandom;
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The rebalancer works in rounds, so a moment with nothing moving may only be a gap between two.
 const CALM: Duration = Duration::from_secs(3);
+/// While no move ends, the groups are surveyed this often. Each survey has every node look at all its replicas.
+const STANDSTILL: Duration = Duration::from_secs(3);
 /// Nodes that have just been started do not listen until they have opened their stores.
 const START_TIMEOUT: Duration = Duration::from_secs(45);
 
@@ -47,6 +51,39 @@ struct Distance {
     description: String,
 }
 
+/// Why a goal comes no closer, as far as the groups' health shows.
+struct Standstill {
+    remaining: u64,
+    since: Instant,
+    /// To be appended to a description.
+    causes: String,
+}
+
+impl Standstill {
+    fn new() -> Standstill {
+        Standstill { remaining: 0, since: Instant::now(), causes: String::new() }
+    }
+
+    /// Whether it is time for a survey, now that so much remains.
+    fn is_due(&mut self, remaining: u64) -> bool {
+        if remaining != self.remaining {
+            *self = Standstill { remaining, ..Standstill::new() };
+        }
+        self.since.elapsed() >= STANDSTILL
+    }
+
+    fn note(&mut self, health: &ClusterHealth) {
+        let is_healthy = Verdict::of(health) == Verdict::Healthy && health.unreachable.is_empty();
+        self.causes = if is_healthy { String::new() } else { format!(". {}", explain(health)) };
+        self.since = Instant::now();
+    }
+}
+
+fn explain(health: &ClusterHealth) -> String {
+    let lines = [Verdict::summary(health)].into_iter().chain(Verdict::details(health));
+    lines.collect::<Vec<_>>().join(". ")
+}
+
 /// A client with a fresh map, if one can be had.
 async fn reconnect(target: &Target, earlier: Client) -> Result<Client> {
     match target.connect().await {
@@ -68,6 +105,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
         }
     };
     let mut last_unreached = Instant::now();
+    let mut standstill = Standstill::new();
     let calm = if matches!(goal, Goal::Joined(..) | Goal::Settled) { CALM } else { Duration::ZERO };
     let description = loop {
         let Distance { mut remaining, mut description } =
@@ -82,6 +120,13 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
             };
         if remaining > 0 {
             last_unreached = Instant::now();
+            if !matches!(goal, Goal::Drained(_) | Goal::Resumed(_)) {
+                if standstill.is_due(remaining) {
+                    client = reconnect(target, client).await?;
+                    standstill.note(&survey(target, &client, &[]).await.health());
+                }
+                description += &standstill.causes;
+            }
         } else if last_unreached.elapsed() >= calm {
             if !matches!(goal, Goal::Settled) {
                 break description;
@@ -93,11 +138,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
                 break "every group can serve, has three copies that have caught up, and is not moving".into();
             }
             remaining = health.unavailable + health.under_replicated;
-            description = [Verdict::summary(&health)]
-                .into_iter()
-                .chain(Verdict::details(&health))
-                .collect::<Vec<_>>()
-                .join(". ");
+            description = explain(&health);
         }
         progress.report(remaining, description);
         tokio::time::sleep(POLL_INTERVAL).await;

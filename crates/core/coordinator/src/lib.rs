@@ -7,6 +7,7 @@
 //! It takes [`Event`]s and the time, and returns [`Action`]s. It reads no clock and does no I/O, so
 //! a node and a simulator run the same code.
 
+mod advice;
 mod codec;
 mod coordinator;
 mod error;
@@ -22,6 +23,7 @@ mod reviews;
 mod view;
 mod waiting;
 
+pub use advice::{notices, objection_to_destroying};
 pub use coordinator::Coordinator;
 pub use error::{CommandError, StartError, StopReason};
 pub use interface::{Action, Counts, Event, Settings};
@@ -31,4 +33,3 @@ pub use metadata::job::{Computed, Job};
 pub use quillmark_liveness::{DiskReport, Gate, Health, StoreReport, StrainGauge, TimeOfDay};
 pub use removals::{RemovalReport, RemovalWatch, Word};
 pub use view::View;
-pub use waiting::notices;

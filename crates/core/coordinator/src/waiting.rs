@@ -1,4 +1,6 @@
 //! Why a node or some of its groups cannot serve, in words that say what to do about it.
+//!
+//! The coordinator's own thread asks, so whatever takes a look at the spans is left to the [notices](crate::notices()).
 
 use crate::View;
 use quillmark_liveness::Health;
@@ -6,7 +8,7 @@ use quillmark_model::{Disk, World};
 use std::collections::BTreeSet;
 
 /// The most disks that are named one by one.
-const MAX_NAMED: usize = 8;
+pub(crate) const MAX_NAMED: usize = 8;
 
 /// `obstructing` are the absent or fenced disks whose floors have lately held up an election.
 pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
@@ -38,7 +40,10 @@ pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
     }
     if !obstructing.is_empty() {
         let holders = describe(view, &obstructing);
-        reasons.push(format!("some groups wait for a write that may be only on {holders}"));
+        reasons.push(format!(
+            "some groups wait for a write that may be only on {holders}; to declare such a disk \
+             destroyed gives that write up"
+        ));
     }
     if view.is_fenced() {
         reasons.push(
@@ -52,61 +57,14 @@ pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
     reasons
 }
 
-/// What an operator should know of this node's disks, even while every group serves.
-pub fn notices(view: &View) -> Vec<String> {
-    let (map, own @ Disk { node, .. }) = (view.map(), view.disk());
-    let Some(record) = map.node(node) else { return Vec::new() };
-    let may_return = |&id: &_| !view.is_destroyed(Disk { node, id });
-    let running = |other| if other == node { Some(own.id) } else { view.running_disk(other) };
-    let full = "its disk is full, so its groups refuse new data (delete some, or move them away)";
-    let mut notices = Vec::from_iter(view.is_disk_full().then(|| full.to_owned()));
-    if let Some(earlier) = record.predecessors(own.id).find(may_return) {
-        let is_running = |id| map.disk_of(id).is_some_and(|it| running(it.node) == Some(it.id));
-        let more = match map.groups_at_risk(own, is_running) {
-            0 => String::new(),
-            groups => format!(", and {groups} more may have at any moment"),
-        };
-        notices.push(format!(
-            "disk {} is provisional, and {} of its groups have a majority on such disks{more} (start \
-             the node on disk {earlier}, or if that is gone for good, run \
-             `quillmark cluster destroyed {node} --yes --disk {earlier}`)",
-            own.id,
-            map.groups_exposed(own)
-        ));
-    }
-    let others: BTreeSet<_> =
-        record.disks().filter(|&id| id != own.id).filter(may_return).collect();
-    for id in others {
-        let groups = map.groups_listing(Disk { node, id });
-        if groups > 0 {
-            notices.push(format!(
-                "{groups} groups still list disk {id}, which the node no longer runs on; keep it"
-            ));
-        }
-        let is_unmounted = |disk: Disk| running(disk.node).is_some_and(|id| id != disk.id);
-        let groups = map.groups_unmounted(Disk { node, id }, is_unmounted);
-        if groups > 0 {
-            notices.push(format!(
-                "{groups} groups have a majority on disks that their nodes no longer run on; if they \
-                 cannot serve, start those nodes on them again, and this one on disk {id}"
-            ));
-        }
-    }
-    notices
-}
-
 fn describe(view: &View, disks: &BTreeSet<Disk>) -> String {
     let name = |&Disk { node, id }: &Disk| match view.running_disk(node) {
         Some(running) if running == id => format!("disk {id} of node {node}, which is running"),
-        running => format!(
-            "disk {id} of node {node} ({}, or if that disk is gone for good, run \
-             `quillmark cluster destroyed {node} --yes --disk {id}`)",
-            if running.is_some() {
-                "the node runs on another; start it on this one"
-            } else {
-                "bring it back"
-            }
+        Some(_) => format!(
+            "disk {id} of node {node} (the node runs on another; start it on this one, and leave \
+             the other nodes running)"
         ),
+        None => format!("disk {id} of node {node} (bring it back)"),
     };
     let mut names: Vec<_> = disks.iter().take(MAX_NAMED).map(name).collect();
     if disks.len() > MAX_NAMED {

@@ -67,13 +67,8 @@ impl Map {
         self.count_groups_on(disk, |it| most(&it.wanted, is_unsure) && !self.is_exposed(it))
     }
 
-    /// How many of the groups that list `disk` have, or may have, a majority that `is_unmounted`.
-    pub fn groups_unmounted(&self, disk: Disk, is_unmounted: impl Fn(Disk) -> bool) -> u64 {
-        let is_out = |id| self.disk_of(id).is_some_and(&is_unmounted);
-        self.count_groups_on(disk, |it| most(&it.wanted, is_out) || most(&first_voters(it), is_out))
-    }
-
-    fn count_groups_on(&self, disk: Disk, counts: impl Fn(&Assignment) -> bool) -> u64 {
+    /// How many of the groups that list `disk` have an assignment that `counts`.
+    pub(crate) fn count_groups_on(&self, disk: Disk, counts: impl Fn(&Assignment) -> bool) -> u64 {
         let data = self.spans_of(disk.node).map(|span| (&span.assignment, span.count()));
         let lists = |it: &Assignment| it.replicas().any(|id| self.disk_of(id) == Some(disk));
         let all = data.chain([(&self.metadata, 1)]);
@@ -88,12 +83,12 @@ impl Map {
     }
 }
 
-fn most(replicas: &[ReplicaId], are: impl Fn(ReplicaId) -> bool) -> bool {
+pub(crate) fn most(replicas: &[ReplicaId], are: impl Fn(ReplicaId) -> bool) -> bool {
     replicas.iter().filter(|&&id| are(id)).count() * 2 > replicas.len()
 }
 
 /// The voters from before the move, if there is one.
-fn first_voters(assignment: &Assignment) -> Vec<ReplicaId> {
+pub(crate) fn first_voters(assignment: &Assignment) -> Vec<ReplicaId> {
     let mut voters: Vec<_> = assignment.replicas().collect();
     voters.sort_unstable_by_key(|id| id.version());
     voters.truncate(assignment.wanted.len());

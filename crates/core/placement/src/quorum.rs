@@ -26,7 +26,10 @@ fn lacks_one_node_at_most(assignment: &Assignment, sound: impl Fn(ReplicaId) -> 
 
 /// The same for the metadata group, which has three voters or five. Committing the delta proves nothing,
 /// since the voters that commit it may be the very ones that are about to stop.
-fn metadata_has_majority(metadata: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
+pub(crate) fn metadata_has_majority(
+    metadata: &Assignment,
+    sound: impl Fn(ReplicaId) -> bool,
+) -> bool {
     if may_have_recalled(metadata) {
         return lacks_one_node_at_most(metadata, sound);
     }

@@ -64,7 +64,8 @@ fn a_floor_outlasts_its_holder_until_that_is_declared_destroyed() {
     cluster.give(1, Event::Obstructed(0));
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.view(1).unwrap().floor(0), floor(1, 9));
-    assert!(cluster.waiting(1).contains("`quillmark cluster destroyed 2 --yes --disk "));
+    assert!(cluster.waiting(1).contains(&format!("only on disk {} of node 2", holder.id)));
+    assert!(cluster.waiting(1).contains("destroyed gives that write up"));
     cluster.command(1, Command::Destroy(vec![holder])).unwrap();
     assert_eq!(cluster.view(1).unwrap().floor(0), VoteFloor::default());
     assert_eq!(cluster.waiting(1), "");

@@ -4,6 +4,7 @@ mod bootstrap;
 mod cluster;
 mod full_disks;
 mod invariants;
+mod mounts;
 mod moves;
 mod nodes;
 mod provisional;

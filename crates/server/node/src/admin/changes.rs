@@ -1,6 +1,7 @@
 //! `Admin.Change`: an operator's edit to the map.
 
 use crate::Node;
+use quillmark_coordinator::objection_to_destroying;
 use quillmark_model::{Disk, DiskId};
 use quillmark_placement::{Change, Command, CommandId, Refused, holder_at};
 use quillmark_proto::{
@@ -27,6 +28,10 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
                 return Err(Status::failed_precondition(format!(
                     "this node is no peer of node {owner}, and cannot tell whether that disk is running"
                 )));
+            }
+            let view = node.view.load_full();
+            if let Some(objection) = view.and_then(|view| objection_to_destroying(&view, disk)) {
+                return Err(Status::failed_precondition(objection));
             }
             Command::Destroy(vec![disk])
         }
