@@ -1,10 +1,11 @@
 //! `quillmark move`
 
 use crate::{
+    exit,
     progress::Progress,
     target::{Refused, Target, explain},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use quillmark_client::Client;
 use quillmark_proto::MoveRequest;
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
@@ -54,11 +55,13 @@ pub(crate) async fn run(Arguments { groups, from, to, move_id, target }: Argumen
         remaining,
         voted_out: BTreeSet::new(),
         progress,
+        is_recorded: false,
+        unanswered: 0,
     };
     for node in map.nodes().iter().cycle() {
         match moving.follow(&client, node.id).await {
             Ok(()) => break,
-            Err(error) if error.is::<Refused>() => return Err(error),
+            Err(error) if error.is::<Refused>() => return Err(moving.failure(error)),
             Err(error) => moving.report(&format!("; asking again ({error})")),
         }
         sleep(RETRY_PAUSE).await;
@@ -78,6 +81,10 @@ struct Move {
     /// Those of them that wait only for the word of `from`.
     voted_out: BTreeSet<u64>,
     progress: Progress,
+    /// Whether a node has taken the move. Further copies of it then start nothing.
+    is_recorded: bool,
+    /// The copies that were sent, and neither taken nor refused for good.
+    unanswered: usize,
 }
 
 impl Move {
@@ -93,8 +100,11 @@ impl Move {
         };
         let quiet = || format!("no news from node {node}");
         let mut cluster = client.node(node).await?.cluster();
-        let opened = timeout(TIMEOUT, cluster.r#move(request)).await.ok().with_context(quiet)?;
-        let mut reports = opened.map_err(explain)?.into_inner();
+        let opened = timeout(TIMEOUT, cluster.r#move(request)).await.ok().with_context(quiet);
+        let opened = opened.and_then(|answer| answer.map_err(explain));
+        self.unanswered += usize::from(opened.as_ref().is_err_and(|it| !it.is::<Refused>()));
+        let mut reports = opened?.into_inner();
+        self.is_recorded = true;
         while !self.remaining.is_empty() {
             let report = timeout(TIMEOUT, reports.message()).await.ok().with_context(quiet)?;
             let report = report.map_err(explain)?.with_context(quiet)?;
@@ -106,6 +116,14 @@ impl Move {
             self.report("");
         }
         Ok(())
+    }
+
+    /// One node's refusal does not stop a copy that another still holds.
+    fn failure(&self, refusal: Error) -> Error {
+        if self.is_recorded || self.unanswered == 0 {
+            return refusal;
+        }
+        exit::unknown(refusal.context("an earlier copy of this move may yet take effect"))
     }
 
     fn report(&mut self, remark: &str) {

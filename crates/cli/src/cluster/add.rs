@@ -8,7 +8,12 @@ use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_proto::{
     ChangeRequest, InspectRequest, NodeView, Reservation, change_request::Change,
 };
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::{MetadataExt, fchown},
+    path::Path,
+};
 use tonic::{Code, Response};
 
 #[derive(clap::Args)]
@@ -128,5 +133,25 @@ fn append(path: &Path, file: &ClusterFile, entry: NodeEntry) -> Result<()> {
     let file = with_node(file, entry)?;
     let appended = format!("{}\n\n[[nodes]]\n{table}", fs::read_to_string(path)?.trim_end());
     let text = if ClusterFile::parse(&appended).is_ok() { appended } else { file.to_toml() };
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+    replace(path, &text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Leaves the old text or the new, whatever fails. No node can start without this file.
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    // A rename would pay no heed to a file that may not be written.
+    let old = File::options().write(true).open(&path)?.metadata()?;
+    let draft = path.with_added_extension(format!("{:08x}.new", rand::random::<u32>()));
+    let mut file = File::create_new(&draft)?;
+    let mut write = || {
+        // Only root may give a file away.
+        fchown(&file, Some(old.uid()), Some(old.gid()))
+            .or_else(|_| fchown(&file, None, Some(old.gid())))?;
+        file.set_permissions(old.permissions())?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, &path)
+    };
+    write().inspect_err(|_| _ = fs::remove_file(&draft))?;
+    File::open(path.parent().expect("a file is in a directory"))?.sync_all()
 }

@@ -1,7 +1,7 @@
-//! How `quillmark move` ends when its target is lost. The node is scripted, since a real one may
-//! call the move off between two of the command's calls, and then has no call to say why.
+//! How `quillmark move` ends when its target is lost, or it is refused. The node is scripted, since a
+//! real one may call the move off between two of the command's calls, and then has no call to say why.
 
-use crate::harness::{quillmark, run};
+use crate::harness::{Output, quillmark, run};
 use futures::stream::{self, Iter};
 use quillmark_proto::{cluster_server::ClusterServer, *};
 use std::{
@@ -18,6 +18,8 @@ type Answer<T> = Result<Response<T>, Status>;
 struct Scripted {
     address: String,
     was_asked: AtomicBool,
+    /// Whether it answers the first call, or cannot say what became of it.
+    is_sure: bool,
 }
 
 #[tonic::async_trait]
@@ -34,6 +36,9 @@ impl cluster_server::Cluster for Scripted {
         if self.was_asked.swap(true, Relaxed) {
             return Err(Status::failed_precondition("this move id was used"));
         }
+        if !self.is_sure {
+            return Err(Status::unavailable("the metadata group did not answer"));
+        }
         let moved = Removed { groups: vec![0], replicas: vec![1], ..<_>::default() };
         let called_off = Status::aborted("1 groups stay, as their target was lost: [1]");
         Ok(Response::new(stream::iter([Ok(moved), Err(called_off)])))
@@ -44,12 +49,22 @@ impl cluster_server::Cluster for Scripted {
     }
 }
 
-#[tokio::test]
-async fn a_move_whose_target_is_lost_ends_with_that_reason() {
+async fn ask(is_sure: bool) -> Output {
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = incoming.local_addr().unwrap().to_string();
-    let node = ClusterServer::new(Scripted { address: address.clone(), was_asked: false.into() });
+    let node = Scripted { address: address.clone(), was_asked: false.into(), is_sure };
+    let node = ClusterServer::new(node);
     tokio::spawn(Server::builder().add_service(node).serve_with_incoming(incoming));
     let line = format!("move 0-1 --from 1 --to 4 --timeout 30s --address {address}");
-    run(&mut quillmark(&line)).await.fails_with("error: 1 groups stay, as their target was lost");
+    run(&mut quillmark(&line)).await
+}
+
+#[tokio::test]
+async fn a_move_whose_target_is_lost_ends_with_that_reason() {
+    ask(true).await.fails_with("error: 1 groups stay, as their target was lost");
+}
+
+#[tokio::test]
+async fn a_refusal_after_a_copy_that_got_no_answer_leaves_the_outcome_unknown() {
+    ask(false).await.exits_with(4, "an earlier copy of this move may yet take effect");
 }

@@ -1,6 +1,6 @@
 //! The commands that a person types.
 
-use crate::harness::{Cluster, GROUPS, TIMEOUT, quillmark, run, scratch, until};
+use crate::harness::{Cluster, GROUPS, QUILLMARK, TIMEOUT, quillmark, run, scratch, until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use quillmark_config::ClusterFile;
@@ -102,6 +102,32 @@ async fn cluster_add_lists_the_node_and_keeps_the_comments() {
     add("--client a:10 --peer b:9 --id 7 --timeout 1s").await.fails_with("listed twice");
     assert_eq!(ClusterFile::load(&path).unwrap().nodes.len(), 4);
     assert!(fs::read_to_string(&path).unwrap().starts_with("# Ours"));
+}
+
+#[tokio::test]
+async fn cluster_add_leaves_the_file_whole_if_it_cannot_write_and_keeps_its_link_and_mode() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    let directory = scratch();
+    let [path, link] = ["cluster.toml", "link"].map(|name| directory.path().join(name));
+    let node = |id| format!("[[nodes]]\nid = {id}\nclient = \"a:{id}\"\npeer = \"b:{id}\"\n");
+    let text = format!("groups = 9\n{}", [1, 2, 3].map(node).concat());
+    fs::write(&path, &text).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    symlink(&path, &link).unwrap();
+    let add = async |limit| {
+        let flags = "--no-wait --client a:9 --peer b:9 --id 4 --timeout 1s";
+        let line = format!("trap '' XFSZ; ulimit -f {limit}; exec \"$@\" {flags}");
+        let mut shell = tokio::process::Command::new("sh");
+        run(shell.args(["-c", &line, "sh", QUILLMARK, "cluster", "add", "--cluster"]).arg(&link))
+            .await
+    };
+    add("0").await.fails_with("cannot write");
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
+
+    add("unlimited").await.succeeds();
+    assert_eq!(ClusterFile::load(&path).unwrap().nodes.len(), 4);
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o640);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
 }
 
 #[tokio::test]

@@ -165,3 +165,22 @@ async fn a_move_survives_the_death_of_the_node_that_was_asked() {
 async fn a_move_survives_the_death_of_every_node() {
     survive_the_death_of(&[4, 1, 2, 3]).await;
 }
+
+#[tokio::test]
+async fn a_drained_node_is_not_given_a_move_that_has_lost_its_target() {
+    let mut cluster = Cluster::start(5).await;
+    let group = cluster.groups_on_first_three()[0];
+    cluster.shell("cluster drain 5").await.succeeds();
+    cluster.kill(4).await;
+    let homes = async || {
+        let mut spans = cluster.map(1).await.spans.into_iter();
+        spans.find(|it| (it.start..it.end).contains(&group)).unwrap().nodes
+    };
+    let _moving = cluster.command(&format!("move {group} --from 1 --to 4")).spawn().unwrap();
+    until("the move is under way", async || homes().await.contains(&4)).await;
+
+    let destroy = async || cluster.shell("cluster destroyed 4 --yes").await.is_success();
+    until("its target is lost", destroy).await;
+    until("it goes elsewhere", async || !homes().await.contains(&4)).await;
+    assert!(!homes().await.contains(&5));
+}

@@ -113,7 +113,7 @@ fn propose(cluster: &mut Cluster, event: &Event) -> (Option<Delta>, Vec<Command>
     }
 }
 
-fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool) {
+fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, resumes: bool) {
     let (before, after) = (old.assignment(group).unwrap(), new.assignment(group).unwrap());
     let all = |assignment: &Assignment| assignment.replicas().collect::<BTreeSet<_>>();
     let wanted =
@@ -139,6 +139,14 @@ fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool) {
     );
     let disks: BTreeSet<_> = after.replicas().map(|id| new.disk_of(id).unwrap()).collect();
     assert_eq!(disks.len(), after.replicas().count(), "two replicas on one disk");
+    let is_drained =
+        |map: &Map, node| map.node(node).is_some_and(|it| it.standing == NodeState::Drained);
+    let nodes: BTreeSet<_> = before.replicas().map(|id| id.node()).collect();
+    let mut gainers = after.replicas().map(|id| id.node()).filter(|node| !nodes.contains(node));
+    assert!(
+        resumes || !gainers.any(|node| is_drained(old, node)),
+        "a drained node was given a replica"
+    );
     let is_fenced = |&disk| matches!(new.state_of(disk), Some(DiskState::Fenced(_)));
     assert!(
         group != METADATA_GROUP || !disks.iter().any(is_fenced),
@@ -150,6 +158,8 @@ fn check_version(old: &Map, new: &Map, commands: &[Command]) {
     let reports: BTreeSet<_> = (commands.iter())
         .flat_map(|command| if let Command::Done(reports) = command { &reports[..] } else { &[] })
         .collect();
+    let resumes = |it: &Command| matches!(it, Command::Change { change: Change::Resume(_), .. });
+    let resumes = commands.iter().any(resumes);
     let changed: BTreeSet<GroupId> = new.changed_since(old).into_iter().flatten().collect();
     for group in (0..new.groups()).chain([METADATA_GROUP]) {
         let moving = old.assignment(group).unwrap().moving;
@@ -158,6 +168,7 @@ fn check_version(old: &Map, new: &Map, commands: &[Command]) {
             new,
             group,
             moving.is_some_and(|version| reports.contains(&(group, version))),
+            resumes,
         );
         let same = old.assignment(group) == new.assignment(group);
         assert!(group == METADATA_GROUP || same != changed.contains(&group));
