@@ -33,5 +33,5 @@ The old disks are more often put back one at a time.
 The change was read, and its test, which uses real nodes, passed five runs of five on a crowded machine. No other staging was tried.
 
 A later tester failed two or three mounts on three to five real nodes under load, and put the disks back as the manual said, at random moments, about 25 times. No write was found lost, but **the manual's steps had two gaps.**
-While groups move to the second interim disk of three nodes, putting back the disk that failed first stops them, and the steps go round in a circle until the other is put back first.
-And while any group was moving, `cluster wait` said only that, and named neither the groups that could not serve nor the disk that they awaited.
+While groups move to the second interim disk of three nodes, putting back the disk that failed first stops them, and the steps go round in a circle until the other is put back first. That is [bug 178](178-advice-goes-round.md).
+And while any group was moving, `cluster wait` said only that, and named neither the groups that could not serve nor the disk that they awaited. That is [bug 179](179-wait-hides-stopped-groups.md).

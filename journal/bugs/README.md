@@ -178,6 +178,12 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |
 | 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed |
 | 175 | [A failed sync of the log's directory was a panic](175-sync-of-the-directory.md) | fixed |
+| 176 | [The repair of a node went on after it had returned, and was then undone](176-repair-outlasts-the-absence.md) | fixed |
+| 177 | [A drained node was given replicas](177-drained-node-gets-replicas.md) | fixed |
+| 178 | [After two failed mounts, the advice went round in a loop](178-advice-goes-round.md) | fixed |
+| 179 | [`cluster wait` hid groups that had stopped](179-wait-hides-stopped-groups.md) | fixed |
+| 192 | [`move` could exit 1 while an earlier copy of it was pending](192-move-fails-too-surely.md) | fixed |
+| 193 | [`cluster add` could leave `cluster.toml` empty](193-add-truncates-the-file.md) | fixed |
 | 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed |
 | 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed |
 | 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed |

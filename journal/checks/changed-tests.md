@@ -933,6 +933,16 @@ But that fix weakened tests that it did not touch: [two quick restarts](../bugs/
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_damaged_file_is_rewritten_with_the_copies_that_are_arriving` damages the arriving copy's file, and not the largest. | Yes. It passed when salvage was made to drop such copies. | Stricter. Its assertions are the same, and it now fails then. |
+## Advice after failed mounts
+
+For bugs [177](../bugs/177-drained-node-gets-replicas.md) and [178](../bugs/178-advice-goes-round.md).
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `status_warns_of_a_second_interim_disk_and_names_the_way_out_if_both_are_removed` expects one node to be named. | Yes. It demanded the advice to change both, which was the bug. | Yes. Its faults and its last write are the same. |
+| `a_restarted_node_waits_for_a_missing_disk_until_that_is_declared_destroyed` looks for the command among the node's notices. | No. The command has moved there from the reasons for waiting. | Yes. |
+| `a_floor_outlasts_its_holder_until_that_is_declared_destroyed` expects the disk's name and a warning, in place of the command. | Yes. That command would give up the write that is awaited. | Yes. It now checks which disk is named. |
+| `the_rules_hold_under_any_commands` also demands that no drained node gains a group. | No. | Stricter. |
 
 ## Landmarks, and malformed records
 

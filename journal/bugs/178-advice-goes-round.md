@@ -1,0 +1,35 @@
+# 178. After two failed mounts, the advice went round in a loop
+
+**Status:** fixed.
+
+**Found by:** a tester of the repairs, in the review of [bug 151](151-second-interim-disk.md).
+
+## How it showed
+
+Of three real nodes, node 2 had been rebuilt on an interim disk, and 2,000 groups were moving to that of node 1. `status` said to start either on its old disk. With node 2 put back, 1,533 groups stopped.
+It then said to change both nodes, and with both changed, to change both again. It also offered to destroy the interim disk of node 2, which the stopped groups needed for their majority.
+
+## Cause
+
+Each node gave advice about its own disks, without asking what its groups depended on. And to change two nodes at once traded one missing majority for another.
+
+## Fix
+
+The advice now comes from which disks each group needs, given those that run (`placement/mounts.rs`, `coordinator/advice.rs`).
+
+- A node is told to stay on its provisional disk while groups would stop without it.
+- If groups have stopped, one disk is named: the metadata group's first, and a voter that stays before one that moves.
+- `cluster destroyed` is offered only for a disk whose groups have a running majority without it. A node that has gone back to an old disk refuses it for an interim one that may hold the last writes.
+
+[The manual](../../docs/operations.md#a-bad-disk) has one node changed at a time.
+
+## Test
+
+`an_interim_disk_that_holds_the_last_writes_is_neither_offered_up_nor_destroyed` uses real nodes. `only_the_interim_disk_that_the_groups_are_moving_to_may_be_taken_out` and
+`once_the_wrong_one_is_out_all_are_told_to_put_it_back_and_it_cannot_be_written_off` cover the rule.
+
+RESULTS178
+
+## Cost
+
+To give up such an interim disk, its node must be stopped first. A census takes a few more looks at the map on a node that has had several disks, or waits for one.

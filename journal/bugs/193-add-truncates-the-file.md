@@ -1,0 +1,25 @@
+# 193. `cluster add` could leave `cluster.toml` empty
+
+**Status:** fixed.
+
+**Found by:** a tester of the operator's tools.
+
+## How it showed
+
+With its writes made to fail, the command left the file empty. A crash or a full disk could do the same, and no node starts without that file.
+
+## Cause
+
+It rewrote the file in place.
+
+## Fix
+
+It writes and syncs a new file beside the old, and renames that over it. It follows a symbolic link, and keeps the mode, the group and, if it may, the owner.
+
+## Test
+
+`cluster_add_leaves_the_file_whole_if_it_cannot_write_and_keeps_its_link_and_mode` fails without the fix.
+
+## Cost
+
+The directory must be writable, and the file cannot be a mount point of its own. Other hard links keep the old text. A crash may leave the new file behind.
