@@ -27,13 +27,15 @@ impl Draft<'_> {
     }
 
     /// `assignment` with the voters from before its move, if the one on `node` is all that it replaces,
-    /// and every other member is there to see that through.
+    /// and every other member is there to see that through. That includes those that are leaving, whose
+    /// vote floors it may have to wait for.
     fn restoring(&self, assignment: &Assignment, node: NodeId) -> Option<Assignment> {
-        self.leaving_on(assignment, node).filter(|&id| !is_arriving(assignment, id))?;
+        let leaver =
+            self.leaving_on(assignment, node).filter(|&id| !is_arriving(assignment, id))?;
         let mut newcomers = assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id));
         let target = newcomers.next()?.node();
         let is_plain = newcomers.next().is_none()
-            && assignment.wanted.iter().all(|&id| self.is_sound(id))
+            && assignment.replicas().all(|id| id == leaver || self.is_sound(id))
             && self.provisional_beside(node, others(trio(assignment), target)).is_none();
         is_plain.then(|| self.replacing(assignment, target, node))
     }

@@ -57,23 +57,18 @@ fn a_move_to_any_node_is_refused_if_all_are_full() {
 
 #[test]
 fn a_node_that_returns_as_its_repair_begins_keeps_its_replicas_and_nothing_is_copied() {
-    for has_failed_to_mount in [false, true] {
-        let mut cluster = Cluster::new(5, 1000, 0);
-        let before = cluster.map.clone();
-        if has_failed_to_mount {
-            cluster.join(5);
-        }
-        cluster.run(Command::GiveUp(5)).unwrap();
-        while cluster.map.loads()[&5].replicas > 0 {
-            assert!(cluster.step());
-        }
-        cluster.run(cluster.joining_on(5, DiskId(1))).unwrap();
-        cluster.moved = 0;
-        cluster.settle();
-        assert_eq!(cluster.moved, 0);
-        for group in 0..1000 {
-            assert_eq!(cluster.map.replica_on(group, 5), before.replica_on(group, 5));
-        }
+    let mut cluster = Cluster::new(5, 1000, 0);
+    let before = cluster.map.clone();
+    cluster.run(Command::GiveUp(5)).unwrap();
+    while cluster.map.loads()[&5].replicas > 0 {
+        assert!(cluster.step());
+    }
+    cluster.run(cluster.joining_on(5, DiskId(1))).unwrap();
+    cluster.moved = 0;
+    cluster.settle();
+    assert_eq!(cluster.moved, 0);
+    for group in 0..1000 {
+        assert_eq!(cluster.map.replica_on(group, 5), before.replica_on(group, 5));
     }
 }
 
@@ -100,4 +95,21 @@ fn a_repair_goes_on_while_another_member_is_down() {
     cluster.conditions.down.insert(2);
     cluster.run(cluster.joining_on(1, DiskId(1))).unwrap();
     assert!(!homes(&cluster).contains(&1));
+}
+
+#[test]
+fn a_repair_goes_on_if_the_group_lists_an_absent_disk() {
+    for is_own in [false, true] {
+        let mut cluster = five_nodes();
+        if is_own {
+            cluster.join(1);
+        }
+        cluster.run(Command::GiveUp(1)).unwrap();
+        while cluster.step() {}
+        if !is_own {
+            cluster.join(homes(&cluster)[0]);
+        }
+        cluster.run(cluster.joining_on(1, DiskId(1))).unwrap();
+        assert!(!homes(&cluster).contains(&1));
+    }
 }
