@@ -1,6 +1,6 @@
 # 176. The repair of a node went on after it had returned, and was then undone
 
-**Status:** fixed. The chaos run that led to it can still fail on a starved machine: see below.
+**Status:** fixed. The chaos run that led to it may have failed only for want of CPU, and can do so again: see [below](#the-chaos-episode).
 
 **Found by:** `quillmark chaos --seed 3301 --duration 30m` on 670c927, at a load of 300 to 570 on 32 cores.
 
@@ -16,14 +16,23 @@ A node's return stopped new repairs, but not those that had begun. Each copied a
 
 ## Fix
 
-The edit that lets the node in calls those repairs off (`placement/recall.rs`). A repair goes on if another member of its group is away, if the node is drained or full, or if an operator has asked for that removal.
+The edit that lets the node in calls those repairs off (`placement/recall.rs`). A repair goes on if its group lists an absent disk, if the node is drained or full, or if an operator has asked for that removal.
 So a `Move` that joins a repair now pins its source, as any other does.
 
 ## Test
 
 `a_node_that_returns_as_its_repair_begins_keeps_its_replicas_and_nothing_is_copied`, `a_removal_that_an_operator_asked_for_outlasts_the_return_of_its_node` and `a_repair_goes_on_while_another_member_is_down`.
 
-RESULTS176
+On real nodes the same staging left the node all of its 600 replicas. It settled no sooner, since the groups were empty.
+
+The first form of the fix failed seed 12500 of the simulator. The group had already voted the replica out, and that replica, having restarted, waited for a lost disk that only the end of the move would drop.
+So no repair is called off while its group lists an absent disk: `a_repair_goes_on_if_the_group_lists_an_absent_disk`. **That includes the node's own interim disk,** so the fix does little after a failed mount.
+
+## The chaos episode
+
+Before the fix, `--seed 3301 --faults two-failed-mounts` failed three runs of three, when held to one or three cores of a machine at a load of 200 to 570.
+In one, 282 groups were moving at the limit, and went on to 32 after a restart. In another, about 620 hardly moved under load, while nodes did not answer for seconds, and all ended within 15 s of the load's end.
+So those moves were slow and not stuck, and nothing here changes that.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A `Move` that leaves the choice to the cluster is refused if every node that cou
 
 ## Test
 
-`a_drained_node_is_not_given_a_move_that_has_lost_its_target` uses real nodes. RESULTS177
+`a_drained_node_is_not_given_a_move_that_has_lost_its_target` uses real nodes, and fails without the fix.
 `a_move_that_loses_its_target_is_called_off_rather_than_sent_to_a_drained_full_or_down_node`, `a_repair_that_loses_its_target_waits_for_an_open_node_or_for_its_source` and `a_move_to_any_node_is_refused_if_all_are_full` cover the planner.
 `the_rules_hold_under_any_commands` now also demands that no drained node gains a group.
 

@@ -28,7 +28,7 @@ The advice now comes from which disks each group needs, given those that run (`p
 `an_interim_disk_that_holds_the_last_writes_is_neither_offered_up_nor_destroyed` uses real nodes. `only_the_interim_disk_that_the_groups_are_moving_to_may_be_taken_out` and
 `once_the_wrong_one_is_out_all_are_told_to_put_it_back_and_it_cannot_be_written_off` cover the rule.
 
-RESULTS178
+The first fails without the fix. Staged as above, `status` now says to leave node 2 alone. With both put back all the same, it named that one disk, which brought back all but 9 groups, and for those it offered to destroy the other.
 
 ## Cost
 
