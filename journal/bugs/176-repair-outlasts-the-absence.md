@@ -33,6 +33,7 @@ So no repair is called off while its group lists an absent disk: `a_repair_goes_
 Before the fix, `--seed 3301 --faults two-failed-mounts` failed three runs of three, when held to one or three cores of a machine at a load of 200 to 570.
 In one, 282 groups were moving at the limit, and went on to 32 after a restart. In another, about 620 hardly moved under load, while nodes did not answer for seconds, and all ended within 15 s of the load's end.
 So those moves were slow and not stuck, and nothing here changes that.
+With the first form of the fix, seven such episodes passed at a load of 90 to 560. That run was not held to a few cores, so it is no comparison.
 
 ## Cost
 

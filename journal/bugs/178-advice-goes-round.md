@@ -30,6 +30,8 @@ The advice now comes from which disks each group needs, given those that run (`p
 
 The first fails without the fix. Staged as above, `status` now says to leave node 2 alone. With both put back all the same, it named that one disk, which brought back all but 9 groups, and for those it offered to destroy the other.
 
+A script failed two mounts on three to five real nodes under writes, put disks back at random, and then followed the manual. Nine runs ended on the old disks with every acknowledged write. Two more stopped at a fault in the script.
+
 ## Cost
 
 To give up such an interim disk, its node must be stopped first. A census takes a few more looks at the map on a node that has had several disks, or waits for one.
