@@ -27,6 +27,7 @@ On real nodes the same staging left the node all of its 600 replicas. It settled
 
 The first form of the fix failed seed 12500 of the simulator. The group had already voted the replica out, and that replica, having restarted, waited for a lost disk that only the end of the move would drop.
 So no repair is called off while its group lists an absent disk: `a_repair_goes_on_if_the_group_lists_an_absent_disk`. **That includes the node's own interim disk,** so the fix does little after a failed mount.
+Seeds 0 to 19,999 then passed.
 
 ## The chaos episode
 

@@ -30,7 +30,8 @@ The advice now comes from which disks each group needs, given those that run (`p
 
 The first fails without the fix. Staged as above, `status` now says to leave node 2 alone. With both put back all the same, it named that one disk, which brought back all but 9 groups, and for those it offered to destroy the other.
 
-A script failed two mounts on three to five real nodes under writes, put disks back at random, and then followed the manual. Nine runs ended on the old disks with every acknowledged write. Two more stopped at a fault in the script.
+A script failed two mounts on three to five real nodes under writes, put disks back at random, and then followed the manual. Eleven runs ended on the old disks with every acknowledged write. Two more stopped at a fault in the script.
+In one, two nodes of three failed together and were never admitted. `status` named no disk, so the script did nothing. The manual now says to put both back, which the script has not tried.
 
 ## Cost
 
