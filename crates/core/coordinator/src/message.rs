@@ -85,6 +85,8 @@ pub(crate) enum Body {
     AskWitness([BootId; 2]),
     /// It has, on this disk.
     Witness(Disk, [BootId; 2]),
+    /// That node's report, which a member of the metadata group passes to its leader. It gets no answer.
+    RelayedReport(NodeId, PendingId, MetadataRequest),
 }
 
 /// Ties an answer to its question, across restarts.
@@ -159,6 +161,7 @@ mod tests {
     fn notes_of_protocol_5_and_later_are_still_understood() {
         let added = include_str!("../tests/samples/probation-7.hex").lines();
         let added = added.chain(include_str!("../tests/samples/witness-7.hex").lines());
+        let added = added.chain(include_str!("../tests/samples/relayed-report-7.hex").lines());
         for line in include_str!("../tests/samples/notes-5.hex").lines().chain(added) {
             let line = &format!("{line}{END}");
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();

@@ -106,6 +106,12 @@ impl Coordinator {
                     self.outbox.send(from, Body::Redirect(pending_id, 0));
                 }
             }
+            (Body::RelayedReport(reporter, pending_id, report), _) => {
+                if self.keeps_metadata() {
+                    let (placement_driver, desk) = self.placement_driver_at_desk();
+                    placement_driver.take_report((reporter, pending_id), &report, &desk);
+                }
+            }
             (Body::Verdict(pending_id, verdict), _) => {
                 self.metadata_client.settle((from, pending_id), verdict, outbox);
             }

@@ -146,9 +146,16 @@ impl PendingRequests {
                 self.leader = members[self.turn % members.len()];
                 self.turn += 1;
             }
+            let is_unanswered = pending_request.asked.is_some();
             (pending_request.asked, pending_request.send_at) = (Some(self.leader), now + TIMEOUT);
             let mut asked = BTreeSet::from([self.leader]);
-            if pending_request.purpose == Purpose::Absent && mem::take(&mut self.tells_all) {
+            // Any member that hears the leader relays these two.
+            let tells_all = match pending_request.purpose {
+                Purpose::Absent => mem::take(&mut self.tells_all),
+                Purpose::Needs => is_unanswered,
+                _ => false,
+            };
+            if tells_all {
                 asked.extend(members_to_ask(map));
             }
             for member in asked {

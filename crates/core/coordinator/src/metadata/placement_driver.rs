@@ -52,6 +52,8 @@ struct Waiting {
     from: NodeId,
     pending_id: PendingId,
     command: Option<Command>,
+    /// What to relay if another member leads, since the reporter may be cut off from that one.
+    report: Option<MetadataRequest>,
 }
 
 #[derive(Debug)]
@@ -103,18 +105,8 @@ impl PlacementDriver {
         desk: Desk,
     ) {
         // Even by a member that has yet to find out that it leads.
-        match &metadata_request {
-            MetadataRequest::Absent(report) => {
-                let (map, report) = (desk.map(), report.clone());
-                if self.absences.record(&map, (from, pending_id), report, desk.now) {
-                    self.next_routine = self.next_routine.min(desk.now + GATHER);
-                }
-            }
-            MetadataRequest::Needs(needs) => {
-                self.absences.hear(&desk.map(), from, needs.clone(), desk.now);
-            }
-            _ => {}
-        }
+        self.take_report((from, pending_id), &metadata_request, &desk);
+        let mut report = None;
         let command = match metadata_request {
             MetadataRequest::Absent(_) | MetadataRequest::Needs(_) if self.leads => {
                 let version = desk.map_store.version();
@@ -127,9 +119,11 @@ impl PlacementDriver {
                 None
             }
             // It is answered like a confirmation, so that the reporter finds the leader.
-            MetadataRequest::Absent(_) | MetadataRequest::Needs(_) | MetadataRequest::Confirm => {
+            MetadataRequest::Absent(_) | MetadataRequest::Needs(_) => {
+                report = Some(metadata_request);
                 None
             }
+            MetadataRequest::Confirm => None,
             MetadataRequest::Command(command) if self.is_still_missing(&command, &desk) => {
                 desk.outbox.send(from, Body::Verdict(pending_id, Err(Refused::StillMissing(from))));
                 return;
@@ -139,7 +133,28 @@ impl PlacementDriver {
         let repeated =
             self.waiting.iter().any(|known| (known.from, known.pending_id) == (from, pending_id));
         if !repeated && self.waiting.len() < MAX_WAITING {
-            self.waiting.push(Waiting { from, pending_id, command });
+            self.waiting.push(Waiting { from, pending_id, command, report });
+        }
+    }
+
+    /// Takes in a report on missing or needed nodes, from its reporter or through another member.
+    pub(crate) fn take_report(
+        &mut self,
+        (reporter, pending_id): (NodeId, PendingId),
+        report: &MetadataRequest,
+        desk: &Desk,
+    ) {
+        match report {
+            MetadataRequest::Absent(absent) => {
+                let (map, absent) = (desk.map(), absent.clone());
+                if self.absences.record(&map, (reporter, pending_id), absent, desk.now) {
+                    self.next_routine = self.next_routine.min(desk.now + GATHER);
+                }
+            }
+            MetadataRequest::Needs(needs) => {
+                self.absences.hear(&desk.map(), reporter, needs.clone(), desk.now);
+            }
+            _ => {}
         }
     }
 
@@ -167,7 +182,10 @@ impl PlacementDriver {
     /// Sends every metadata client on to `leader`, and forgets the request in flight.
     pub(crate) fn step_down(&mut self, leader: NodeId, outbox: &mut Actions) {
         (self.leads, self.in_flight) = (false, None);
-        for Waiting { from, pending_id, .. } in self.waiting.drain(..) {
+        for Waiting { from, pending_id, report, .. } in self.waiting.drain(..) {
+            if let Some(report) = report.filter(|_| leader != 0) {
+                outbox.send(leader, Body::RelayedReport(from, pending_id, report));
+            }
             outbox.send(from, Body::Redirect(pending_id, leader));
         }
     }

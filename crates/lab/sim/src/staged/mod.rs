@@ -13,6 +13,7 @@ mod mounts;
 mod moves;
 mod needs;
 mod partings;
+mod reports;
 mod resignations;
 mod revivals;
 mod service;

@@ -1,0 +1,63 @@
+//! A node's only neighbour is cut off from the metadata group's leader, which must still hear its reports.
+
+use super::SEEDS;
+use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
+use quillmark_model::{GroupId, NodeId};
+
+/// It leads the metadata group.
+const LEADER: NodeId = 1;
+
+impl Simulation {
+    /// A group of that leader, and its other two nodes. Of seven nodes, two are not in the metadata group.
+    fn beside_the_leader(seed: u64) -> (Simulation, GroupId, [NodeId; 2]) {
+        let mut simulation = Simulation::calm(seed, [5, 7][seed as usize % 2], 35);
+        let group = simulation.group_where(|nodes| nodes.contains(&LEADER));
+        let mut others = simulation.nodes_of(group);
+        others.retain(|&node| node != LEADER);
+        (simulation, group, [others[0], others[1]])
+    }
+
+    fn leave_one_link(&mut self, node: NodeId, neighbour: NodeId) {
+        let far = self.nodes().filter(|&other| other != neighbour);
+        self.begin_absence(Absence::partition(&[node], far));
+    }
+
+    fn demand_steady_writes(&mut self, group: GroupId, needed: NodeId) {
+        assert!(self.takes_write(group, 0, 15 * SECOND), "the group stays down");
+        for _ in 0..20 {
+            self.run_for(SECOND);
+            assert!(!self.record(needed).is_missing(), "node {needed} is fenced");
+            assert!(self.takes_write(group, 0, SECOND), "the group has stopped");
+        }
+    }
+}
+
+#[test]
+fn a_node_is_not_fenced_though_its_only_neighbour_cannot_reach_the_metadata_leader() {
+    for seed in 0..4 * SEEDS {
+        let (mut simulation, group, [lone, neighbour]) = Simulation::beside_the_leader(seed);
+        simulation.begin_absence(Absence::partition(&[neighbour], [LEADER].into_iter()));
+        simulation.leave_one_link(lone, neighbour);
+        simulation.demand_steady_writes(group, lone);
+        assert!(!simulation.has_mark(LEADER, lone), "it was fenced for a while");
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_fence_is_lifted_on_the_word_of_a_neighbour_that_cannot_reach_the_metadata_leader() {
+    for seed in 0..4 * SEEDS {
+        let (mut simulation, group, [lone, neighbour]) = Simulation::beside_the_leader(seed);
+        simulation.leave_one_link(lone, neighbour);
+        simulation.await_state("it is fenced", |it| it.has_mark(neighbour, lone));
+        // In half of the runs it is left with a single member of the metadata group besides itself.
+        let kept = (2..=5).find(|node| ![lone, neighbour].contains(node)).unwrap();
+        let is_far = |&node: &NodeId| {
+            node == LEADER || seed % 4 >= 2 && node <= 5 && node != kept && node != lone
+        };
+        simulation
+            .begin_absence(Absence::partition(&[neighbour], simulation.nodes().filter(is_far)));
+        simulation.demand_steady_writes(group, lone);
+        simulation.recover_unaided();
+    }
+}
