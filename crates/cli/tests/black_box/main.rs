@@ -12,6 +12,7 @@ mod backup_series;
 mod called_off;
 mod caveats;
 mod changes;
+mod client_ports;
 mod clocks;
 mod commands;
 mod custody;

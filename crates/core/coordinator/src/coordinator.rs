@@ -234,6 +234,8 @@ impl Coordinator {
             Event::Newest(version) => self.recovery.take_as_newest(version),
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
             Event::ControlMessage { from, bytes } => self.read_note(from, &bytes),
+            Event::Called => self.monitor.note_call(),
+            Event::Unreached(node) => drop(self.outbox.send(node, Body::Unreached)),
             Event::LinkReset(node) => self.monitor.link_reset(node),
             Event::DialFailed { node, address, failure } => {
                 self.addresses.note_failure(node, &address, failure);

@@ -47,6 +47,10 @@ pub enum Event {
     LinkReset(NodeId),
     /// This node was not found at that address.
     DialFailed { node: NodeId, address: String, failure: DialFailure },
+    /// A client or another node has reached this node's client port since the last tick.
+    Called,
+    /// A request could not be forwarded to this node, as its client port did not answer.
+    Unreached(NodeId),
     /// The state of the log. Give it before each tick.
     Disk(DiskReport),
     /// An [`Action::Store`] is durable.

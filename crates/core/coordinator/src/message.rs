@@ -87,6 +87,8 @@ pub(crate) enum Body {
     Witness(Disk, [BootId; 2]),
     /// That node's report, which a member of the metadata group passes to its leader. It gets no answer.
     RelayedReport(NodeId, PendingId, MetadataRequest),
+    /// The sender had a request for the receiver, whose client port did not answer.
+    Unreached,
 }
 
 /// Ties an answer to its question, across restarts.
@@ -162,6 +164,7 @@ mod tests {
         let added = include_str!("../tests/samples/probation-7.hex").lines();
         let added = added.chain(include_str!("../tests/samples/witness-7.hex").lines());
         let added = added.chain(include_str!("../tests/samples/relayed-report-7.hex").lines());
+        let added = added.chain(include_str!("../tests/samples/unreached-7.hex").lines());
         for line in include_str!("../tests/samples/notes-5.hex").lines().chain(added) {
             let line = &format!("{line}{END}");
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();

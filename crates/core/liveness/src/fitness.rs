@@ -1,6 +1,6 @@
 //! How fit this node is to lead, as judged by itself.
 
-use crate::SETTLING;
+use crate::{SETTLING, client_port::ClientPort};
 use quillmark_model::{Moment, Willingness};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -80,6 +80,7 @@ pub(crate) struct Condition {
     pub(crate) duty: Duty,
     pub(crate) disk: DiskReport,
     pub(crate) is_clock_wrong: bool,
+    pub(crate) client_port: ClientPort,
     lagging_since: Option<Moment>,
     slow_until: Moment,
     settling_until: Moment,
@@ -91,6 +92,7 @@ impl Condition {
             duty: Duty::Serving,
             disk: DiskReport::default(),
             is_clock_wrong: false,
+            client_port: ClientPort::default(),
             lagging_since: None,
             slow_until: Moment(0),
             settling_until: Moment(0),
@@ -137,6 +139,8 @@ impl Condition {
             _ if now < self.slow_until => Fitness::Slow,
             _ if self.is_clock_wrong => Fitness::WrongClock,
             Duty::Drained => Fitness::Drained,
+            // A node of protocol 6 could not read a heartbeat with a fitness of its own for this.
+            Duty::Serving if self.client_port.is_unreachable => Fitness::Drained,
             Duty::Serving if now < self.settling_until => Fitness::Settling,
             Duty::Serving => Fitness::Fit,
         }

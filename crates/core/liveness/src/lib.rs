@@ -4,6 +4,7 @@
 //! carry the handshake that tells a peer's present boot from its earlier ones, and compare the
 //! nodes' clocks. Nothing here reads a clock or does I/O.
 
+mod client_port;
 mod clocks;
 mod fitness;
 mod gate;

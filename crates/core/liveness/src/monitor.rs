@@ -163,6 +163,21 @@ impl Monitor {
         self.is_waiting = is_waiting;
     }
 
+    /// Notes that another node could not forward a request to this one's client port.
+    pub fn hear_complaint(&mut self) {
+        self.condition.client_port.hear_complaint(self.now);
+    }
+
+    /// Notes that a client or another node has reached that port.
+    pub fn note_call(&mut self) {
+        self.condition.client_port.note_call();
+    }
+
+    /// Whether this node is unwilling to lead until then.
+    pub fn is_unreachable(&self) -> bool {
+        self.condition.client_port.is_unreachable
+    }
+
     /// Takes in the state of the local log.
     pub fn observe_disk(&mut self, disk: DiskReport) {
         let mut peers: Vec<_> = self.present().map(|(_, latest)| latest.recent_sync).collect();

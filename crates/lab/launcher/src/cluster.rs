@@ -1,7 +1,7 @@
 //! Starting, signalling and stopping a cluster's processes.
 
 use crate::error::{Error, failed_to};
-use crate::network::{Link, Network, Route};
+use crate::network::{Link, Network, Route, to_client_port};
 use crate::{Options, ports::Ports, power::Volume, processes::Family};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -260,13 +260,22 @@ impl LocalCluster {
         let (outward, back) = ((from, to.id), (to.id, from));
         if !self.detours.contains_key(&outward) {
             let client = match self.options.forwarding_proxied {
-                true => self.proxy(Route { target: to.client.clone(), outward, back }).await?,
+                true => {
+                    let target = to.client.clone();
+                    self.proxy(Route {
+                        target,
+                        outward: vec![outward, to_client_port(to.id)],
+                        back,
+                    })
+                    .await?
+                }
                 false => to.client.clone(),
             };
             // Only handshakes and flow control come back on a peer connection. Holding those with
             // the opposite link would turn every one-way cut into a full one.
-            let peer =
-                self.proxy(Route { target: to.peer.clone(), outward, back: outward }).await?;
+            let peer = self
+                .proxy(Route { target: to.peer.clone(), outward: vec![outward], back: outward })
+                .await?;
             self.detours.insert(outward, NodeEntry { client, peer, ..to.clone() });
         }
         Ok(self.detours[&outward].clone())

@@ -1,6 +1,6 @@
 //! Proxies between nodes, so that links can be cut and healed without privileges.
 
-use std::{collections::BTreeSet, future, io, net::Ipv4Addr};
+use std::{collections::BTreeSet, future, io, net::Ipv4Addr, slice};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -8,6 +8,11 @@ use tokio::{sync::watch, task::JoinSet};
 
 /// From one node to another.
 pub(crate) type Link = (u32, u32);
+
+/// The way from any node to the client port of `node`. No node has the id 0.
+pub(crate) fn to_client_port(node: u32) -> Link {
+    (0, node)
+}
 
 /// The links between a cluster's nodes. Clones control the same links.
 ///
@@ -24,6 +29,11 @@ impl Network {
     /// Holds back everything that `from` sends to `to`. The other direction is untouched.
     pub fn cut(&self, from: u32, to: u32) {
         self.cuts.send_if_modified(|cuts| cuts.insert((from, to)));
+    }
+
+    /// Holds back all that other nodes send to the client port of `node`, and leaves its peer port alone.
+    pub fn cut_client_port(&self, node: u32) {
+        self.cuts.send_if_modified(|cuts| cuts.insert(to_client_port(node)));
     }
 
     /// Undoes every cut.
@@ -58,12 +68,12 @@ impl Network {
     }
 
     async fn relay(self, mut caller: TcpStream, route: Route) -> io::Result<()> {
-        if self.cuts.borrow().contains(&route.outward) {
+        if is_cut(&self.cuts.borrow(), &route.outward) {
             // A real cut would not have let this connection form, so none of it may ever arrive.
             let mut nowhere = tokio::io::sink();
             tokio::select! {
                 _ = tokio::io::copy(&mut caller, &mut nowhere) => {}
-                () = self.whole(route.outward) => {}
+                () = self.whole(&route.outward) => {}
             }
             return Ok(());
         }
@@ -74,8 +84,8 @@ impl Network {
         let mut forgettings = self.forgettings.subscribe();
         let both_ways = async {
             tokio::try_join!(
-                self.carry(from_caller, to_callee, route.outward),
-                self.carry(from_callee, to_caller, route.back),
+                self.carry(from_caller, to_callee, &route.outward),
+                self.carry(from_callee, to_caller, slice::from_ref(&route.back)),
             )
         };
         tokio::select! {
@@ -89,13 +99,13 @@ impl Network {
         &self,
         mut from: ReadHalf<'_>,
         mut to: WriteHalf<'_>,
-        link: Link,
+        links: &[Link],
     ) -> io::Result<()> {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let read = from.read(&mut buffer).await;
             // Even the news that a connection has closed does not cross a cut.
-            self.whole(link).await;
+            self.whole(links).await;
             match read? {
                 0 => return to.shutdown().await,
                 length => to.write_all(&buffer[..length]).await?,
@@ -103,18 +113,22 @@ impl Network {
         }
     }
 
-    async fn whole(&self, link: Link) {
+    async fn whole(&self, links: &[Link]) {
         let mut cuts = self.cuts.subscribe();
-        cuts.wait_for(|cuts| !cuts.contains(&link)).await.expect("`self` holds the sender");
+        cuts.wait_for(|cuts| !is_cut(cuts, links)).await.expect("`self` holds the sender");
     }
+}
+
+fn is_cut(cuts: &BTreeSet<Link>, links: &[Link]) -> bool {
+    links.iter().any(|link| cuts.contains(link))
 }
 
 /// Where a proxy leads, and which cuts stop it.
 #[derive(Debug, Clone)]
 pub(crate) struct Route {
     pub(crate) target: String,
-    /// Carries what the caller sends.
-    pub(crate) outward: Link,
+    /// What the caller sends needs all of these.
+    pub(crate) outward: Vec<Link>,
     /// Carries what the callee sends.
     pub(crate) back: Link,
 }
@@ -122,7 +136,7 @@ pub(crate) struct Route {
 impl Route {
     /// Both ways of a peer connection belong to one link.
     fn is_to_client_port(&self) -> bool {
-        self.back != self.outward
+        !self.outward.contains(&self.back)
     }
 }
 
@@ -137,7 +151,7 @@ mod tests {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let target = server.local_addr().unwrap().to_string();
         let port = ports.free().unwrap();
-        let route = Route { target, outward: (1, 2), back: (2, 1) };
+        let route = Route { target, outward: vec![(1, 2)], back: (2, 1) };
         tokio::spawn(network.proxy(port, route).await.unwrap());
         let mut caller = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
         let (mut callee, _) = server.accept().await.unwrap();

@@ -39,6 +39,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Hears how long the network takes to a client and back, each time that one sends quiet requests.
     fn note_round_trip(&self, _round_trip: Duration) {}
 
+    /// Hears of a call that names this cluster, as those of clients and nodes do. It must not block.
+    fn note_call(&self) {}
+
+    /// Hears that a request could not be forwarded to `node`, which did not answer. It must not block.
+    fn note_unreached(&self, _node: u32) {}
+
     /// The time by which deadlines are set and judged. It must not block.
     fn unix_micros(&self) -> u64 {
         quillmark_proto::unix_micros()

@@ -52,5 +52,9 @@ pub(crate) async fn turn_away<B: Backend>(
         let reason = if is_forwarded { Reason::NotLeader } else { Reason::Denied };
         return Status::from(Refusal::new(reason, why)).into_http();
     }
+    // A supervisor's health check names no cluster, and may come from this side of a firewall.
+    if call.headers().contains_key(CLUSTER_HEADER) {
+        backend.note_call();
+    }
     next.run(call).await
 }

@@ -17,6 +17,7 @@ pub(crate) struct Front(pub(crate) Arc<Node>);
 
 impl Backend for Front {
     fn submit(&self, batch: Vec<Admitted>) {
+        self.note_call();
         // The ticket keeps the tag, so it need not take room in the log.
         let untagged = |Admitted { group, request, ticket }| {
             (group, Request { tag: 0, ..request }, Waiter::Client(ticket))
@@ -28,6 +29,14 @@ impl Backend for Front {
         // A moving average. It need not be exact, so threads may overwrite each other.
         let average = &self.0.metrics.client_round_trip;
         average.set((average.get() * 15 + round_trip.as_micros() as u64) / 16);
+    }
+
+    fn note_call(&self) {
+        self.0.client_ports.note_call();
+    }
+
+    fn note_unreached(&self, node: u32) {
+        self.0.client_ports.note_unreached(node);
     }
 
     fn unix_micros(&self) -> u64 {

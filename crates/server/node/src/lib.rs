@@ -73,6 +73,7 @@ struct Node {
     vigil: custody::Vigil,
     archive: quillmark_backup::Server,
     control: control::Control,
+    client_ports: control::ClientPorts,
     watches: admin::watches::Watches,
 }
 

@@ -182,6 +182,7 @@ fn assemble(
         gate,
         transport,
         control,
+        client_ports: Default::default(),
     });
     node.budget.set_disk_headroom(node.state.headroom_bytes());
     snapshots::await_resumption(&node);

@@ -81,6 +81,7 @@ impl Coordinator {
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
             (Body::Probation(probation), _) => self.monitor.hear_of_probation(probation),
+            (Body::Unreached, _) => self.hear_complaint(from),
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),
             (Body::Pong, _) => self.metadata_client.reach.hear(from),
@@ -143,6 +144,14 @@ impl Coordinator {
             (Body::VoteFloors(..) | Body::Witness(..), _) => outbox.counts.notes_ignored += 1,
             (Body::Destroyed(disks), _) if disks.contains(&self.disk) => self.banish(),
             (Body::Destroyed(disks), _) => self.recovery.destroyed.declare(disks, None),
+        }
+    }
+
+    fn hear_complaint(&mut self, from: NodeId) {
+        let was_known = self.monitor.is_unreachable();
+        self.monitor.hear_complaint();
+        if self.monitor.is_unreachable() && !was_known {
+            tracing::warn!(from, "the client port cannot be reached: handing over until it can");
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod bootstrap;
+mod client_ports;
 mod damage;
 mod disks;
 mod faults;

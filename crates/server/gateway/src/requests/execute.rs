@@ -200,6 +200,10 @@ impl<B: Backend> Call<'_, B> {
         header: &'static str,
     ) -> Reply {
         let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
+            // A probe that the deadline cut short shows nothing.
+            if !self.time_left().is_zero() {
+                self.ledger.backend.note_unreached(node);
+            }
             return Refusal::not_leader(0).into();
         };
         let time = self.time_left() + GRACE;

@@ -87,6 +87,7 @@ impl Driver {
         for mail in mailbox.0.try_iter().take(mailbox.0.len()) {
             self.open(mail);
         }
+        self.node.client_ports.take_events().for_each(|event| self.handle(event));
         let headroom_bytes = self.node.state.headroom_bytes();
         let is_store_strained =
             self.gauge_store() != Strain::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;

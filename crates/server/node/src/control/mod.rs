@@ -1,8 +1,10 @@
 //! The coordinator's thread, and the other threads' handle on it.
 
+mod client_ports;
 mod driver;
 mod handle;
 mod set_aside;
 
+pub(crate) use client_ports::ClientPorts;
 pub(crate) use driver::Driver;
 pub(crate) use handle::{Control, Mailbox, Report};

@@ -1,0 +1,39 @@
+//! Client ports are cut off, while the links between peers work. A node's map names its own proxies,
+//! so a client that takes its map from one node is cut off from the same ports as that one.
+
+use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, request};
+use futures::future::join_all;
+use quillmark_client::{Client, Op, Options};
+
+/// Nodes cannot reach these client ports, and the test's client is beside node 3.
+async fn without_ports(ports: &[u32]) -> Cluster {
+    let mut cluster =
+        Cluster::launch(3, |it| (it.proxied, it.forwarding_proxied) = (true, true)).await;
+    cluster.shell("cluster wait").await.succeeds();
+    ports.iter().for_each(|&node| cluster.nodes.network().cut_client_port(node));
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
+    cluster.client = Client::connect([cluster.address(3)], options).await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_leader_whose_client_port_nobody_reaches_hands_over_until_it_is_reached() {
+    let cluster = without_ports(&[1]).await;
+    let load = Load::everywhere(&cluster);
+    load.advance().await;
+    cluster.nodes.network().heal_all();
+    cluster.await_leader(1, cluster.group_led_by(1)).await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn calls_to_the_only_client_port_that_is_left_are_served() {
+    let cluster = without_ports(&[1, 2]).await;
+    let node = cluster.connect(3).await;
+    join_all((0..GROUPS).map(async |group| {
+        let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
+        let reply = node.ledger().execute(add).await.unwrap().into_inner();
+        assert_eq!(reply.version, 1, "{reply:?}");
+    }))
+    .await;
+}

@@ -1,0 +1,28 @@
+//! Whether anyone can reach this node's client port, at which every request to a leader ends.
+//!
+//! Nothing is probed for this. Another node complains only when it has a request that it cannot
+//! forward, which also shows that its own port works. Any call that arrives here outweighs it.
+
+use quillmark_model::Moment;
+use std::time::Duration;
+
+/// How far apart two complaints must be, with no call between them.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(crate) struct ClientPort {
+    /// The first complaint since the last call.
+    missed_since: Option<Moment>,
+    /// Only a call ends this. The complaints cease anyway, once the node leads nothing.
+    pub(crate) is_unreachable: bool,
+}
+
+impl ClientPort {
+    pub(crate) fn hear_complaint(&mut self, now: Moment) {
+        self.is_unreachable |= now - *self.missed_since.get_or_insert(now) >= PATIENCE;
+    }
+
+    pub(crate) fn note_call(&mut self) {
+        *self = ClientPort::default();
+    }
+}
