@@ -1,7 +1,7 @@
 //! Whether anyone can reach this node's client port, at which every request to a leader ends.
 //!
-//! Nothing is probed for this. Another node complains only when it has a request that it cannot
-//! forward, which also shows that its own port works. Any call that arrives here outweighs it.
+//! Another node complains only when it has a request that it cannot forward, which also shows that
+//! its own port works. Any call that arrives here outweighs it.
 
 use quillmark_model::Moment;
 use std::time::Duration;

@@ -1,12 +1,13 @@
 //! Connections to the client ports of other nodes, for forwarding and for surveys.
 
+use crate::Backend;
 use parking_lot::Mutex;
 use quillmark_proto::{
     ClusterName, NamedChannel, Refusal, Reply, Request, admin_client::AdminClient, dial,
     ledger_client::LedgerClient,
 };
 use quillmark_tls::Identity;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{
     sync::{
         Arc,
@@ -14,7 +15,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::{metadata::MetadataValue, transport::Channel};
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
@@ -31,12 +32,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Allows for connecting, a handshake and two round trips, each as long as a connection bears.
 const MEASURING_TIMEOUT: Duration = Duration::from_secs(8);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause between probes of a node that has been complained of.
+const RECALL_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Peers {
     tls: Option<Identity>,
     /// The name of this node's cluster. Every call gives it, since another may have a peer's address.
     cluster: Box<dyn Fn() -> String + Send + Sync>,
     known: Mutex<FxHashMap<u32, Arc<Peer>>>,
+    /// The nodes that have been complained of, and have answered no probe since.
+    missed: Mutex<FxHashSet<u32>>,
 }
 
 pub(crate) struct Peer {
@@ -56,7 +61,8 @@ impl Peers {
         identity: Option<&Identity>,
         cluster: impl Fn() -> String + Send + Sync + 'static,
     ) -> Peers {
-        Peers { tls: identity.cloned(), cluster: Box::new(cluster), known: Mutex::default() }
+        let (known, missed) = Default::default();
+        Peers { tls: identity.cloned(), cluster: Box::new(cluster), known, missed }
     }
 
     /// The node, if it is answering. A write sent to a dead or paused node would have an unknown
@@ -82,6 +88,27 @@ impl Peers {
             *peer.heard.lock() = Some(Instant::now());
         }
         Some(peer)
+    }
+
+    /// Tells `node` that a request could not be forwarded to it. It may then lead nothing until it is
+    /// called again, and no client need have a reason to call it. So it is probed until it answers.
+    pub(crate) fn complain_of(self: &Arc<Self>, node: u32, backend: &Arc<impl Backend>) {
+        backend.note_unreached(node);
+        if !self.missed.lock().insert(node) {
+            return;
+        }
+        let (peers, backend) = (self.clone(), backend.clone());
+        tokio::spawn(async move {
+            while let Some(address) = backend.client_address(node)
+                && !backend.has_retired(node)
+            {
+                sleep(RECALL_PAUSE).await;
+                if peers.reach(node, address, MEASURING_TIMEOUT).await.is_some() {
+                    break;
+                }
+            }
+            peers.missed.lock().remove(&node);
+        });
     }
 
     fn find(&self, node: u32, address: String) -> Option<Arc<Peer>> {

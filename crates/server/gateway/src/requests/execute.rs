@@ -202,7 +202,7 @@ impl<B: Backend> Call<'_, B> {
         let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
             // A probe that the deadline cut short shows nothing.
             if !self.time_left().is_zero() {
-                self.ledger.backend.note_unreached(node);
+                self.ledger.peers.complain_of(node, &self.ledger.backend);
             }
             return Refusal::not_leader(0).into();
         };

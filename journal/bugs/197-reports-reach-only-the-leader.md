@@ -1,0 +1,34 @@
+# 197. A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader
+
+**Status:** fixed if that neighbour reaches a member of the metadata group that knows the leader. Open for longer chains of links.
+
+**Found by:** a tester of the core, on real processes, with random cuts of links.
+
+## How it showed
+
+Of five nodes, L led the metadata group. Y was cut off from L, and X from all but Y. After 3 s X was fenced, and Y learnt of that from the others.
+The groups on X, Y and L then stopped for as long as the cuts lasted, though X and Y were a connected majority.
+
+## Cause
+
+Reports on missing and needed nodes counted only if they came straight to the leader. So L took Y for dead, and saw no need for X. [Bug 41](41-fence-stops-a-majority.md) had left that gap.
+
+## Fix
+
+A member of the metadata group that redirects such a report now also relays it to the leader, in the reporter's name (`coordinator/metadata/placement_driver.rs`). It counts like any other, but is not answered.
+So the reporter goes on sending it to every member, as it already did with reports on missing nodes. The rules for fences and marks are as they were.
+
+## Test
+
+In `sim/staged/reports.rs`, these fail without the fix: `a_node_is_not_fenced_though_its_only_neighbour_cannot_reach_the_metadata_leader` and
+`a_fence_is_lifted_on_the_word_of_a_neighbour_that_cannot_reach_the_metadata_leader`. The tester's staging held, in one run, and so did 20,000 seeds of the simulator.
+
+## What is left
+
+A report is relayed once, and the map spreads over any number of links. So two nodes that reach the metadata group only through a third, which is no member or knows no leader, can still be fenced and learn of it.
+`two_members_serve_though_they_reach_the_metadata_group_only_through_another_node` is expected to fail. No fix for that has been built.
+Flooding the reports would have every node pass every other's on to all its neighbours, each second, whenever the metadata group has no leader. Sending them back along the way that the map came may do.
+
+## Cost
+
+One more note in protocol 7. A node of protocol 6 ignores it and relays nothing. A report that goes to every member now reaches the leader up to five times.

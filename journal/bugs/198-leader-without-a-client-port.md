@@ -1,0 +1,36 @@
+# 198. A node whose client port nobody could reach went on leading
+
+**Status:** fixed.
+
+**Found by:** a tester of the clients, on real processes.
+
+## How it showed
+
+A firewall dropped the packets of one node's client port, and left its peer port alone. None of 12 writes to its group succeeded in 60 s, with two healthy members in reach.
+
+## Cause
+
+Fitness to lead was judged on the peer port alone. But redirects, forwarding and relays all end at the leader's client port.
+
+## Fix
+
+A node that cannot forward or relay a request, because its probe gets no answer, complains to that node over the peer link. A node that gets two complaints 3 s apart, and no call between them,
+becomes unwilling to lead, as a drained one is (`liveness/client_port.rs`). It keeps its votes. The next call ends that, so the node that complained probes it until it answers.
+A call is any request for an account, or any that names the cluster. A supervisor's health check is neither.
+
+Only a request that cannot be served starts this. An overloaded node is called all the time, and so is one whose firewall admits only clients. If all ports fail, no node has a request to complain of.
+
+## Test
+
+In `black_box/client_ports.rs`, these fail without the fix: `a_leader_whose_client_port_nobody_reaches_hands_over_until_it_is_reached` and `calls_to_the_only_client_port_that_is_left_are_served`.
+The first also failed while nothing probed the node, which then never took its groups back. The coordinator's `client_ports.rs` has the cases in which a node must go on leading.
+
+With a real firewall, the tester's staging took 105 writes of 105, and in another run the first succeeded 4.6 s after the cut. The term did not change while all client ports were closed to the nodes alone,
+or while all were closed to everyone. Overload was not staged on real processes. The simulator has no client ports.
+
+## Cost
+
+- **Protocol.** One more note in protocol 7. A node of protocol 6 neither sends nor heeds it. Heartbeats call such a node drained, so that they keep their format.
+- **Availability.** The groups still stop for about 5 s, and again after each restart of that node. A node that any client still reaches goes on leading, though other clients and the nodes cannot reach it.
+- **Handovers.** Where the nodes cannot reach one another's client ports, an `Execute` at the wrong node fails as before, and can now have a leader that nobody calls hand over.
+- **Probes.** A node that has missed another probes it about once a second, until it answers or retires.
