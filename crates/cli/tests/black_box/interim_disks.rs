@@ -103,3 +103,76 @@ async fn cluster_wait_says_why_moves_do_not_end() {
     let says = async || fs::read_to_string(&path).unwrap().lines().any(names_the_cause);
     until("it names the nodes", says).await;
 }
+
+/// Nodes 1 and 2 are rebuilt on interim disks, whose ids are returned. Node 3 dies, and misses a write.
+async fn write_to_interim_disks_alone(cluster: &mut Cluster) -> [(u32, String); 2] {
+    let mut interim = [1, 2].map(|node| (node, String::new()));
+    for (node, disk) in &mut interim {
+        swap(cluster, *node, "old", "interim").await;
+        cluster.restart(*node).await;
+        cluster.shell("cluster wait").await.succeeds();
+        *disk = format!("{:016x}", cluster.inspect(*node).await.disk);
+    }
+    cluster.kill(3).await;
+    cluster.shell("add a n 1").await.succeeds();
+    interim
+}
+
+/// Starts `node` on its directory `back`, and does not wait until it serves.
+async fn remount(cluster: &mut Cluster, node: u32, away: &str, back: &str) {
+    swap(cluster, node, away, back).await;
+    cluster.nodes.restart(node).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_write_that_only_two_interim_disks_hold_outlasts_the_return_of_both_old_ones() {
+    let mut cluster = Cluster::start(3).await;
+    let interim = write_to_interim_disks_alone(&mut cluster).await;
+    for node in [1, 2] {
+        remount(&mut cluster, node, "interim", "old").await;
+    }
+    cluster.nodes.restart(3).await.unwrap();
+    for (node, _) in &interim {
+        await_report(&cluster, &format!("node {node}: 61 groups have a majority on disks")).await;
+    }
+    for (node, disk) in &interim {
+        let output = cluster.shell(&format!("cluster destroyed {node} --yes --disk {disk}")).await;
+        output.fails_with("may hold the last writes of 61 groups");
+    }
+    let report = await_report(&cluster, &format!("node 3: keep disk {}", interim[0].1)).await;
+    assert!(!report.contains("cluster destroyed"), "{report}");
+
+    // The manual's steps 1, 3 and 2.
+    await_report(&cluster, &format!("start node 1 on disk {}", interim[0].1)).await;
+    remount(&mut cluster, 1, "old", "interim").await;
+    let offer = format!("cluster destroyed 2 --yes --disk {}", interim[1].1);
+    await_report(&cluster, &offer).await;
+    until("it is accepted", async || {
+        cluster.command(&offer).output().await.unwrap().status.success()
+    })
+    .await;
+    cluster.shell("cluster wait").await.succeeds();
+    remount(&mut cluster, 1, "interim", "old").await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert_eq!(cluster.shell("add a n 1").await.succeeds(), "2\n");
+}
+
+#[tokio::test]
+async fn an_interim_disk_that_was_put_in_again_is_not_advised_out_while_the_third_node_is_down() {
+    let mut cluster = Cluster::start(3).await;
+    let [(_, first), (_, second)] = write_to_interim_disks_alone(&mut cluster).await;
+    remount(&mut cluster, 2, "interim", "old").await;
+    cluster.nodes.restart(1).await.unwrap();
+    let awaited = format!("disk {second} of node 2 (the node runs on another");
+    until("node 1 is told to stay, and node 2 to join it", async || {
+        let report = await_report(&cluster, &awaited).await;
+        report.lines().any(|it| it.contains(&first) && it.contains("leave the node on this disk"))
+    })
+    .await;
+
+    // With both of them in, the groups can do without node 3.
+    remount(&mut cluster, 2, "old", "interim").await;
+    await_report(&cluster, "`quillmark cluster destroyed 3 --yes").await;
+    cluster.shell("cluster destroyed 3 --yes").await.succeeds();
+    assert_eq!(cluster.shell("add a n 1").await.succeeds(), "2\n");
+}

@@ -45,8 +45,8 @@ fn provisional(view: &View, mounts: &Mounts) -> Option<String> {
     let mount = match mounts.groups_resting_on(own) {
         0 => format!("start the node on disk {}", earlier.id),
         groups => format!(
-            "leave the node on this disk for now, as {groups} groups would stop without it, and \
-             start it on disk {} later",
+            "leave the node on this disk for now, as {groups} groups would stop or stay stopped \
+             without it, and start it on disk {} later",
             earlier.id
         ),
     };

@@ -30,9 +30,13 @@ impl Mounts<'_> {
         self.map.count_groups_on(disk, |it| !self.has_majority(it, Some(disk)))
     }
 
-    /// How many of those have a majority with it, and so would stop if it were taken out now.
+    /// How many of those need it: they have a majority with it, or have stopped and it is one of their
+    /// voters. To take it out would then leave them one more disk to wait for.
     pub fn groups_resting_on(&self, disk: Disk) -> u64 {
-        let rests = |it: &_| self.has_majority(it, None) && !self.has_majority(it, Some(disk));
+        let votes = |it: &_| first_voters(it).iter().any(|&id| self.map.disk_of(id) == Some(disk));
+        let rests = |it: &_| {
+            !self.has_majority(it, Some(disk)) && (self.has_majority(it, None) || votes(it))
+        };
         self.map.count_groups_on(disk, rests)
     }
 

@@ -56,3 +56,15 @@ fn once_the_wrong_one_is_out_all_are_told_to_put_it_back_and_it_cannot_be_writte
         });
     }
 }
+
+#[test]
+fn groups_that_have_stopped_still_need_an_interim_disk_that_votes_but_not_one_that_is_arriving() {
+    let map = moving_to_a_second_interim_disk();
+    let mounts = Mounts {
+        map: &map,
+        is_running: &|disk| disk.node != 3 && disk.id == INTERIM,
+        is_unmounted: &|disk| disk.node != 3 && disk.id == OLD,
+        is_destroyed: &|_| false,
+    };
+    assert_eq!([1, 2].map(|node| mounts.groups_resting_on(disk(node, INTERIM))), [0, ALL]);
+}
