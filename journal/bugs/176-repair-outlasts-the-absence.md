@@ -1,6 +1,6 @@
 # 176. The repair of a node went on after it had returned, and was then undone
 
-**Status:** fixed. The chaos run that led to it may have failed only for want of CPU, and can do so again: see [below](#the-chaos-episode).
+**Status:** fixed, as to the needless repairs. The failure of `quillmark chaos` that led to them, on a machine that was starved of CPU, is **not shown to be cured**: see [below](#the-chaos-episode).
 
 **Found by:** `quillmark chaos --seed 3301 --duration 30m` on 670c927, at a load of 300 to 570 on 32 cores.
 
@@ -35,7 +35,15 @@ Before the fix, `--seed 3301 --faults two-failed-mounts` failed three runs of th
 In one, 282 groups were moving at the limit, and went on to 32 after a restart. In another, about 620 hardly moved under load, while nodes did not answer for seconds, and all ended within 15 s of the load's end.
 So those moves were slow and not stuck, and nothing here changes that.
 With the first form of the fix, seven such episodes passed at a load of 90 to 560. That run was not held to a few cores, so it is no comparison.
+It stays among [the known faults](../../docs/guarantees.md#known-faults).
 
 ## Cost
 
 The copies that those repairs had made are thrown away, and a node that keeps coming and going has its repair begun again each time. One edit calls off 2,000 spans at most, and the rest go on.
+
+## Review
+
+With the recall taken out, the first test fails. The other three guard its exceptions: the second fails without the look at the pins, and the last two without the look at the other members.
+
+On five real nodes under writes, a node was killed twenty times and brought back within a second of being given up on. With that came a second restart, another node's restart, a drain, a move off it, or a start on an empty directory.
+`cluster wait` succeeded each time, and none of 6,219 acknowledged writes was lost or run twice. The starved run was not repeated.

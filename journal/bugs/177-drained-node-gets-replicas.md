@@ -26,3 +26,7 @@ A `Move` that leaves the choice to the cluster is refused if every node that cou
 ## Cost
 
 More moves end as `ABORTED`. A group whose only spare node is drained stays short of a copy until that is resumed.
+
+## Review
+
+With the old choice of a successor, and no refusal for full nodes, all four tests of the planner fail. Three drains during repairs on real nodes [left nothing stuck](176-repair-outlasts-the-absence.md#review). No full disk was staged.

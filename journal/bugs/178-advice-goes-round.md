@@ -31,8 +31,14 @@ The advice now comes from which disks each group needs, given those that run (`p
 The first fails without the fix. Staged as above, `status` now says to leave node 2 alone. With both put back all the same, it named that one disk, which brought back all but 9 groups, and for those it offered to destroy the other.
 
 A script failed two mounts on three to five real nodes under writes, put disks back at random, and then followed the manual. Eleven runs ended on the old disks with every acknowledged write. Two more stopped at a fault in the script.
-In one, two nodes of three failed together and were never admitted. `status` named no disk, so the script did nothing. The manual now says to put both back, which the script has not tried.
+In one, two nodes of three failed together and were never admitted. `status` named no disk, so the script did nothing. The manual now says to put both back.
 
 ## Cost
 
 To give up such an interim disk, its node must be stopped first. A census takes a few more looks at the map on a node that has had several disks, or waits for one.
+
+## Review
+
+Another script followed the manual on three real nodes. With a node down, the advice still went round: that is [bug 203](203-advice-goes-round-with-a-node-down.md). This fix also mends [bug 199](199-manual-destroys-interim-disks.md), which lists the runs.
+
+Where two nodes failed together and were never admitted, `status` said just that, and to put both old disks back brought back every write, in three runs of three.

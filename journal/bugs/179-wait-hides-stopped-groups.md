@@ -23,3 +23,7 @@ When the count has not changed for 3 s, it adds what `status` would say (`cli/cl
 ## Cost
 
 During a standstill, each node looks over its replicas every 3 s.
+
+## Review
+
+Read, and its test passes. In twenty rounds of [repairs that were called off](176-repair-outlasts-the-absence.md#review), the command ended each time. The surveys' cost was not measured on a large cluster.

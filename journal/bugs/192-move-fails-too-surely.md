@@ -23,3 +23,7 @@ A refusal exits 4 if an earlier call got no final answer and no node has taken t
 ## Cost
 
 Some moves that will never happen exit 4.
+
+## Review
+
+Read. On real nodes, four first calls that were refused exited 1, and two moves off a node under repair exited 0. A call without an answer was not staged there.

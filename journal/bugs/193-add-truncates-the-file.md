@@ -23,3 +23,8 @@ It writes and syncs a new file beside the old, and renames that over it. It foll
 ## Cost
 
 The directory must be writable, and the file cannot be a mount point of its own. Other hard links keep the old text. A crash may leave the new file behind.
+
+## Review
+
+On a full disk, and with the file a mount point, the command exited 1, and left the file whole and no other behind. Through a link it kept the link, mode, owner and group.
+One more cost showed: it now fails, and changes nothing in the file, for an owner who is not in the file's group.

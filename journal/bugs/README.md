@@ -201,3 +201,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 196 | [`get` exited as for a missing key if it had no file descriptors](196-get-without-descriptors.md) | fixed |
 | 197 | [A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader](197-reports-reach-only-the-leader.md) | fixed, but open for longer chains of links |
 | 198 | [A node whose client port nobody could reach went on leading](198-leader-without-a-client-port.md) | fixed |
+| 199 | [The manual's steps after failed mounts destroyed the only disks that held acknowledged writes](199-manual-destroys-interim-disks.md) | fixed |
+| 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed |

@@ -944,6 +944,9 @@ For bugs [177](../bugs/177-drained-node-gets-replicas.md) and [178](../bugs/178-
 | `a_floor_outlasts_its_holder_until_that_is_declared_destroyed` expects the disk's name and a warning, in place of the command. | Yes. That command would give up the write that is awaited. | Yes. It now checks which disk is named. |
 | `the_rules_hold_under_any_commands` also demands that no drained node gains a group. | No. | Stricter. |
 
+**Second reading.** Agreed, for all four. The first still changes both nodes, so it does not show that the one which is named is enough. The tests of bugs [199](../bugs/199-manual-destroys-interim-disks.md) and [203](../bugs/203-advice-goes-round-with-a-node-down.md) follow the advice. The last fails without the fix of bug 177.
+One change was not listed: `a_node_that_returns_as_its_repair_begins_keeps_its_replicas_and_nothing_is_copied` lost its case of a failed mount when [the rule was narrowed](../bugs/176-repair-outlasts-the-absence.md#test). `a_repair_goes_on_if_the_group_lists_an_absent_disk` demands the opposite there, on purpose.
+
 ## Landmarks, and malformed records
 
 For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167-malformed-record.md).
@@ -959,6 +962,11 @@ For bugs [164](../bugs/164-witness-passes-the-checksum.md) and [167](../bugs/167
 
 **Second reading,** of the changes for bug 167, and of the expected format. The last one was looser: the simulator repaired such a copy, and [seldom noticed](../bugs/167-malformed-record.md#review). `MemoryData` now panics there again,
 unless a test allows malformed records, as those that damage one do. The others are as strict. The first two rows were not read.
+
+**Another reading,** of those two rows and of `allow_malformed`. The test of landmarks is as strict: it gives all 300 groups both kinds of order, and demands the exact deliveries.
+The staging of bug 164 is as its row says, and so lighter than the first, with fewer groups and a longer wait. But that ran nowhere, and the harsher one with 150 groups is still an expected failure.
+`allow_malformed` only tightens: each of its five callers damages a record or an entry, and no assertion changed. The shared fixture of `damage.rs` calls it, but one test there still demands that an undamaged copy is not marked.
+The wrappers `Uncompacted` and `Awaiting` do not pass the check on, so their tests would mark a copy and not panic.
 
 ## With partings
 

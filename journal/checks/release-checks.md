@@ -121,7 +121,7 @@ All shared one machine of 32 cores with much other work. The machine was then sh
 
 | Check | Load | Result |
 |---|---|---|
-| `quillmark chaos --seed 3301 --duration 30m` | 300 to 570 | **Failed** after 1,222 s: after `two-failed-mounts`, 835 groups stayed moving. Nothing was lost. That is bug 176. |
+| `quillmark chaos --seed 3301 --duration 30m` | 300 to 570 | **Failed** after 1,222 s: after `two-failed-mounts`, 835 groups stayed moving. Nothing was lost. That led to bug 176, whose fix is [not shown to cure it](../bugs/176-repair-outlasts-the-absence.md#the-chaos-episode). |
 | `storm-full` | 150 to 230 | None of 11.6 million answers was wrong, and no node exited. Every limit on latency was missed, which at that load says nothing. |
 | The promises, on one build, by someone who wrote none of the node | | Of about 1.3 million writes none was lost, and no answer was wrong. L13, M3 and O6 were broken by new bugs, and B6, L16, S2, S10, S11 and O8 by known ones. B5 was not measured. The table itself was lost. |
 | The review's 112 reproductions | | 105 held. Three could not stage their fault, and three missed limits on time. The last, for a dispute that hides a copy, uses a way round that `export --node` has replaced. |
