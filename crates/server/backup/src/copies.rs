@@ -47,7 +47,7 @@ pub(crate) async fn send_group<S: Source>(
     let copy = Arc::new(copy);
     let read = || pieces(source.clone(), group, copy.clone(), revision, call);
     if let Some(known) = known
-        && (Revision { origin, checksum: 0, second_origin: 0, node: 0, ..known }) == revision
+        && is_same_history(known, revision)
     {
         // The same history has the same contents, unless one of the two copies is damaged.
         // A single reading may also have met damage in memory, which can go away unnoticed.
@@ -68,6 +68,12 @@ pub(crate) async fn send_group<S: Source>(
         }
     }
     Ok(read())
+}
+
+/// Whether two copies should have the same contents.
+pub(crate) fn is_same_history(one: Revision, other: Revision) -> bool {
+    let history = |it| Revision { origin: 0, checksum: 0, second_origin: 0, node: 0, ..it };
+    history(one) == history(other)
 }
 
 pub(crate) fn absent(group: u64) -> Status {

@@ -28,6 +28,7 @@ mod local;
 mod pack;
 mod patience;
 mod reader;
+mod readings;
 mod repository;
 mod restore;
 mod save;

@@ -99,11 +99,11 @@ impl Reader {
     }
 
     /// The preferred leader, which is the likeliest to be up to date, unless it has failed lately or is
-    /// the `last_choice`.
-    pub(crate) fn node_for(&self, group: u64, last_choice: Option<u32>) -> u32 {
+    /// `avoided`. Of those, the later ones are avoided more.
+    pub(crate) fn node_for(&self, group: u64, avoided: &[u32]) -> u32 {
         let (map, failures) = (self.client.map(), self.failures.lock());
         let failed_at = |node: &u32| failures.get(node).filter(|at| at.elapsed() < AVOIDANCE);
-        let rank = |node: &u32| (failed_at(node), Some(*node) == last_choice);
+        let rank = |node: &u32| (failed_at(node), avoided.iter().rposition(|it| it == node));
         map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
     }
 

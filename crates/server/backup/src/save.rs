@@ -1,21 +1,19 @@
 //! Making a backup: a plan, then each slice's parts and index, and last the manifest.
 
 use crate::{
-    Reader, Repository, Tally, bookmark,
+    Reader, Repository, Tally, bookmark, readings,
     repository::{index_name, manifest_name, plan_name},
     series::Place,
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
-    walk::{Step, Walk},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use prost::Message;
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, HashRange, ReadGroupsRequest,
-    piece::Kind, unix_micros,
+    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, HashRange, unix_micros,
 };
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tonic::Code;
 
 /// Enough to share out evenly, and to lose little at an interruption.
@@ -109,7 +107,7 @@ impl Saver<'_> {
         let starts: Vec<u64> = slices.iter().map(|&hash| self.reader.group_at(hash)).collect();
         let mut shares = BTreeMap::<u32, Vec<Range<u64>>>::new();
         for (&start, &end) in starts.iter().zip(starts[1..].iter().chain([&self.reader.groups()])) {
-            shares.entry(self.reader.node_for(start, None)).or_default().push(start..end);
+            shares.entry(self.reader.node_for(start, &[])).or_default().push(start..end);
         }
         let save = async |groups: Range<u64>| {
             let checksum = self.save_slice(groups.clone()).await?;
@@ -155,40 +153,28 @@ impl Saver<'_> {
 
     async fn save_slice(&self, groups: Range<u64>) -> Result<u64> {
         let Saver { reader, repository, tally, .. } = *self;
-        let first_of = |group| reader.first_hash(group).expect("the group exists");
-        let hashes_of =
-            |group| (first_of(group), reader.first_hash(group + 1).map_or(u64::MAX, |it| it - 1));
-        let name = index_name(&self.place.id, first_of(groups.start));
+        let (first_hash, _) = self.hashes_of(groups.start);
+        let name = index_name(&self.place.id, first_hash);
         if self.mode == Mode::Resume
             && let Some((_, checksum)) = repository.read::<BackupIndex>(&name).await?
         {
             return Ok(checksum);
         }
-        let mut known = self.reusable(first_of(groups.start)).await;
+        let mut known = self.reusable(first_hash).await;
         let mut groups = reader.barriers(groups).await?;
         for wanted in &mut groups {
-            wanted.known = known.get(&hashes_of(wanted.group)).and_then(|range| range.revision);
+            wanted.known = known.get(&self.hashes_of(wanted.group)).and_then(|it| it.revision);
         }
-        let destination = Some(repository.destination(&self.place.id));
-        let request = ReadGroupsRequest { groups, destination, ..<_>::default() };
-        let mut walk = Walk::new(reader, request, Some(repository.clone()));
-        let (mut ranges, mut extents) = (Vec::new(), Vec::new());
-        while let Some(step) = walk.next().await? {
-            match step {
-                Step::Piece(_, Kind::Extent(extent)) => extents.push(extent),
-                Step::Piece(group, Kind::End(revision)) => {
-                    extents.iter().for_each(|extent| tally.add_extent(extent));
-                    let ((first, last), extents) = (hashes_of(group), mem::take(&mut extents));
-                    ranges.push(HashRange { first, last, revision: Some(revision), extents });
-                }
-                Step::Piece(group, Kind::Unchanged(revision)) => {
-                    let range =
-                        known.remove(&hashes_of(group)).context("a node skipped a group")?;
-                    ranges.push(HashRange { revision: Some(revision), ..range });
-                    tally.update(|counts| counts.unchanged_groups += 1);
-                }
-                Step::Piece(_, Kind::Block(_)) => unreachable!("the walk stores every block"),
-                Step::Restart(_) => extents.clear(),
+        let mut ranges = Vec::new();
+        for (group, reading) in readings::take(reader, repository, &self.place.id, groups).await? {
+            let ((first, last), revision) = (self.hashes_of(group), Some(reading.revision));
+            if let Some(extents) = reading.extents {
+                extents.iter().for_each(|extent| tally.add_extent(extent));
+                ranges.push(HashRange { first, last, revision, extents });
+            } else {
+                let range = known.remove(&(first, last)).context("a node skipped a group")?;
+                ranges.push(HashRange { revision, ..range });
+                tally.update(|counts| counts.unchanged_groups += 1);
             }
         }
         ensure!(
@@ -196,6 +182,12 @@ impl Saver<'_> {
             "the cluster was empty when this backup began, so a restore may be filling it. Back up again"
         );
         repository.write_once(&name, &BackupIndex { ranges }).await
+    }
+
+    /// The group's first and last.
+    fn hashes_of(&self, group: u64) -> (u64, u64) {
+        let first = self.reader.first_hash(group).expect("the group exists");
+        (first, self.reader.first_hash(group + 1).map_or(u64::MAX, |it| it - 1))
     }
 
     /// What the latest earlier index of a slice holds, but for what has lost a part, or may soon.

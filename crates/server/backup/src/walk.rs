@@ -3,7 +3,7 @@
 use crate::{Pieces, Reader, Repository, pack::pack};
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::join_all};
-use quillmark_proto::{ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
+use quillmark_proto::{ReadGroupsRequest, WantedGroup, piece::Kind};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
@@ -31,6 +31,8 @@ pub(crate) struct Walk<'a> {
     repository: Option<Repository>,
     /// The groups that have not ended, each with the node that was asked for it.
     groups: VecDeque<(WantedGroup, u32)>,
+    /// By group, the nodes to ask only if no other answers.
+    avoided: BTreeMap<u64, Vec<u32>>,
     calls: BTreeMap<u32, Pieces>,
     /// The parts that have been found in the repository.
     parts: BTreeSet<String>,
@@ -66,8 +68,12 @@ impl<'a> Walk<'a> {
         repository: Option<Repository>,
     ) -> Walk<'a> {
         let groups = mem::take(&mut request.groups).into_iter().map(|group| (group, 0)).collect();
-        let (calls, parts, direct, trouble) = Default::default();
-        Walk { reader, request, repository, groups, calls, parts, direct, trouble }
+        let (avoided, calls, parts, direct, trouble) = Default::default();
+        Walk { reader, request, repository, groups, avoided, calls, parts, direct, trouble }
+    }
+
+    pub(crate) fn avoiding(self, avoided: BTreeMap<u64, Vec<u32>>) -> Walk<'a> {
+        Walk { avoided, ..self }
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<Step>> {
@@ -110,11 +116,8 @@ impl<'a> Walk<'a> {
     async fn call_nodes(&mut self) {
         let mut shares = BTreeMap::<u32, Vec<WantedGroup>>::new();
         for (wanted, node) in &mut self.groups {
-            // What only one node has read is to be compared with another's copy.
-            let is_unconfirmed =
-                |it: &Revision| it.second_origin == 0 && it.version == wanted.min_version;
-            let last_choice = wanted.known.filter(is_unconfirmed).map(|it| it.node);
-            *node = self.reader.node_for(wanted.group, last_choice);
+            let avoided = self.avoided.get(&wanted.group).map_or(&[][..], Vec::as_slice);
+            *node = self.reader.node_for(wanted.group, avoided);
             shares.entry(*node).or_default().push(*wanted);
         }
         let is_direct = |node: &u32| !self.reader.relayed.lock().contains_key(node);

@@ -1,0 +1,35 @@
+//! Backups of a group of which one copy is damaged.
+
+use crate::backup::{export, replace};
+use crate::backup_faults::id_in;
+use crate::harness::{Cluster, GROUPS, account_in, scratch};
+use crate::scrub::await_all_alike;
+use quillmark_proto::InjectFaultRequest;
+
+#[tokio::test]
+async fn a_damaged_copy_that_is_asked_to_confirm_a_backup_does_not_take_its_place() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let (mut cluster, directory) = (Cluster::start_with(3, &flags).await, scratch());
+    let backup = format!("backup {}", directory.path().display());
+    for group in 0..GROUPS {
+        cluster.client.put(account_in(group, "shop"), "key", "value-0").await.unwrap();
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+    }
+    let expected = export(&cluster).await;
+    cluster.shell(&backup).await.succeeds();
+    // Each of a group's three places has the damage in some group, the one that was read among them.
+    for group in 0..GROUPS {
+        let node = cluster.client.map().nodes_of(group)[group as usize % 3];
+        let fault = InjectFaultRequest { garble_group: Some(group), ..<_>::default() };
+        cluster.connect(node).await.admin().inject_fault(fault).await.unwrap();
+    }
+    let backups =
+        [cluster.shell(&backup).await.succeeds(), cluster.shell(&backup).await.succeeds()];
+    for said in backups {
+        cluster = replace(cluster, 3, GROUPS).await;
+        let restore =
+            format!("restore --no-wait {} --id {}", directory.path().display(), id_in(&said));
+        cluster.shell(&restore).await.succeeds();
+        assert_eq!(export(&cluster).await, expected);
+    }
+}
