@@ -2,17 +2,19 @@
 
 use crate::backup::{S3, export, files, populate, replace};
 use crate::harness::{
-    Cluster, FsyncFault, GROUPS, Output, TIMEOUT, quillmark, run, scratch, until,
+    Cluster, FsyncFault, GROUPS, Output, TIMEOUT, quillmark, request, run, scratch, until,
 };
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use quillmark_client::Op;
 use std::{fs, path::Path, process::Stdio};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     process::{Child, Command},
+    time::timeout,
 };
 
 /// A command that runs beside the test.
@@ -77,6 +79,26 @@ pub(crate) fn id_in(said: &str) -> &str {
 
 pub(crate) async fn verify(path: &Path) -> String {
     run(quillmark("backup --verify").arg(path)).await.succeeds()
+}
+
+#[tokio::test]
+async fn a_restore_succeeds_beside_a_node_that_has_been_cut_off_since_it_started() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let mut deposit = request("shop", [Op::add("balance", 5, None)]);
+    deposit.deadline_unix_micros = quillmark_proto::unix_micros() + 15_000_000;
+    assert_eq!(cluster.client.request(deposit).await.version, 1);
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    drop(cluster);
+    let mut cluster = Cluster::launch(3, |options| options.proxied = true).await;
+    for other in [1, 2] {
+        cluster.nodes.network().cut(3, other);
+        cluster.nodes.network().cut(other, 3);
+    }
+    cluster.nodes.restart(3).await.unwrap();
+    // It takes over a minute, since that node does not say what time it is.
+    let mut restore = cluster.command(&format!("restore {}", directory.path().display()));
+    let output = timeout(4 * TIMEOUT, restore.output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]
