@@ -266,6 +266,28 @@ async fn a_move_off_a_full_disk_keeps_a_last_witness_that_differs() {
 }
 
 #[tokio::test]
+async fn a_last_witness_is_awaited_though_its_node_restarts_while_it_is_being_retired() {
+    let Some(mut stage) = Stage::with_full_witness(true).await else { return };
+    stage.cluster.kill(3).await;
+    stage.await_absence(3).await;
+    let (cluster, group) = (&mut stage.cluster, stage.group);
+    cluster.shell("cluster retire 3 --no-wait").await.succeeds();
+    let moving = Move::new(&[group], 3, 4).insist(cluster.connect(1).await);
+    let comes_back = async {
+        // Ample time for a move that does not wait.
+        sleep(Duration::from_secs(5)).await;
+        cluster.nodes.restart(3).await.unwrap();
+        let disputes = async |node| cluster.inspect(node).await.counters["scrub_disputed_total"];
+        until("the damage is shown", async || disputes(1).await + disputes(2).await > 0).await;
+    };
+    tokio::select! {
+        () = moving => panic!("the last right copy was deleted"),
+        () = comes_back => {}
+    }
+    unmount(cluster);
+}
+
+#[tokio::test]
 async fn a_move_off_a_full_disk_goes_on_once_the_last_witness_is_found_equal() {
     let Some(stage) = Stage::with_full_witness(false).await else { return };
     Move::new(&[stage.group], 3, 4).finish(&stage.cluster).await;

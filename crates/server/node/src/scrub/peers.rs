@@ -118,12 +118,17 @@ async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {
 
 /// Whether the cluster has stopped waiting for the copy of `replica`, which is absent.
 pub(super) fn is_written_off(view: &View, group: GroupId, replica: ReplicaId) -> bool {
+    let is_leaving = view.map().node(replica.node()).is_some_and(|it| !it.stays());
+    let is_unwanted = group == METADATA_GROUP && !view.map().metadata().wanted.contains(&replica);
+    is_gone(view, replica) || view.presence(replica).is_none() && (is_leaving || is_unwanted)
+}
+
+/// Whether that copy is not expected back at all. One on a node that is being retired may still be.
+pub(super) fn is_gone(view: &View, replica: ReplicaId) -> bool {
     let (Some(disk), Some(record)) = (view.map().disk_of(replica), view.map().node(replica.node()))
     else {
         return true;
     };
     let is_replaced = record.disk() != disk.id;
-    let is_unwanted = group == METADATA_GROUP && !view.map().metadata().wanted.contains(&replica);
-    view.presence(replica).is_none()
-        && (view.is_destroyed(disk) || is_replaced || is_unwanted || !record.stays())
+    view.presence(replica).is_none() && (view.is_destroyed(disk) || is_replaced || record.is_gone())
 }

@@ -13,7 +13,7 @@ use super::{
     caveats::{Testimony, is_witness, strike, weigh},
     compare::{compare, conclude, read, report_dispute},
     digest::Pace,
-    peers::{self, is_written_off},
+    peers::{self, is_gone, is_written_off},
     verdict::{CopyName, Verdict, agreed_in, is_independent, name_of},
 };
 use crate::Node;
@@ -86,11 +86,17 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     let agreed = agreed_in(&described);
     let (condemned, sound): (Vec<_>, Vec<_>) = described.iter().partition(|it| it.is_condemned);
     let lasting = || sound.iter().filter(|it| !is_lost(ReplicaId(it.replica)));
+    let is_last_witness = |id: ReplicaId| {
+        let leaving = sound.iter().find(|it| it.replica == id.0);
+        let is_borne_by_all = |caveat| lasting().all(|it| it.caveats.contains(caveat));
+        let lacks = |caveat| leaving.is_none_or(|it| !it.caveats.contains(caveat));
+        lasting().flat_map(|it| &it.caveats).any(|it| is_borne_by_all(it) && lacks(it))
+    };
     // The metadata group is moved when a member is in trouble, and so can wait for none.
     let is_awaited = |&id: &ReplicaId| {
         is_move
             && group != METADATA_GROUP
-            && !is_written_off(&view, group, id)
+            && (!is_written_off(&view, group, id) || is_last_witness(id) && !is_gone(&view, id))
             && condemned.iter().all(|it| it.replica != id.0)
     };
     let awaited: Vec<_> = lost.iter().copied().filter(is_awaited).collect();
@@ -106,12 +112,6 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
         .max_by_key(|it| (it.index, is_independent(it, &agreed)))
         .map(|it| ReplicaId(it.replica));
     let is_full = |id: ReplicaId| view.presence(id).is_some_and(|it| it.is_disk_full);
-    let is_last_witness = |id: ReplicaId| {
-        let leaving = sound.iter().find(|it| it.replica == id.0);
-        let is_borne_by_all = |caveat| lasting().all(|it| it.caveats.contains(caveat));
-        let lacks = |caveat| leaving.is_none_or(|it| !it.caveats.contains(caveat));
-        lasting().flat_map(|it| &it.caveats).any(|it| is_borne_by_all(it) && lacks(it))
-    };
     let witnesses = sound.iter().map(|it| ReplicaId(it.replica));
     let witnesses: Vec<_> = witnesses.filter(|&id| is_move && is_last_witness(id)).collect();
     let (first, second) = match has_independent_reference {
