@@ -25,3 +25,8 @@ A deadline that the nodes refuse as too far ahead is waited for 65 s, by which t
 
 One more call to each node. A restore takes as much longer as the slowest clock is behind, up to about two minutes, and fails with all its data in place if a clock stands still.
 A node that does not answer, and whose clock is over 5 s behind the others', is not allowed for.
+
+## Review
+
+The test fails on 670c927, which also ran six deposits twice on real nodes with the command's clock 30 s ahead. With the fix none ran twice: in that case, with all nodes 15 s behind and restarting in turn,
+with one node 4 s behind and down, and with one 20 s ahead and the other two paused. **The fix had a bug of its own, which is mended:** [bug 206](206-restore-beside-a-doubtful-clock.md).

@@ -24,5 +24,10 @@ From then on neither of the two reads it again.
 ## Cost
 
 A group that has stopped changing is read once more, by the next backup, though nothing is stored if it is equal. So the backup after a full one, and the first after the upgrade, read every group.
-If the second node's copy is the damaged one, that backup has its contents, and the next has the first node's again, until the scrubber has mended it.
+At first, if the second node's copy was the damaged one, that backup had its contents, and the next had the first node's again.
 `Revision` has two more fields, also in indexes. The format is still 1, and older backups are read as before.
+
+## Review
+
+Both tests fail if a node trusts its own reading again. On real nodes a bit was flipped in the leader's memory and put back after one backup. That one restored the wrong value, and the next three the right one.
+**What the cost says of a damaged second copy was a new bug, which is mended:** [bug 200](200-backup-takes-the-damaged-copy.md).

@@ -26,3 +26,8 @@ It fails without the fix. On real processes the moves then took under 4 s, and t
 ## Cost
 
 Each large value in the buffer takes 16 bytes more. While a copy is read, its snapshot keeps the large values that were unflushed when it was taken, which may now be over 24 MiB, up to what the buffer held. No format changed.
+
+## Review
+
+On four real nodes one group took 21,000 puts and deletes, with values of up to 60 kB and on both sides of 512 bytes. Meanwhile it was scrubbed every second, moved 21 times and backed up 21 times, and a node was killed five times.
+All 5,200 scans, in both directions, and the final values matched a model. No copy was disputed or condemned, and no move took over 1.5 s. By reading, a shared value is never changed in place.

@@ -30,3 +30,10 @@ Such a dispute cannot be settled until there is room. Both figures are estimates
 
 The room is not set aside. If something else takes it after the check, the group still waits until there is more. With a margin of a sixteenth, one run gave no warning for a node whose copy was still condemned
 60 s later. Its free space was changing by tens of MiB at the time. The margin was then raised, but that run could not be repeated.
+
+## Review
+
+On real nodes the free space of both others was raised by 8 MiB at a time, under a checked load, until the command went on. Each refusal left every copy in service. At the least room that it accepted, it ended within 8 s:
+twice with 97 MiB of large values, and twice with 1.2 million small ones. No copy stayed condemned, so the author's one run was not repeated.
+
+The room was also taken away just after the verdicts. The group then served nothing, as the cost says, and the command ended within 5 s of the room's return. No write was lost.

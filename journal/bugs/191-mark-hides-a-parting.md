@@ -30,3 +30,14 @@ Of the two answers, the one that was made on the later map is used, and the part
 ## Cost
 
 None.
+
+## Review
+
+A second reader agrees with the fix, and checked what [the model now assumes](../checks/recovery-model.md#partings): that whoever learns of a commit has stored the boots that its sender knew of. All of this is by reading.
+
+- Appends, notices, and the commits in votes and their requests, travel in frames. A frame is stamped after it has been filled, and passes the gate.
+- A snapshot is stamped after its copy was frozen, and again when it is resumed. It is refused unless that stamp is admitted. So are the appends by which a witness is brought up.
+- Spooled entries have one stamp for a whole transfer. But it is taken after `Spool::read` has fixed which entries there are, and each append is checked against it.
+- A node raises its edition before it admits a frame that brought news, and a map takes effect only once its roll is stored. Landmarks bypass the gate, but commit nothing.
+
+670c927 has the same checks of snapshots and of spooled entries. No path without them was found. No test was found that holds the order of the spool's reading and its stamp.

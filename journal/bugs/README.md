@@ -203,3 +203,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 198 | [A node whose client port nobody could reach went on leading](198-leader-without-a-client-port.md) | fixed |
 | 199 | [The manual's steps after failed mounts destroyed the only disks that held acknowledged writes](199-manual-destroys-interim-disks.md) | fixed |
 | 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed |
+| 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed |
+| 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed |
+| 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |

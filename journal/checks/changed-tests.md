@@ -933,6 +933,9 @@ But that fix weakened tests that it did not touch: [two quick restarts](../bugs/
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_damaged_file_is_rewritten_with_the_copies_that_are_arriving` damages the arriving copy's file, and not the largest. | Yes. It passed when salvage was made to drop such copies. | Stricter. Its assertions are the same, and it now fails then. |
+
+**Second reading.** Agreed. The damage and the assertions are the same, and the file is now one that came with the arriving copy. With the records of such copies left out of `flushed_copies`, it failed.
+
 ## Advice after failed mounts
 
 For bugs [177](../bugs/177-drained-node-gets-replicas.md) and [178](../bugs/178-advice-goes-round.md).

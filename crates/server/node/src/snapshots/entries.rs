@@ -36,6 +36,7 @@ pub(super) async fn send(
         return Ok(Delivery::Missing);
     }
     let mut stream = lane.take_stream(node).await?;
+    // Only now, so that it names every boot that was known when these entries were committed.
     let (stamp, is_urgent, mut through) = (node.stamp(), order.is_urgent, order.after);
     stream.send(frame::encode(&Opening::Entries { stamp, is_urgent })).await?;
     while let Some((last, append)) = next {
