@@ -979,3 +979,9 @@ The wrappers `Uncompacted` and `Awaiting` do not pass the check on, so their tes
 
 **Second reading.** Agreed. The oracle excuses only the disks that the stored parting names, and still forbids the replica to help elect a log that lacks a committed entry. No earlier search of the model has changed its bounds.
 The reader widened `parting, fences and twins`, and added to the searches with partings and twins that [news of a commit brings its leader's boots](recovery-model.md#partings). That affects only searches with a move, of which there had been none.
+
+## On a crowded core
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| In `nodes_that_point_at_each_other_cause_no_storm`, the fourth scripted node now names no leader, as the third does. | Yes. Its script panicked if it was asked, as it rightly is once the group's nodes have been slow for 0.5 s. That happened once, on a core shared with twelve busy loops. | Yes. Its limits and assertions are the same. |

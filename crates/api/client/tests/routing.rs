@@ -246,7 +246,7 @@ async fn an_unanswered_read_is_unavailable_rather_than_unknown() {
 
 #[tokio::test]
 async fn nodes_that_point_at_each_other_cause_no_storm() {
-    let (cluster, seen) = cluster(|node, _| led_by(3 - node, node));
+    let (cluster, seen) = cluster(|node, _| led_by(3u32.saturating_sub(node), node));
     assert_eq!(write(&cluster.client(impatient()).await).await, Err(Error::Unavailable));
     // Three copies to a round, and after the first five a round at most every 25 ms.
     assert!(seen.nodes().len() <= 3 * (6 + 40), "{} copies", seen.nodes().len());
