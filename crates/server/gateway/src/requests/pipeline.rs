@@ -124,6 +124,9 @@ impl<B: Backend> Reader<B> {
                 answered.await;
             }
             tokio::task::yield_now().await;
+            // The answer came last, and must not make what has waited for it look fresh.
+            let waiting = batches.unread(self.ledger.shared.stream_window);
+            self.stalls.note(self.caller.arrived_unix_micros, waiting);
         }
         let of_call = self.deadline;
         while let Some(batch) = self.next_batch(&mut batches).await? {

@@ -5,7 +5,11 @@ use crate::{
     harness::*,
     wire::*,
 };
-use quillmark_proto::{RequestBatch, limits::DEFAULT_DEADLINE_MICROS, unix_micros};
+use quillmark_proto::{
+    RequestBatch,
+    limits::{DEADLINE_AHEAD_MICROS, DEFAULT_DEADLINE_MICROS},
+    unix_micros,
+};
 use std::time::Duration;
 
 const TIMEOUT_MICROS: u64 = 50_000_000;
@@ -84,6 +88,20 @@ async fn a_write_with_only_a_timeout_waits_for_a_cancellation_that_is_on_its_way
         wire.send([open(3, "Ledger/Execute"), message(3, write(1, "later"))]).await;
         assert_eq!(wire.served(&mut port).await.account, "later");
     }
+}
+
+#[tokio::test]
+async fn the_limit_on_a_long_timeout_counts_the_wait_for_the_callers_answer() {
+    let mut port = Port::open().await;
+    let mut wire = Wire::to(&port).await;
+    let batch = message(1, RequestBatch { requests: vec![write(1, "a")] });
+    wire.send([open_with(1, "Ledger/Pipeline", ["grpc-timeout", "1H"]), batch]).await;
+    let answer = wire.ping(0).await;
+    let asked = unix_micros();
+    // The kernel tells the time of an arrival only to some milliseconds.
+    until(|| unix_micros() > asked + 100_000).await;
+    wire.send([answer]).await;
+    assert!(wire.served(&mut port).await.deadline_unix_micros <= asked + DEADLINE_AHEAD_MICROS);
 }
 
 #[tokio::test]
