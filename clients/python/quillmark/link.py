@@ -208,8 +208,8 @@ class Link:
 
     def _note_replies(self, message: wire.Reply | wire.ReplyBatch) -> None:
         self._replied_at = time.monotonic()
-        if self.patience.is_waiting:
-            self.patience.note_replies(message.ByteSize(), self._replied_at)
+        size = message.ByteSize() if self.patience.is_waiting else 0
+        self.patience.note_replies(size, self._replied_at)
 
     def _is_awaited(self) -> bool:
         return bool(self._count or self._relays)

@@ -3,6 +3,9 @@
 Only whole replies can be seen, so a slow link looks like a silent node. But copies sent round it
 crowd it further, and a new connection begins again from nothing. So patience grows with the waits
 that large messages explain, and with each probe that times out. It soon lapses otherwise.
+
+A probe times out in a cut too. So once the node replies again, only probes keep that gain: they
+decide when a connection is closed, and hold up no failover.
 """
 
 import time
@@ -22,6 +25,10 @@ class Patience:
         # Since when a reply has been awaited, and how many bytes may have to arrive before it.
         self._since: float | None = None
         self._bytes = 0
+        # Whether the slack comes of a probe that timed out, and no reply has come since.
+        self._is_a_guess = False
+        # What that left to the next probes, and until when a wait must begin to get it.
+        self._for_probes = self._for_probes_until = 0.0
 
     @property
     def is_waiting(self) -> bool:
@@ -34,7 +41,9 @@ class Patience:
 
     def for_probe(self, usual: float) -> float:
         """The same for a probe, which goes behind those bytes."""
-        return self.stretch(usual + self._bytes / SLOW_BYTES_PER_SECOND)
+        since = time.monotonic() if self._since is None else self._since
+        least = self._for_probes if since < self._for_probes_until else usual
+        return max(self.stretch(usual + self._bytes / SLOW_BYTES_PER_SECOND), least)
 
     def begin_wait(self, size: int, now: float) -> None:
         if self._lapses_at <= now:
@@ -42,6 +51,8 @@ class Patience:
         self._since, self._bytes = now, size
 
     def note_replies(self, size: int, now: float) -> None:
+        if self._is_a_guess:
+            self._slack, self._is_a_guess = 0.0, False
         if self._since is not None:
             needed = min(now - self._since, (self._bytes + size) / SLOW_BYTES_PER_SECOND) * MARGIN
             self._slack = min(max(needed, self._slack * 7 / 8), LONGEST_SECONDS)
@@ -54,5 +65,6 @@ class Patience:
 
     def back_off(self, limit: float, now: float) -> None:
         """A probe had this long, and that was not enough. Each such try wastes all that it carried."""
-        self._slack = min(limit * 4, LONGEST_SECONDS)
-        self._lapses_at = now + self._slack / 2
+        self._slack = self._for_probes = min(limit * 4, LONGEST_SECONDS)
+        self._lapses_at = self._for_probes_until = now + self._slack / 2
+        self._is_a_guess = True

@@ -212,6 +212,11 @@ async fn a_reply_that_takes_longer_than_a_probe_may_arrives() {
     run(python("clients/python/tests/slow_link.py").arg("read")).await.succeeds();
 }
 
+#[tokio::test]
+async fn a_cut_does_not_delay_the_next_failover_once_the_node_has_replied() {
+    run(&mut python("clients/python/tests/second_cut.py")).await.succeeds();
+}
+
 /// The counts order a counter's history, so checking it takes no search.
 fn check_counter(calls: Vec<Call>) {
     assert_eq!(calls.last().unwrap().2, "done", "the last read");
