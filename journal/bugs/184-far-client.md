@@ -28,3 +28,8 @@ The reproduction passes with TLS at 250 and 700 ms, and without it at 420 ms, be
 
 After a cut, the Python client may return to a node up to about 2 s later, since TCP spaces out its attempts to connect. It leaves a silent node as soon as before.
 While no node answers, one search for the map lasts as long as the client's timeout. Round trips of over about 1 s are still too long to connect with TLS. No format changed.
+
+## Review
+
+A tester who did not write the fix delayed the packets of a Python client: by round trips of 250 and 700 ms with TLS, and 420 ms without. That of 670c927 completed no write. This one completed all 836, each once and within 5 s,
+while one node was paused and another killed. Bug 185's review has both clients under changing delays.

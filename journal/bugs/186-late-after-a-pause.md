@@ -25,3 +25,8 @@ It keeps the moment at which those bytes came (`connection/roll_call.rs`). With 
 The bytes that wait are only bounded from above. So a request without a deadline that comes just after such a pause can be refused as `EXPIRED` early, as in [bug 140](140-late-behind-unread-replies.md). No format changed.
 
 Bytes that HTTP/2 reads just before a pause, and that the reader has not yet come upon, still look fresh if newer ones are read first after it. That is the limit which [the guarantees](../../docs/guarantees.md#5-overload-is-refused-and-late-requests-are-dropped) give for bytes in the socket.
+
+## Review
+
+A tester who did not write the fix tried it on real processes. A write with no deadline followed a large batch, and all nodes were paused for 6 s a few milliseconds later. It was `EXPIRED` in 14 of 14 tries.
+On 670c927 it ran in 13 of 14.

@@ -29,3 +29,8 @@ Each fails without the fix. On real processes the first case now takes 6 s, and 
 
 One ping every 2.5 s while a reading is awaited. A reading is begun again if its node's client port stands still for 10 s. A node that is heard but does not answer holds a description up for 10 s, where it was 5 s.
 No format changed.
+
+## Review
+
+A tester who did not write the fix tried only the Rust client's part. All nodes were paused for 165 s, which is past the new limit, under writes of 60 kB. The client was served again 0.5 s after they resumed, no write ran twice,
+and none that was reported as not run had run. A long call of the command line whose data goes unacknowledged was not tried.

@@ -26,3 +26,8 @@ It fails without the fix. On real processes all 8 calls now succeed: the first i
 
 A far node that has stopped is passed over one round trip later. The first request to a far node waits a few round trips for the measurement, and each pays one for its probe unless that node has answered within 50 ms.
 A connection must still be made, and a ping answered, within 2 s. No format changed.
+
+## Review
+
+A tester who did not write the fix sent 19,306 writes without ids by `Execute`, through two nodes whose round trip to the third changed between 0, 300 and 700 ms. The third was paused 16 times, and killed.
+Six ended as unknown, and the others were done, each once and in order. Once the round trip was short again, a pause held writes up for 0.55 s at most, so the measurement does not linger.

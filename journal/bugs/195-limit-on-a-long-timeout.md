@@ -24,3 +24,7 @@ The limit counts from the request's arrival, like the default, for `Execute` too
 ## Cost
 
 None was found, and no format changed.
+
+## Review
+
+A tester who did not write the fix found one wait that it missed, which is [bug 205](205-wait-for-the-ping.md).

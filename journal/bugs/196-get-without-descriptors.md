@@ -23,3 +23,7 @@ The command could not make its runtime, and that was outside the part whose erro
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the fix ran `get` with limits of 4 to 10, 12 and 64 open files. It exited 5 up to 9, and 0 from 10. With 3 it could not be loaded, which is 127.

@@ -206,3 +206,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed |
 | 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed |
 | 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |
+| 204 | [After a cut, a client took up to 27 s to leave the same node in the next](204-failover-after-a-second-cut.md) | fixed |
+| 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed |
