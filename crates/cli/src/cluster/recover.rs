@@ -36,8 +36,8 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
     let (beyond_help, condemned, is_map_gone) = loop {
         let (senders, answers) = survey(target, &addresses, recovery.question()).await?;
         let (orders, obstacle) = match recovery.step(&answers) {
-            Step::Done { beyond_help, condemned } => {
-                break (beyond_help, condemned, answers.iter().any(|it| it.metadata_destroyed));
+            Step::Done { beyond_help, is_map_gone, condemned } => {
+                break (beyond_help, condemned, is_map_gone);
             }
             Step::Ask(groups) => {
                 println!(

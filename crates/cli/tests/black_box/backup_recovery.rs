@@ -80,3 +80,40 @@ async fn a_ledger_that_has_lost_only_the_metadata_group_goes_whole_to_a_new_clus
     cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
     assert!(export(&cluster).await == expected);
 }
+
+/// An old disk stands in for a newcomer whose snapshot had yet to come.
+#[tokio::test]
+async fn a_ledger_whose_metadata_group_has_only_an_empty_newcomer_goes_whole_to_a_new_cluster() {
+    let (mut cluster, directory) = (Cluster::start(4).await, scratch());
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    let map = cluster.client.map();
+    let groups: Vec<_> = (0..GROUPS).filter(|&it| !map.nodes_of(it).contains(&3)).collect();
+    Move::new(&groups, 4, 3).finish(&cluster).await;
+    populate(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let (expected, copy) = (export(&cluster).await, cluster.path("copy"));
+    assert_eq!(cluster.inspect(1).await.metadata, [1, 2, 3]);
+    cluster.kill(4).await;
+    cluster.nodes.copy_data(4, &copy).await.unwrap();
+    cluster.restart(4).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.kill(3).await;
+    let has_seat = async |cluster: &Cluster, by| cluster.inspect(by).await.metadata == [1, 2, 4];
+    until("node 4 has the seat of node 3", async || has_seat(&cluster, 1).await).await;
+    cluster.restart(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+    until("node 3 knows of that", async || has_seat(&cluster, 3).await).await;
+
+    cluster.nodes.kill_all().await.unwrap();
+    cluster.nodes.restore_data(4, &copy).await.unwrap();
+    for node in [3, 4] {
+        cluster.restart(node).await;
+    }
+    declare_destroyed(&cluster, &[1, 2]).await;
+    cluster.shell("cluster recover --yes").await.fails_with("back this cluster up now");
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    assert!(export(&cluster).await == expected);
+}

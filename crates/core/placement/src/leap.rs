@@ -51,7 +51,7 @@ impl Draft<'_> {
         };
         let fenced: Vec<_> = map.inactive_disks().filter(is_fenced).collect();
 
-        // Its newcomers will never get a copy, and must not be taken for members that could answer.
+        // Its living members will never get a copy, and must not be taken for members that could answer.
         let state = |id| map.state_of(map.disk_of(id)?);
         let mut lost: Replicas =
             map.metadata.replicas().filter(|&id| state(id) == Some(DiskState::Destroyed)).collect();

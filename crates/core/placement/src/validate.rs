@@ -73,7 +73,10 @@ impl Map {
     }
 
     pub(crate) fn validate_metadata(&self, metadata: &Assignment) -> Result<(), Invalid> {
-        require([3, 5].contains(&metadata.wanted.len()), Invalid::Assignment)?;
+        // A group that has no copy left lists only its destroyed replicas, which may be just two.
+        let is_gone = || metadata.replicas().all(|id| self.is_destroyed(id));
+        let size = metadata.wanted.len();
+        require([3, 5].contains(&size) || size == 2 && is_gone(), Invalid::Assignment)?;
         self.validate_assignment(metadata)
     }
 

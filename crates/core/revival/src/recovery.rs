@@ -45,8 +45,10 @@ pub enum Step {
     Order(Vec<(DiskName, ReviveRequest)>, Obstacle),
     /// There is no next round. So many groups have no copy left.
     Done {
-        /// They need a backup.
+        /// The data groups among them need a backup.
         beyond_help: u64,
+        /// Whether the metadata group is one of them.
+        is_map_gone: bool,
         /// The groups that are revived but cannot serve, and the nodes of their condemned last copies.
         condemned: BTreeMap<GroupId, NodeId>,
     },
@@ -114,7 +116,8 @@ impl Recovery {
             if is_map_lost { survey.require_agreement() } else { survey.require_recorded() }?;
             let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
             let beyond_help = empty + survey.newest.groups_destroyed;
-            return Ok(Step::Done { beyond_help, condemned: condemned(survey) });
+            let is_map_gone = metadata == Fate::BeyondHelp || survey.newest.metadata_destroyed;
+            return Ok(Step::Done { beyond_help, is_map_gone, condemned: condemned(survey) });
         }
 
         let must_leap = is_map_lost && !(has_leapt && survey.require_recorded().is_ok());

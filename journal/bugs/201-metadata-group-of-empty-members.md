@@ -1,0 +1,37 @@
+# 201. `recover` asked for a backup when the metadata group had only empty members left
+
+**Status:** fixed.
+
+**Found by:** a tester of the operator's tools. A developer found the second part, with the test for the first.
+
+## How it showed
+
+1. Three nodes lost two disks, and were revived. The third disk was lost before the metadata group's newcomers had a copy. The only data group was whole, and served. `recover` said "1 groups have no copy left, and need a backup",
+   as in [bug 100](100-recover-asks-for-a-backup.md). An operator who restored the last one would lose every write since.
+2. Two disks of the metadata group were destroyed, and its third member had gone back to before it had its seat. `recover` revived the data groups, but `backup` then never ended.
+
+## Cause
+
+1. The command took the metadata group for gone only if every disk that it lists was destroyed. The crate `revival` knew better, and did not say.
+2. A revived group's reads wait for the metadata group, unless the map lists only destroyed disks for it ([bug 78](78-fenced-survivor.md)). So the last leap drops its living members. But a map had to list three, and with only two destroyed it dropped none.
+
+## Fix
+
+1. `Step::Done` says whether the metadata group is among those that have no copy.
+2. A map may list two replicas for the metadata group, if both are destroyed.
+
+## Test
+
+`a_ledger_whose_metadata_group_has_only_an_empty_newcomer_goes_whole_to_a_new_cluster` follows the command's advice, and compares every key. It fails at the message without the first fix, and at the backup without the second.
+The tester's script is a race. It passed its 20 attempts, but none of them lost the metadata group, so that shows little.
+
+## Cost
+
+Release 670c927 refuses a map with two such replicas, so all survivors of that accident must run a later one.
+
+## Suspects
+
+By reading, and not reproduced:
+
+- If the metadata group has no copy and no other group needs reviving, `recover` orders no leap. A fenced survivor, or a group that was revived earlier and still has one voter, would then stay unreadable.
+- If the metadata group's last copy is condemned, `recover` says "Restore a backup" as for a data group, and not to take one first.
