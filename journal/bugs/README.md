@@ -208,3 +208,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |
 | 204 | [After a cut, a client took up to 27 s to leave the same node in the next](204-failover-after-a-second-cut.md) | fixed |
 | 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed |
+| 201 | [`recover` asked for a backup when the metadata group had only empty members left](201-metadata-group-of-empty-members.md) | fixed |
+| 202 | [A dead node was never fenced if the only spare node was drained or full](202-no-seat-no-fence.md) | fixed |

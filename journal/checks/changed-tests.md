@@ -985,3 +985,9 @@ The reader widened `parting, fences and twins`, and added to the searches with p
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | In `nodes_that_point_at_each_other_cause_no_storm`, the fourth scripted node now names no leader, as the third does. | Yes. Its script panicked if it was asked, as it rightly is once the group's nodes have been slow for 0.5 s. That happened once, on a core shared with twelve busy loops. | Yes. Its limits and assertions are the same. |
+## With bug 202
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `the_rules_hold_under_any_commands` lets a drained node gain a replica of the metadata group, if that group then wants three and lists a suspect disk. | It demanded what caused [the bug](../bugs/202-no-seat-no-fence.md). | No: it is looser in that one case. `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` bounds it. |
+| The simulator's `is_owed_marks` counts drained nodes among the three that a fence needs. | Yes. It excused a wait that the guarantees do not. | Stricter. |

@@ -1,7 +1,7 @@
 //! Which nodes keep the metadata group.
 
 use crate::{
-    REPLICAS,
+    DiskState, REPLICAS,
     draft::{Draft, wanted_on},
     quorum::wants_majority,
     zones::Zones,
@@ -77,11 +77,32 @@ impl Draft<'_> {
         candidates.extend(
             others.filter(|&node| self.is_open(node) && wanted_on(metadata, node).is_none()),
         );
+        if candidates.len() < REPLICAS && self.holds_up_a_fence() {
+            self.add_last_resorts(&mut candidates);
+        }
         candidates
     }
 
+    /// Whether the metadata group lists a suspect disk, which cannot be fenced until it has left.
+    fn holds_up_a_fence(&self) -> bool {
+        let mut disks = self.map.metadata.replicas().filter_map(|id| self.map.disk_of(id));
+        disks.any(|disk| self.map.state_of(disk) == Some(DiskState::Suspect))
+    }
+
+    /// Makes up three `candidates` with nodes that are drained, or else full. Without the fence,
+    /// a restart of any other node would stop the groups that it shares with the missing one.
+    fn add_last_resorts(&self, candidates: &mut Vec<NodeId>) {
+        let staying = self.map.nodes.iter().filter(|(_, it)| it.stays()).map(|(&node, _)| node);
+        let mut spare: Vec<NodeId> =
+            staying.filter(|&node| !self.is_down(node) && !candidates.contains(&node)).collect();
+        let is_stranger = |node| wanted_on(&self.map.metadata, node).is_none();
+        spare.sort_by_key(|&node| (self.is_full(node), is_stranger(node)));
+        spare.truncate(REPLICAS - candidates.len());
+        candidates.extend(spare);
+    }
+
     fn may_keep_metadata(&self, node: NodeId) -> bool {
-        // A full disk keeps the replica that it has, but cannot take one.
+        // A full disk keeps the replica that it has, but takes one only as a last resort.
         let metadata = &self.map.metadata;
         let is_new =
             wanted_on(metadata, node).is_some_and(|id| Some(id.version()) == metadata.moving);

@@ -162,12 +162,12 @@ impl Simulation {
                 && map.node(one).map(|record| record.disk()) == self.mounted(one).map(|it| it.id)
                 && self.speaks_everywhere(one)
         };
-        let is_active =
-            |&&it: &&NodeId| map.node(it).is_some_and(|it| it.standing == NodeState::Active);
+        let may_stay = |it| matches!(it, NodeState::Active | NodeState::Drained);
+        let stays = |&&it: &&NodeId| map.node(it).is_some_and(|it| may_stay(it.standing));
         let is_accounted_for = |id: ReplicaId| self.view_of(id).is_some() || away == [id.node()];
         away.len() == 1
             && present.iter().all(is_sound)
-            && present.iter().filter(is_active).count() >= REPLICAS
+            && present.iter().filter(stays).count() >= REPLICAS
             && self.scenario.all_groups().flat_map(|it| self.members(it)).all(is_accounted_for)
             && self.groups_owed_service().contains(&METADATA_GROUP)
     }

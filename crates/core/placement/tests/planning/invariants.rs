@@ -143,8 +143,11 @@ fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, resumes: bo
         |map: &Map, node| map.node(node).is_some_and(|it| it.standing == NodeState::Drained);
     let nodes: BTreeSet<_> = before.replicas().map(|id| id.node()).collect();
     let mut gainers = after.replicas().map(|id| id.node()).filter(|node| !nodes.contains(node));
+    let is_suspect = |&disk| new.state_of(disk) == Some(DiskState::Suspect);
+    let frees_a_seat =
+        group == METADATA_GROUP && after.wanted.len() == 3 && disks.iter().any(is_suspect);
     assert!(
-        resumes || !gainers.any(|node| is_drained(old, node)),
+        resumes || frees_a_seat || !gainers.any(|node| is_drained(old, node)),
         "a drained node was given a replica"
     );
     let is_fenced = |&disk| matches!(new.state_of(disk), Some(DiskState::Fenced(_)));

@@ -10,3 +10,4 @@ mod nodes;
 mod provisional;
 mod rebalancing;
 mod recall;
+mod seats;

@@ -50,6 +50,22 @@ fn a_node_that_has_just_become_a_dead_nodes_peer_serves_at_once_after_a_kill() {
 }
 
 #[test]
+fn a_dead_node_is_fenced_though_the_only_spare_one_is_drained() {
+    for (seed, stop) in (0..SEEDS).zip([Stop::Kill, Stop::Clean].into_iter().cycle()) {
+        let mut simulation = Simulation::calm(seed, 4, 12);
+        assert_eq!(simulation.nodes_of(METADATA_GROUP), [1, 2, 3]);
+        simulation.command_at(1, Change::Drain(4).into());
+        simulation.run_for(2 * SECOND);
+        simulation.begin_absence(Absence::Down(1));
+        simulation.run_for(if stop == Stop::Kill { MARK_TIMEOUT } else { 0 });
+        simulation.restart_alone(2 + seed as NodeId / 2 % 3, stop);
+        simulation.demand_every_write();
+        simulation.command_at(2, Change::Resume(4).into());
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
 fn a_silent_newcomer_to_the_metadata_group_holds_up_no_fence() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 5, 10);
