@@ -23,7 +23,7 @@
 ## Test
 
 `a_ledger_whose_metadata_group_has_only_an_empty_newcomer_goes_whole_to_a_new_cluster` follows the command's advice, and compares every key. It fails at the message without the first fix, and at the backup without the second.
-The tester's script is a race. It passed its 20 attempts, but none of them lost the metadata group, so that shows little.
+The tester's script is a race. Two of its 40 attempts lost the metadata group, and both got the right advice.
 
 ## Cost
 
