@@ -22,7 +22,7 @@ Fencing a member would have left the group unable to lift that fence after one m
 ## Test
 
 `a_dead_node_is_fenced_though_the_only_spare_one_is_drained`, in the simulator, and `a_drained_or_else_a_full_node_takes_a_seat_that_no_other_can` fail without the fix.
-The tester's script passes with real nodes: drained with a kill, drained with a clean stop, and full. The simulator's random runs now demand a mark beside drained nodes too.
+The tester's script passes with real nodes: drained with a kill, drained with a clean stop, and full. The simulator's random runs now demand a mark beside drained nodes too. 20,000 seeds pass, and 2,000 of those that need `recover`.
 
 ## Cost
 
