@@ -985,6 +985,7 @@ The reader widened `parting, fences and twins`, and added to the searches with p
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | In `nodes_that_point_at_each_other_cause_no_storm`, the fourth scripted node now names no leader, as the third does. | Yes. Its script panicked if it was asked, as it rightly is once the group's nodes have been slow for 0.5 s. That happened once, on a core shared with twelve busy loops. | Yes. Its limits and assertions are the same. |
+
 ## With bug 202
 
 | Change | Was it wrong? | As strict? |
