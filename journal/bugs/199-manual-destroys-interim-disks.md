@@ -24,7 +24,7 @@ That of bug 178: both nodes are told to stay on their interim disks, no command 
 The tester's script, which follows the old steps, now stops at the refusal.
 
 Another script followed the new steps, with 30 writes on the interim disks alone. The third node was down until no step was left, or back early, or lost for good. The interim nodes were running, or stopped, or already on their old disks.
-Every run ended with every write. With the third node down, some first met [bug 203](203-advice-goes-round-with-a-node-down.md).
+With the third node down, three runs met [bug 203](203-advice-goes-round-with-a-node-down.md), and one of those did not end in its time. With that fixed, eight runs of eight ended with every write.
 
 ## Cost
 

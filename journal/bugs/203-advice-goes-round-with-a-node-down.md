@@ -23,6 +23,7 @@ It is also told to stay for groups that have stopped, if that disk is one of the
 `groups_that_have_stopped_still_need_an_interim_disk_that_votes_but_not_one_that_is_arriving` covers the rule. Both fail without the fix.
 
 The script that had gone round now puts in both interim disks. With the third disk lost for good, `status` then offers to destroy that, and the groups serve with every write.
+The script of bug 178, on three to five nodes under writes, ended on the old disks with every write in nine runs of nine.
 
 ## Cost
 
