@@ -34,3 +34,7 @@ No format changed.
 
 A tester who did not write the fix tried only the Rust client's part. All nodes were paused for 165 s, which is past the new limit, under writes of 60 kB. The client was served again 0.5 s after they resumed, no write ran twice,
 and none that was reported as not run had run. A long call of the command line whose data goes unacknowledged was not tried.
+
+A tester tried the scrubber's part on four real nodes, under a checked load. Seven times, every connection from a node to a client port lost its packets for good, 13 to 22 of them at once.
+Moves then took 2 to 7 s. A copy that was damaged at that moment was replaced in 19 to 32 s, three times of three. A pause of 13 s had no copy condemned, and none of 10,024 writes was lost.
+On 670c927 the new copy of the first move had not been compared 70 s later.
