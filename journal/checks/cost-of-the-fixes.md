@@ -47,3 +47,20 @@ c4c8384 has the rest of bug 98's fix, and those of bugs 107, 118, 120 and 127 to
 | CPU for a calm write, µs | 278, 274, 274 | 272, 274, 274 |
 
 No answer was wrong, and the difference is within the spread of the runs. The fourth promise was missed in two runs of the earlier build and in one of the later. The storm has no urgent snapshots, so it does not time those.
+
+## Salvage, landmarks, partings and slow links
+
+a5863659 has the fixes of bugs 44, 148, 158, 165 and 167 to 196. It is the first timed build in which every read of a file passes through [a wrapper](../bugs/44-bad-block-costs-too-much.md). It took turns with 670c927.
+The first run of a5863659 waited 31 s for its host, and the others under 11 s.
+
+| | 670c927 | a5863659 |
+|---|---|---|
+| Quiet p99 on the stressed node, calm, ms | 5.31, 5.12, 5.06 | 6.46, 5.31, 4.80 |
+| The same beside the hot groups | 6.78, 5.63, 7.94 | 6.78, 6.27, 5.63 |
+| The same in the wave | 9.47, 8.19, **12.2** | **15.1**, 8.45, 8.00 |
+| The same in the cleanup | 8.83, 7.36, 7.23 | 9.22, 6.72, **12.0** |
+| The hot groups' writes a second in the wave, thousands | 34, 31, 26 | 32, 42, 55 |
+| CPU for a calm write, µs | 278, 283, 273 | 281, 286, 270 |
+
+No answer was wrong, and the whole run took the same CPU. The fourth promise was missed in one run of the earlier build and in two of the later, which three runs cannot tell from chance.
+The storm's data is small, so it says little of reads from the disk. Later fixes were not timed.
