@@ -200,10 +200,8 @@ impl<B: Backend> Call<'_, B> {
         header: &'static str,
     ) -> Reply {
         let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
-            // A probe that the deadline cut short shows nothing.
-            if !self.time_left().is_zero() {
-                self.ledger.peers.complain_of(node, &self.ledger.backend);
-            }
+            // Even if the deadline cut the wait short. The probe goes on, and its arrival undoes this.
+            self.ledger.peers.complain_of(node, &self.ledger.backend);
             return Refusal::not_leader(0).into();
         };
         let time = self.time_left() + GRACE;

@@ -5,7 +5,7 @@ use quillmark_proto::{
     Op, Refusal, Reply, Request, ledger_client::LedgerClient, limits, refusal::Reason::*,
     unix_micros,
 };
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -134,6 +134,24 @@ async fn an_oversized_request_is_invalid() {
         let request = Request { ops: vec![Op::put("k", vec![0; bytes])], ..write(1, "a") };
         assert_eq!(refusal(execute(port.channel(), request).await.unwrap()), Some(Invalid));
     }
+}
+
+#[tokio::test]
+async fn a_call_whose_deadline_ends_its_wait_for_a_probe_complains_too() {
+    let complains = async || {
+        let mut port = Port::open().await;
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        *port.node.peers.lock() = vec![silent.local_addr().unwrap()];
+        let hasty = Request { deadline_unix_micros: unix_micros() + 200_000, ..write(1, "a") };
+        let mut call = execute(port.channel(), hasty);
+        tokio::select! {
+            _ = &mut call => {}
+            () = redirect(&mut port, 1) => drop(call.await),
+        }
+        port.node.has_complained.load(Relaxed)
+    };
+    // On a slow machine a call may expire before it gets that far.
+    soon(async { while !complains().await {} }).await;
 }
 
 #[tokio::test]

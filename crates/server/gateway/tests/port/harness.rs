@@ -35,6 +35,7 @@ pub(crate) struct FakeNode {
     /// The other nodes that hold every group.
     pub(crate) holders: Mutex<Vec<u32>>,
     pub(crate) ready: AtomicBool,
+    pub(crate) has_complained: AtomicBool,
     /// The room of each read of groups that has not been dropped.
     pub(crate) reads: Mutex<Vec<Weak<Room>>>,
     pub(crate) spans: Mutex<Vec<quillmark_proto::Span>>,
@@ -53,6 +54,10 @@ impl Backend for FakeNode {
             assert_eq!(group, group_of(&request.account, GROUPS));
             _ = self.submitted.send((request, ticket));
         }
+    }
+
+    fn note_unreached(&self, _: u32) {
+        self.has_complained.store(true, Relaxed);
     }
 
     fn cluster(&self) -> String {
@@ -165,6 +170,7 @@ impl Port {
             submit_time: Mutex::default(),
             census_time: Mutex::default(),
             ready: true.into(),
+            has_complained: false.into(),
         };
         let (node, telemetry) = (Arc::new(node), Arc::new(Telemetry::new()));
         let (running, stopped) = oneshot::channel();
