@@ -37,3 +37,18 @@ async fn calls_to_the_only_client_port_that_is_left_are_served() {
     }))
     .await;
 }
+
+#[tokio::test]
+async fn such_a_leader_hands_over_to_a_drained_node_if_no_other_is_left() {
+    let mut cluster = without_ports(&[]).await;
+    cluster.shell("cluster drain 3").await.succeeds();
+    cluster.kill(2).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
+    let reply = cluster.connect(3).await.ledger().execute(add).await.unwrap().into_inner();
+    assert_eq!(reply.version, 1, "{reply:?}");
+    cluster.nodes.network().heal_all();
+    cluster.await_leader(1, group).await;
+}

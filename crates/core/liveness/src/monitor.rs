@@ -164,8 +164,8 @@ impl Monitor {
     }
 
     /// Notes that another node could not forward a request to this one's client port.
-    pub fn hear_complaint(&mut self) {
-        self.condition.client_port.hear_complaint(self.now);
+    pub fn hear_complaint(&mut self, from: NodeId) {
+        self.condition.client_port.hear_complaint(from, self.now);
     }
 
     /// Notes that a client or another node has reached that port.
@@ -297,7 +297,8 @@ impl Monitor {
     /// The neighbours that are present, and want to hand everything over.
     pub fn unwilling(&self) -> BTreeSet<NodeId> {
         let is_unwilling = |it: Presence| it.willingness == Willingness::Unwilling;
-        let sightings = self.peers.values().map(|peer| peer.sighting(self.now));
+        let sightings =
+            self.peers.values().map(|peer| peer.sighting(&self.condition.client_port, self.now));
         sightings.filter(|it| it.presence.is_some_and(is_unwilling)).map(|it| it.node).collect()
     }
 
@@ -312,13 +313,17 @@ impl Monitor {
                 boot,
                 willingness,
                 is_disk_full,
+                is_better_reached: false,
             }),
             health: fitness.into(),
             is_waiting,
             sees,
         };
-        let mut sightings: Vec<_> =
-            self.peers.values().map(|peer| peer.sighting(self.now)).collect();
+        let mut sightings: Vec<_> = self
+            .peers
+            .values()
+            .map(|peer| peer.sighting(&self.condition.client_port, self.now))
+            .collect();
         sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
         LivenessSnapshot { sightings, time_of_day: self.time_of_day() }
     }

@@ -1,7 +1,8 @@
 //! One neighbour: the handshake that admits its boot, and the judgement of whether it is alive.
 
 use crate::{
-    Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, clocks::PeerClock, heartbeat::Echo,
+    Fitness, Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, client_port::ClientPort,
+    clocks::PeerClock, heartbeat::Echo,
 };
 use quillmark_model::{BootId, Moment, NodeId, Presence, Willingness};
 use std::time::Duration;
@@ -180,7 +181,7 @@ impl Peer {
         self.session.as_ref().map_or(0, |session| session.latest.sequence)
     }
 
-    pub(crate) fn sighting(&self, now: Moment) -> Sighting {
+    pub(crate) fn sighting(&self, own_port: &ClientPort, now: Moment) -> Sighting {
         let presence = self.present().and_then(|latest| {
             let willingness = match latest.report.fitness.willingness()? {
                 Willingness::Willing if now < self.settling_until => Willingness::Settling,
@@ -190,6 +191,8 @@ impl Peer {
                 boot: latest.boot,
                 willingness,
                 is_disk_full: latest.report.is_disk_full,
+                is_better_reached: own_port.is_worse_than_that_of(self.node)
+                    && latest.report.fitness != Fitness::Leaving,
             })
         });
         Sighting {

@@ -64,6 +64,8 @@ pub struct Presence {
     pub willingness: Willingness,
     /// Whether its groups must refuse writes that add data.
     pub is_disk_full: bool,
+    /// Whether clients reach it, while nobody reaches this node. It is then the better leader, even if unwilling.
+    pub is_better_reached: bool,
 }
 
 /// How fit a live node is to lead.

@@ -149,7 +149,7 @@ impl Coordinator {
 
     fn hear_complaint(&mut self, from: NodeId) {
         let was_known = self.monitor.is_unreachable();
-        self.monitor.hear_complaint();
+        self.monitor.hear_complaint(from);
         if self.monitor.is_unreachable() && !was_known {
             tracing::warn!(from, "the client port cannot be reached: handing over until it can");
         }

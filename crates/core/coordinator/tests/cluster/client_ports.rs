@@ -49,3 +49,24 @@ fn a_short_spell_of_complaints_is_not_held_against_an_idle_node() {
         assert!(!is_unwilling(&cluster));
     }
 }
+
+/// Else two nodes that nobody reaches would pass their groups to and fro.
+#[test]
+fn only_a_node_that_has_complained_since_the_last_call_counts_as_better_reached() {
+    let better = |cluster: &Cluster| {
+        let presence = |node| cluster.view(1).unwrap().presence(ReplicaId::new(node, 1)).unwrap();
+        [1, 2, 3].map(|node| presence(node).is_better_reached)
+    };
+    let mut cluster = Cluster::bootstrapped(3);
+    cluster.give(3, Event::Unreached(1));
+    cluster.run_for(SECOND);
+    assert_eq!(better(&cluster), [false; 3]);
+    cluster.give(1, Event::Called);
+    for _ in 0..5 {
+        cluster.give(2, Event::Unreached(1));
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(better(&cluster), [false, true, false]);
+    cluster.give(1, Event::Called);
+    cluster.run_until(SECOND, |it| better(it) == [false; 3]);
+}

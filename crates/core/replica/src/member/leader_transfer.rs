@@ -203,7 +203,12 @@ fn successor<T>(
             .or_else(|| wanted.iter().copied().chain(consensus.membership().members()).find(live));
     }
     if willingness(id)? == Willingness::Unwilling {
-        return wanted.iter().copied().find(willing);
+        let better_reached = |other: &ReplicaId| {
+            let presence = turn.world.presence(*other);
+            ready(other) && presence.is_some_and(|it| it.is_better_reached) && could_win(*other)
+        };
+        let others = || wanted.iter().copied();
+        return others().find(willing).or_else(|| others().find(better_reached));
     }
     // Another leader would have to begin the transfer again, and its spool may lack the entries.
     if followers.is_transferring() {

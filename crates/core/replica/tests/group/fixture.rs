@@ -106,7 +106,12 @@ impl World for Surroundings<'_> {
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
         let boot = (*self.boots.get(replica.node() as usize)?)?;
         let is_disk_full = self.full == Some(replica.node());
-        Some(Presence { boot, willingness: Willingness::Willing, is_disk_full })
+        Some(Presence {
+            boot,
+            willingness: Willingness::Willing,
+            is_disk_full,
+            is_better_reached: false,
+        })
     }
 
     fn shuts_out(&self, _: GroupId, _: ReplicaId) -> bool {
