@@ -34,3 +34,17 @@ or while all were closed to everyone. Overload was not staged on real processes.
 - **Availability.** The groups still stop for about 5 s, and again after each restart of that node. A node that any client still reaches goes on leading, though other clients and the nodes cannot reach it.
 - **Handovers.** Where the nodes cannot reach one another's client ports, an `Execute` at the wrong node fails as before, and can now have a leader that nobody calls hand over.
 - **Probes.** A node that has missed another probes it about once a second, until it answers or retires.
+
+## Review
+
+A tester used a real firewall, on a heavily loaded machine. **Two cases stayed down, and are mended:** [short deadlines](213-short-deadlines-bring-no-complaint.md), and
+[a drained node as the only other member](214-unreachable-leader-and-drained-member.md). The Python client's histories were checked, and no answer was wrong.
+
+- The node handed over, and later took its groups back: with packets dropped or rejected, with TLS, beside one node of 670c927, and during a drain among five nodes.
+  With two ports closed, then all three, then two others, the one node in reach led everything.
+- No term changed under a flood of 69,000 connections, or when 99% of requests failed from overload. Neither those, nor pauses of 0.3 to 10 s, nor reloaded or revoked certificates made a node think itself unreachable.
+- If both other nodes run 670c927, nobody complains, and the groups stay down as they did in that release.
+- After the handover, `status` says "degraded" and names the node, `/healthz` succeeds, and `/readyz` fails.
+- If all that complained have restarted, nothing probes the node. It leads again at the next call, which a request for any node's metrics brings.
+
+With those mends, the two tests passed in 14 runs of 14, on one core shared with four busy loops. Moves by the rebalancer were not staged.

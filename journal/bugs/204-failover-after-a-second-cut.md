@@ -33,3 +33,8 @@ The node's first reply takes that gain from all waits but the probe's (`patience
 
 A client that mixes small requests with very large replies on a slow link takes longer to settle. Its first read of 900 kB took 3.2 to 6.0 s at 5 Mbit/s, where it had taken 3.0 to 4.3 s, and 7 to 23 s at 2 Mbit/s, where it had taken 7 to 17 s.
 That is from four runs each. No format changed.
+
+## Review
+
+On real processes a client was cut off from one node six times, for 1.2 to 12 s, with only 0.1 to 0.3 s in between. The longest write took 1.9 s in Rust and 1.6 s in Python.
+With pauses of 2, 10 and 20 s in place of cuts, it took 1.0 and 1.1 s. That is one run each, on a loaded machine. No write failed, and the histories were sound. Slow links were not tried again.

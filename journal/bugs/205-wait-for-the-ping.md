@@ -24,3 +24,8 @@ What waits at that point counts from the call's arrival (`gateway/requests/pipel
 ## Cost
 
 A write with no deadline that is sent during that wait has less than 60 s, by as long as the call had been open. No format changed.
+
+## Review
+
+On real processes, with a timeout of an hour and the node's side held for 66 s, no write ran: not 20 on each of three streams of one connection, nor four of 50 kB. Later writes on those three streams ran.
+So did one on a stream that had been idle for 66 s, and all on one that was in use for 70 s. Writes that were sent once a second during the hold all failed, even the last, as the cost above says.

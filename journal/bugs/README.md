@@ -210,3 +210,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed |
 | 201 | [`recover` asked for a backup when the metadata group had only empty members left](201-metadata-group-of-empty-members.md) | fixed |
 | 202 | [A dead node was never fenced if the only spare node was drained or full](202-no-seat-no-fence.md) | fixed |
+| 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed |
+| 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed |

@@ -986,6 +986,9 @@ The reader widened `parting, fences and twins`, and added to the searches with p
 |---|---|---|
 | In `nodes_that_point_at_each_other_cause_no_storm`, the fourth scripted node now names no leader, as the third does. | Yes. Its script panicked if it was asked, as it rightly is once the group's nodes have been slow for 0.5 s. That happened once, on a core shared with twelve busy loops. | Yes. Its limits and assertions are the same. |
 
+**Second reading.** Agreed. Nodes 1 to 3 answer as before, and the limit is the same. The script also panicked at any node that was asked to relay, which it numbers from 11.
+Those now name no leader too, and their copies count towards the limit.
+
 ## With bug 202
 
 | Change | Was it wrong? | As strict? |
