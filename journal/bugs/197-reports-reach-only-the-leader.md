@@ -32,3 +32,8 @@ Flooding the reports would have every node pass every other's on to all its neig
 ## Cost
 
 One more note in protocol 7. A node of protocol 6 ignores it and relays nothing. A report that goes to every member now reaches the leader up to five times.
+
+## Review
+
+A tester ran the staging again on five real nodes, and it held. So it did with Y cut off from a second member too, and the last member in its reach killed and started again. That is one run each.
+With only the reports relayed, a node that was cut off from the leader and restarted beside a fenced one did not serve in 34 s, since its request to confirm the map did not arrive.
