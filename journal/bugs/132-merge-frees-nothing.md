@@ -32,6 +32,8 @@ By then the disk had filled 140 times, and had room again each time, after 40 s 
 
 A run on 171f66d, at a load of about 150, **failed** within three minutes, for another reason: a write ended as unknown, where the test allows only `BUSY`. The small-disk tests fail so when their nodes are starved of cores, on 0b2396f too.
 
+**On d74bfbd6 it passed,** unchanged, in 30 minutes. The machine's load was up to 600, but the test's processes had priority. The filling took 366 s, and the overwrites 675 and 720 s, with 117,789 and 299,595 refusals.
+
 ## Cost
 
 A step on a full disk may have sixteen runs where it had twelve, and more files are split. In the model a lookup met up to 32 runs where it had met 26, and the whole load took a tenth to a quarter longer. A merge into the bottom that already has sixteen is not widened.

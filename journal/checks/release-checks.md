@@ -115,6 +115,16 @@ More were run while later fixes came in, each on the commit of the hour, from 0b
 | With bad copies | The first 9,000 | None |
 | With surrenders | The first 5,000 | None |
 
+## Long runs on d74bfbd6
+
+They shared one machine of 32 cores, whose load was up to 600. All but the seeds had priority there.
+
+| Check | Result |
+|---|---|
+| `quillmark chaos --seed 60417 --duration 30m` | Passed, with 270 faults, 59 power cuts, 1,548,321 acknowledged writes and 3,963 removals. Seed 3301 ran beside it, and **failed**. |
+| [The test of 6 GiB on 8](../bugs/132-merge-frees-nothing.md#test) | Passed, for the first time. |
+| The simulator, seeds 20,000 to 54,999 | **Seed 43719 failed,** on a node's time. The others passed, and the run was then stopped for want of cores. |
+
 ## Long runs on 670c927
 
 All shared one machine of 32 cores with much other work. The machine was then shut down, and their logs were lost, so these figures are from notes.
