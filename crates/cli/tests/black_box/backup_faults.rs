@@ -102,6 +102,31 @@ async fn a_restore_succeeds_beside_a_node_that_has_been_cut_off_since_it_started
 }
 
 #[tokio::test]
+async fn an_interrupted_restore_is_finished_beside_a_node_that_has_been_cut_off_since_it_started() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    populate(&cluster).await;
+    let expected = export(&cluster).await;
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    drop(cluster);
+    let mut cluster = Cluster::launch(3, |options| options.proxied = true).await;
+    let restore = format!("restore --no-wait {}", directory.path().display());
+    // It stops as it sends the first of the backup's keys, and so has recorded a deadline.
+    Running::until_fault(&mut cluster.command(&restore), "stop-at-send", "balance")
+        .await
+        .kill()
+        .await;
+    for other in [1, 2] {
+        cluster.nodes.network().cut(3, other);
+        cluster.nodes.network().cut(other, 3);
+    }
+    cluster.nodes.restart(3).await.unwrap();
+    // It takes over a minute, since that node does not say what time it is.
+    let output = timeout(4 * TIMEOUT, cluster.command(&restore).output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(export(&cluster).await, expected);
+}
+
+#[tokio::test]
 async fn what_comes_before_a_full_backup_can_be_deleted_though_another_ran_beside_it() {
     let (cluster, directory) = (Cluster::start(3).await, scratch());
     let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));

@@ -143,7 +143,13 @@ impl<'a> Claim<'a> {
         sleep(Duration::from_micros(left).min(clocks::LONGEST_WAIT)).await;
         loop {
             let answers = clocks::ask_all(self.reader, end).await;
-            let behind = answers.iter().find(|it| it.1.is_some_and(|it| it != Judgement::Passed));
+            let is_awaited = |judgement| match judgement {
+                Judgement::Passed => false,
+                Judgement::Ahead | Judgement::TooFarAhead => true,
+                // Any deadline that it would have accepted at first has passed by then.
+                Judgement::Withheld => began.elapsed() < clocks::LONGEST_WAIT,
+            };
+            let behind = answers.iter().find(|it| it.1.is_some_and(is_awaited));
             let Some((node, _)) = behind else { return Ok(()) };
             ensure!(
                 began.elapsed() < 2 * clocks::LONGEST_WAIT,

@@ -21,7 +21,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) enum Judgement {
     Passed,
     Ahead,
-    /// It is too far ahead, or the node is busy, as it says while it doubts its own clock.
+    TooFarAhead,
+    /// The node is busy, as it says while it doubts its own clock.
     Withheld,
 }
 
@@ -42,7 +43,7 @@ pub(crate) async fn outlast(reader: &Reader, end: u64, since: Instant) -> Result
         let all = || answers.iter().filter_map(|it| it.1);
         let has_passed = all().next().is_some() && all().all(|it| it == Judgement::Passed);
         match answers.iter().find(|it| it.1 == Some(Judgement::Ahead)) {
-            // Every sender has given up by now, so a judgement that is withheld need not be awaited.
+            // Every sender has given up by now, so only a node that accepts the deadline is awaited.
             None if has_passed || since.elapsed() >= LONGEST_WAIT => return Ok(()),
             Some((node, _)) if since.elapsed() >= 2 * LONGEST_WAIT + TIMEOUT => {
                 bail!("node {node} would still run a write that is sent again. Check its clock")
@@ -61,7 +62,8 @@ async fn ask(reader: &Reader, node: u32, deadline_unix_micros: u64) -> Option<Ju
     let reply = replies.message().await.ok()??.replies.pop()?;
     Some(match reply.refusal().map(|refusal| refusal.reason()) {
         Some(Reason::Expired) => Judgement::Passed,
-        Some(Reason::Invalid | Reason::Busy) => Judgement::Withheld,
+        Some(Reason::Invalid) => Judgement::TooFarAhead,
+        Some(Reason::Busy) => Judgement::Withheld,
         _ => Judgement::Ahead,
     })
 }
