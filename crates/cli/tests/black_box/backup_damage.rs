@@ -1,7 +1,7 @@
 //! Backups of a group of which one copy is damaged.
 
 use crate::backup::{export, replace};
-use crate::backup_faults::id_in;
+use crate::backup_faults::{Running, id_in};
 use crate::harness::{Cluster, GROUPS, account_in, scratch};
 use crate::scrub::await_all_alike;
 use quillmark_proto::InjectFaultRequest;
@@ -32,4 +32,34 @@ async fn a_damaged_copy_that_is_asked_to_confirm_a_backup_does_not_take_its_plac
         cluster.shell(&restore).await.succeeds();
         assert_eq!(export(&cluster).await, expected);
     }
+}
+
+#[tokio::test]
+async fn a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let (mut cluster, directory) = (Cluster::start_with(3, &flags).await, scratch());
+    let path = directory.path().display();
+    for group in 0..GROUPS {
+        cluster.client.put(account_in(group, "shop"), "key", "value-0").await.unwrap();
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+    }
+    let expected = export(&cluster).await;
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    for group in (0..GROUPS).filter(|&group| cluster.client.map().nodes_of(group)[0] != 2) {
+        let fault = InjectFaultRequest { garble_group: Some(group), ..<_>::default() };
+        cluster.connect(2).await.admin().inject_fault(fault).await.unwrap();
+    }
+    cluster.kill(3).await;
+    // This waits for the elections, so that the backup soon finds node 3 away.
+    export(&cluster).await;
+    let mut backup = cluster.command(&format!("backup {path}"));
+    // A quarter of the way through.
+    let backup = Running::until_sync(&mut backup, "/index/4000").await;
+    cluster.restart(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.kill(1).await;
+    backup.finish().await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
+    assert_eq!(export(&cluster).await, expected);
 }

@@ -107,6 +107,13 @@ impl Reader {
         map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
     }
 
+    /// The same, whatever has failed lately.
+    pub(crate) fn least_avoided(&self, group: u64, avoided: &[u32]) -> u32 {
+        let rank = |node: &u32| avoided.iter().rposition(|it| it == node);
+        let map = self.client.map();
+        map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
+    }
+
     /// Starts a call. Its stream has no heartbeats, and fails if the node falls silent.
     pub(crate) async fn open(&self, node: u32, request: ReadGroupsRequest) -> Pieces {
         let (timeout, silent) = (self.timeout, || Status::deadline_exceeded("it does not answer"));

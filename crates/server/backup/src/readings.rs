@@ -40,11 +40,11 @@ pub(crate) async fn take(
     let disputed = groups.iter().filter_map(|&WantedGroup { group, known, .. }| {
         let (known, found) = (known?, readings[&group].revision);
         let differs = is_same_history(known, found) && known.checksum != found.checksum;
-        differs.then(|| (group, vec![known.node, found.node]))
+        differs.then_some((group, [known.node, found.node]))
     });
     let disputed = BTreeMap::from_iter(disputed);
     groups.retain(|it| disputed.contains_key(&it.group));
-    readings.extend(collect(walk(groups).avoiding(disputed)).await?);
+    readings.extend(collect(walk(groups).settling(&disputed)).await?);
     Ok(readings)
 }
 

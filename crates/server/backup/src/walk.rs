@@ -33,6 +33,8 @@ pub(crate) struct Walk<'a> {
     groups: VecDeque<(WantedGroup, u32)>,
     /// By group, the nodes to ask only if no other answers.
     avoided: BTreeMap<u64, Vec<u32>>,
+    /// By group, the node whose copy has differed from an earlier reading.
+    dissenters: BTreeMap<u64, u32>,
     calls: BTreeMap<u32, Pieces>,
     /// The parts that have been found in the repository.
     parts: BTreeSet<String>,
@@ -68,12 +70,31 @@ impl<'a> Walk<'a> {
         repository: Option<Repository>,
     ) -> Walk<'a> {
         let groups = mem::take(&mut request.groups).into_iter().map(|group| (group, 0)).collect();
-        let (avoided, calls, parts, direct, trouble) = Default::default();
-        Walk { reader, request, repository, groups, avoided, calls, parts, direct, trouble }
+        let (avoided, dissenters, calls, parts, direct, trouble) = Default::default();
+        Walk {
+            reader,
+            request,
+            repository,
+            groups,
+            avoided,
+            dissenters,
+            calls,
+            parts,
+            direct,
+            trouble,
+        }
     }
 
     pub(crate) fn avoiding(self, avoided: BTreeMap<u64, Vec<u32>>) -> Walk<'a> {
         Walk { avoided, ..self }
+    }
+
+    /// Asks a third node for each group, given that of the earlier reading and the one that differs.
+    /// The choice decides what is stored, so only a failure to send that very group counts against a node.
+    pub(crate) fn settling(self, disputes: &BTreeMap<u64, [u32; 2]>) -> Walk<'a> {
+        let avoided = disputes.iter().map(|(&group, nodes)| (group, nodes.to_vec())).collect();
+        let dissenters = disputes.iter().map(|(&group, &[_, node])| (group, node)).collect();
+        Walk { avoided, dissenters, ..self }
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<Step>> {
@@ -117,7 +138,10 @@ impl<'a> Walk<'a> {
         let mut shares = BTreeMap::<u32, Vec<WantedGroup>>::new();
         for (wanted, node) in &mut self.groups {
             let avoided = self.avoided.get(&wanted.group).map_or(&[][..], Vec::as_slice);
-            *node = self.reader.node_for(wanted.group, avoided);
+            *node = match self.dissenters.contains_key(&wanted.group) {
+                true => self.reader.least_avoided(wanted.group, avoided),
+                false => self.reader.node_for(wanted.group, avoided),
+            };
             shares.entry(*node).or_default().push(*wanted);
         }
         let is_direct = |node: &u32| !self.reader.relayed.lock().contains_key(node);
@@ -148,7 +172,10 @@ impl<'a> Walk<'a> {
                 }
                 self.reader.relayed.lock().entry(node).or_insert_with(|| reason.into());
             }
-            _ => self.reader.note_failure(node),
+            _ => {
+                self.reader.note_failure(node);
+                self.pass_turn(group, node);
+            }
         }
         if !self.reader.pause_to_retry(self.trouble.note_failure()).await {
             bail!(
@@ -157,6 +184,16 @@ impl<'a> Walk<'a> {
         }
         // If the group has moved, this is redirected, and that has the client fetch the map.
         self.reader.barrier(group).await.map(drop)
+    }
+
+    /// In a dispute the other nodes take turns, and the dissenter joins them only once they have failed
+    /// for a whole timeout.
+    fn pass_turn(&mut self, group: u64, failed: u32) {
+        let Some(&dissenter) = self.dissenters.get(&group) else { return };
+        let is_early = self.trouble.since.is_none_or(|since| since.elapsed() < self.reader.timeout);
+        let avoided = self.avoided.entry(group).or_default();
+        avoided.push(failed);
+        avoided.extend(is_early.then_some(dissenter));
     }
 }
 
