@@ -24,3 +24,8 @@ Such a reading is set aside, and a third node is asked (`backup/readings.rs`). T
 
 A group whose copies differ is read once more, and the reading that was set aside stays in that backup's folder. No format changed.
 The first backup after a group has changed still rests on one copy, as a client's read does.
+
+## Review
+
+On real nodes, a follower's copy was damaged in 300 groups of 600, while the others took writes. Ten backups restored every value: four with all nodes up, three with one down, and three with one of four restarting.
+**Two restarts in turn defeated the fix, which is mended:** [bug 215](215-dissenter-decides-a-backup.md).

@@ -23,3 +23,7 @@ That answer is treated like a deadline that is too far ahead (`backup/clocks.rs`
 ## Cost
 
 Such a restore waits 65 s, and so does its test. No format changed.
+
+## Review
+
+The wait is bounded by reading, and its test passed at a load of 700 on 32 cores. **The other wait of a restore had the same fault, which is mended:** [bug 209](209-resumed-restore-beside-a-doubtful-clock.md).

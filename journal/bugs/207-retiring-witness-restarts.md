@@ -25,3 +25,8 @@ It waits for a last witness until that node is given up on, or its disk is repla
 
 If a dead node is retired, the groups whose other copies all bear one caveat wait for `--repair-after`, as a repair would, or for `cluster destroyed`. They count among the moves under way, so others may wait behind them.
 On four real nodes 10 groups of 60 waited, and each of the two ended that. No format changed.
+
+## Review
+
+On four real nodes, the differing witness stayed through its retirement when all nodes were killed, and when it was paused for 24 s while the leader restarted.
+The retirement of a dead witness ended when it came back with a sound copy, when it came back with an empty disk, and by `--repair-after` though all other nodes had restarted meanwhile.
