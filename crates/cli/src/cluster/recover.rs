@@ -24,6 +24,8 @@ const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const STAKES: &str = "Each will go on from its surviving copy. Its latest writes may be missing, even \
                       acknowledged ones, so reconcile its accounts afterwards.";
+const ONLY_METADATA: &str = "The metadata group has no copy left. The other groups will go on without it \
+                             for good, so that they can be read.";
 const WITHOUT_METADATA: &str = "The metadata group has no copy left, so nothing is repaired, and revived \
                                 groups serve only reads. The ledger must go to a new cluster. Keep these \
                                 nodes until it has: they hold writes that earlier backups lack.";
@@ -38,6 +40,11 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
         let (orders, obstacle) = match recovery.step(&answers) {
             Step::Done { beyond_help, is_map_gone, condemned } => {
                 break (beyond_help, condemned, is_map_gone);
+            }
+            Step::Ask(groups) if groups.is_empty() => {
+                confirm(ONLY_METADATA, yes)?;
+                (has_acted, progress_at) = (true, Instant::now());
+                continue;
             }
             Step::Ask(groups) => {
                 println!(
@@ -73,18 +80,15 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
     println!(
         "{}",
         match has_acted {
-            true if is_map_gone => "They are revived.",
+            true if is_map_gone => "They go on without the metadata group.",
             true =>
                 "They are revived, and take writes once they have other copies. `quillmark cluster wait` follows that.",
             false =>
                 "No group can be revived. Only disks that were declared destroyed count as lost.",
         }
     );
-    for (group, node) in &condemned {
-        eprintln!(
-            "The newest copy of group {group} was judged damaged, and does not serve. Restore a backup, \
-             or as a last resort run `quillmark cluster keep-copy {group} --node {node} --reinstate`."
-        );
+    for (&group, &node) in &condemned {
+        eprintln!("{}", advice_on_condemned(group, node));
     }
     let lost = beyond_help.saturating_sub(is_map_gone.into());
     if is_map_gone {
@@ -97,6 +101,21 @@ pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
         "every account has a copy: back this cluster up now, and restore that backup"
     );
     Ok(())
+}
+
+fn advice_on_condemned(group: u64, node: u32) -> String {
+    let reinstate = format!("`quillmark cluster keep-copy {group} --node {node} --reinstate`");
+    match group {
+        METADATA_GROUP => format!(
+            "The newest copy of the metadata group was judged damaged, and no revived group can be read \
+             without it. It holds no account, and an earlier backup lacks the latest writes. Keep these \
+             nodes. Run {reinstate}, restart that node, and give this command again."
+        ),
+        _ => format!(
+            "The newest copy of group {group} was judged damaged, and does not serve. Restore a backup, \
+             or as a last resort run {reinstate}."
+        ),
+    }
 }
 
 fn patience(obstacle: &Obstacle, has_acted: bool) -> Duration {

@@ -5,7 +5,7 @@ use crate::backup_faults::{Running, id_in};
 use crate::harness::{Cluster, GROUPS, Move, account_in, scratch, until};
 use futures::future::try_join_all;
 
-async fn destroy(cluster: &mut Cluster, nodes: &[u32]) {
+pub(crate) async fn destroy(cluster: &mut Cluster, nodes: &[u32]) {
     for &node in nodes {
         cluster.kill(node).await;
     }
@@ -14,7 +14,7 @@ async fn destroy(cluster: &mut Cluster, nodes: &[u32]) {
     }
 }
 
-async fn declare_destroyed(cluster: &Cluster, nodes: &[u32]) {
+pub(crate) async fn declare_destroyed(cluster: &Cluster, nodes: &[u32]) {
     for node in nodes {
         let command = format!("cluster destroyed {node} --yes");
         until("its disk is missed", async || cluster.shell(&command).await.is_success()).await;

@@ -36,6 +36,7 @@ mod keep_copy_room;
 mod kept_copy;
 mod ledger;
 mod listing;
+mod lost_metadata;
 mod malformed;
 mod membership;
 mod monitoring;

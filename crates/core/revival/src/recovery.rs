@@ -28,6 +28,8 @@ pub struct Recovery {
     asked: BTreeSet<GroupId>,
     /// Those that the operator has agreed to revive.
     agreed: BTreeSet<GroupId>,
+    /// Whether the operator has been asked at all.
+    has_asked: bool,
     /// The boots that answered in the last round.
     boots: BTreeSet<(Disk, u64)>,
     /// The survivors of each group that seemed lost in the last round.
@@ -40,6 +42,7 @@ pub enum Step {
     /// Nothing. Give up if the obstacle lasts.
     Wait(Obstacle),
     /// Have the operator agree that these groups may lose their latest writes, or else give up.
+    /// There are none if the map is only to go on without a metadata group that has no copy.
     Ask(BTreeSet<GroupId>),
     /// Send these orders, each to the process that answered for that disk. They may be lost.
     Order(Vec<(DiskName, ReviveRequest)>, Obstacle),
@@ -111,23 +114,31 @@ impl Recovery {
         let steady = self.keep_steady(survey, those(&|fate| matches!(fate, Fate::Lost(_))));
         let left =
             Obstacle::Groups(those(&|it| !matches!(it, Fate::Alive | Fate::BeyondHelp)).len());
-        if left == Obstacle::Groups(0) && (is_map_lost || !must_confirm) {
+        let is_map_gone = metadata == Fate::BeyondHelp || survey.newest.metadata_destroyed;
+        let is_recorded = survey.require_recorded().is_ok();
+        let is_map_ready = if is_map_gone {
+            // Nothing else will ever lift a fence, confirm a map, or let a sole voter be read.
+            (has_leapt || survey.newest.metadata_destroyed) && is_recorded && !must_confirm
+        } else {
+            is_map_lost || !must_confirm
+        };
+        if left == Obstacle::Groups(0) && is_map_ready {
             // Until then the survivors may be counting on a member that a later map has dropped.
             if is_map_lost { survey.require_agreement() } else { survey.require_recorded() }?;
             let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
             let beyond_help = empty + survey.newest.groups_destroyed;
-            let is_map_gone = metadata == Fate::BeyondHelp || survey.newest.metadata_destroyed;
             return Ok(Step::Done { beyond_help, is_map_gone, condemned: condemned(survey) });
         }
 
-        let must_leap = is_map_lost && !(has_leapt && survey.require_recorded().is_ok());
+        let must_leap = is_map_lost && !(has_leapt && is_recorded);
         if must_leap {
             survey.require_agreement()?;
         }
         let at_stake =
             |fate| matches!(fate, Fate::Lost(_)) || must_leap && matches!(fate, Fate::Pending(_));
         let new = &those(&at_stake) - &self.agreed;
-        if !new.is_empty() {
+        if !new.is_empty() || is_map_gone && !self.has_asked {
+            self.has_asked = true;
             self.agreed.extend(&new);
             return Ok(Step::Ask(new));
         }

@@ -34,6 +34,7 @@ impl Coordinator {
         let destroyed = self.recovery.destroyed.unrecorded(map);
         if let Some(next) = map.leap(&destroyed, is_last, Duration::from_micros(self.unix_micros)) {
             tracing::warn!(from, to = next.version(), "going on without the metadata group");
+            self.placement_driver.note_leap(next.version());
             self.map_store.replace(Arc::new(next));
         }
     }

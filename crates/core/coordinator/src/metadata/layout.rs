@@ -58,6 +58,11 @@ pub(crate) fn upgrade(version: MapVersion) -> Vec<Op> {
     vec![Op::expect(VERSION_KEY, version.to_string()), put_version(version)]
 }
 
+/// Puts `version` in the place of the damaged one that failed an [`expect`].
+pub(crate) fn mend(aborted: &Aborted, version: MapVersion) -> Vec<Op> {
+    vec![Op::expect(VERSION_KEY, aborted.current.clone().unwrap_or_default()), put_version(version)]
+}
+
 /// Appends `delta`, if the metadata group is still at `map`.
 pub(crate) fn append(map: &Map, delta: &Delta) -> Vec<Op> {
     let version = delta.version();

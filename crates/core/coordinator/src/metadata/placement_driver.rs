@@ -33,6 +33,8 @@ const MAX_WAITING: usize = 4096;
 pub(crate) struct PlacementDriver {
     /// Whether the last request found this node leading.
     leads: bool,
+    /// The version of a leap that this boot has made, until the metadata group is found to have it.
+    leap: Option<MapVersion>,
     waiting: Vec<Waiting>,
     in_flight: Option<(u64, Step)>,
     /// Whether a job is running, even one that is no longer awaited.
@@ -70,6 +72,7 @@ enum Step {
         version: MapVersion,
         results: Vec<Result<Outcome, Refused>>,
     },
+    /// The version's record is written anew, since it was plain or damaged.
     Upgrade,
     /// The metadata group seems to be behind the map, at this version. If so, it has no later delta.
     CheckBehind(MapVersion),
@@ -194,6 +197,10 @@ impl PlacementDriver {
         (!self.is_busy() && !self.waiting.is_empty()).then_some(self.next_round)
     }
 
+    pub(crate) fn note_leap(&mut self, to: MapVersion) {
+        self.leap = Some(to);
+    }
+
     pub(crate) fn leads(&self) -> bool {
         self.leads
     }
@@ -311,6 +318,10 @@ impl PlacementDriver {
         match reply.outcome {
             Some(reply::Outcome::Done(done)) => self.complete(step, &done, &mut desk),
             Some(reply::Outcome::Aborted(aborted)) => match (layout::version_in(&aborted), step) {
+                // Whatever it said is before the leap, and there is no other copy to replace this one.
+                (Err(Damaged), Step::Round { version, .. }) if self.leap == Some(version) => {
+                    self.request(Step::Upgrade, layout::mend(&aborted, version - 1), &mut desk);
+                }
                 (Err(Damaged), _) => self.reject_copy(&mut desk),
                 (Ok(Found::Plain(found)), _) => {
                     self.request(Step::Upgrade, layout::upgrade(found), &mut desk);
@@ -337,7 +348,7 @@ impl PlacementDriver {
     fn complete(&mut self, step: Step, done: &Done, desk: &mut Desk) {
         match step {
             Step::Round { delta, version, results } => {
-                self.leads = true;
+                (self.leads, self.leap) = (true, None);
                 if let Some(delta) = delta {
                     let version = delta.version();
                     desk.map_store.extend(delta);

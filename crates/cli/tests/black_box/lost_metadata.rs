@@ -1,0 +1,137 @@
+//! The metadata group has no sound copy left, and the ledger must still be read.
+
+use crate::backup::{export, populate};
+use crate::backup_recovery::{declare_destroyed, destroy};
+use crate::harness::{Cluster, Move, find, run, until};
+use crate::scrub::await_all_alike;
+use quillmark_model::METADATA_GROUP;
+use quillmark_proto::{
+    CondemnRequest, InjectFaultRequest, condemn_request::Step, replica_status::Role,
+};
+use std::process::Stdio;
+
+const ADVICE: &str = "back this cluster up now";
+
+/// Every group is on the last three of these nodes. Also returns what they hold.
+async fn ledger_on_the_last_three(nodes: u32) -> (Cluster, String) {
+    let (cluster, first) = (Cluster::start(nodes).await, nodes - 2);
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    for (from, to) in (1..first).flat_map(|from| (first..=nodes).map(move |to| (from, to))) {
+        let mut spans = cluster.map(from).await.spans;
+        spans.retain(|it| it.nodes.contains(&from) && !it.nodes.contains(&to));
+        let groups: Vec<_> = spans.iter().flat_map(|it| it.start..it.end).collect();
+        if !groups.is_empty() {
+            Move::new(&groups, from, to).finish(&cluster).await;
+        }
+    }
+    populate(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let expected = export(&cluster).await;
+    (cluster, expected)
+}
+
+#[tokio::test]
+async fn a_fenced_node_is_let_in_though_no_group_needs_reviving() {
+    let (mut cluster, expected) = ledger_on_the_last_three(5).await;
+    cluster.kill(5).await;
+    // The edit that leaves the metadata group three members also raises the fence.
+    let keepers = find("node 5 is fenced", async || {
+        let keepers = cluster.inspect(4).await.metadata;
+        let other = (1..=4).find(|node| !keepers.contains(node) && !keepers.contains(&5))?;
+        matches!(cluster.role(other, METADATA_GROUP).await, Role::Absent | Role::Removed)
+            .then_some(keepers)
+    })
+    .await;
+    destroy(&mut cluster, &keepers).await;
+    cluster.nodes.restart(5).await.unwrap();
+    declare_destroyed(&cluster, &keepers).await;
+
+    let unanswered = async || run(cluster.command("cluster recover").stdin(Stdio::null())).await;
+    unanswered().await.fails_with("nothing was changed");
+    cluster.shell("cluster recover --yes").await.fails_with(ADVICE);
+    assert!(export(&cluster).await == expected);
+    // There is nothing more to agree to.
+    unanswered().await.fails_with(ADVICE);
+}
+
+#[tokio::test]
+async fn groups_that_were_revived_before_the_metadata_group_was_lost_can_be_read() {
+    let (mut cluster, expected) = ledger_on_the_last_three(4).await;
+    // That keeps the revived metadata group off it.
+    cluster.shell("cluster drain 4").await.succeeds();
+    destroy(&mut cluster, &[2, 3]).await;
+    declare_destroyed(&cluster, &[2, 3]).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    assert!(export(&cluster).await == expected);
+    destroy(&mut cluster, &[1]).await;
+    declare_destroyed(&cluster, &[1]).await;
+
+    cluster.shell("cluster recover --yes").await.fails_with(ADVICE);
+    assert!(export(&cluster).await == expected);
+}
+
+/// Of three nodes, the one that leads the metadata group, and then the others.
+async fn keepers(cluster: &Cluster) -> [u32; 3] {
+    find("a leader", async || {
+        for node in 1..=3 {
+            if cluster.role(node, METADATA_GROUP).await == Role::Leader {
+                return Some([node, node % 3 + 1, (node + 1) % 3 + 1]);
+            }
+        }
+        None
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_damaged_version_in_the_last_copy_of_the_metadata_group_is_written_over() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    populate(&cluster).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    let expected = export(&cluster).await;
+    await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    destroy(&mut cluster, &[1, 2]).await;
+    let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
+    cluster.connect(3).await.admin().inject_fault(fault).await.unwrap();
+    declare_destroyed(&cluster, &[1, 2]).await;
+
+    cluster.shell("cluster recover --yes").await.succeeds();
+    assert!(export(&cluster).await == expected);
+    for node in [1, 2] {
+        cluster.restart(node).await;
+    }
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    populate(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup() {
+    let mut cluster = Cluster::start_with(3, &["--scrub-every=0s"]).await;
+    populate(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let (expected, group) = (export(&cluster).await, METADATA_GROUP);
+    let [leader, last, other] = keepers(&cluster).await;
+    // A leader whose copy is doubted repairs nobody. It is killed last, so that no other is elected.
+    for (node, step) in [(leader, Step::Doubt), (last, Step::Condemn)] {
+        let replica = cluster.status(node, &[group]).await.described[0].replica;
+        let request = CondemnRequest { group, replica, step: step.into(), ..<_>::default() };
+        let mut admin = cluster.connect(node).await.admin();
+        until("it is done", async || admin.condemn(request).await.is_ok()).await;
+    }
+    destroy(&mut cluster, &[other, leader]).await;
+    declare_destroyed(&cluster, &[other, leader]).await;
+
+    let reinstate = format!("cluster keep-copy {group} --node {last} --reinstate");
+    let advice = format!("Keep these nodes. Run `quillmark {reinstate}`");
+    cluster.shell("cluster recover --yes").await.fails_with(&advice);
+    let line = format!("{reinstate} --yes");
+    until(&line, async || cluster.shell(&line).await.is_success()).await;
+    cluster.restart(last).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    assert!(export(&cluster).await == expected);
+}
