@@ -29,9 +29,7 @@ The tester's script is a race. Two of its 40 attempts lost the metadata group, a
 
 Release 670c927 refuses a map with two such replicas, so all survivors of that accident must run a later one.
 
-## Suspects
+## Review
 
-By reading, and not reproduced:
-
-- If the metadata group has no copy and no other group needs reviving, `recover` orders no leap. A fenced survivor, or a group that was revived earlier and still has one voter, would then stay unreadable.
-- If the metadata group's last copy is condemned, `recover` says "Restore a backup" as for a data group, and not to take one first.
+A tester staged this fix's two suspects on real nodes, and both were real. If no other group needed reviving, `recover` ordered no leap: [bug 210](210-no-last-leap.md).
+If the metadata group's last copy was condemned, it advised an old backup: [bug 212](212-damaged-last-copy-of-the-map.md). The fix itself was read, and its test passes.

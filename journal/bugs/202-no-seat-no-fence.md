@@ -1,6 +1,6 @@
 # 202. A dead node was never fenced if the only spare node was drained or full
 
-**Status:** fixed.
+**Status:** fixed, at the price of [bug 211](211-drained-node-takes-a-seat.md), which is open.
 
 **Found by:** a tester of the core.
 
@@ -26,5 +26,16 @@ The tester's script passes with real nodes: drained with a kill, drained with a 
 
 ## Cost
 
-**The rule that a drained or full node is given no new replica now has an exception,** which [the manual](../../docs/operations.md#draining) names: this one seat. It gets no data group.
+**It breaks the promise that a drained or full node is given no new replica,** for this one seat. That is [bug 211](211-drained-node-takes-a-seat.md). It gets no data group.
 It keeps the seat when the missing node returns, as a drained member always has. [One test is looser](../checks/changed-tests.md#with-bug-202) for it.
+
+## Review
+
+A tester found no small, safe way to keep both promises. On four real nodes under load, with node 1 killed and node 4 in its seat, no write was lost and no answer was wrong, in one run of each:
+
+- Nodes 2 and 3 were killed and started in turn, twice each. Every group served each time, and the drained node was not seen to lead the metadata group.
+- The drained node was stopped, or killed as it got the seat. The groups on nodes 2 and 3 went on, and node 1 took the seat back when it returned.
+  Node 1 had been down when node 4 left, so its groups with node 4 [waited](../../docs/guarantees.md#the-waits) until that was back.
+- `retire 4` was refused while node 1 was away. Afterwards it ended, and node 1 had the seat.
+- With 8 MiB free, a full node took the seat and stayed up. A restart of node 2, and later the death of node 3, stopped none of the groups that were not on node 4.
+- With no byte free, node 4 exited at its next flush, as it does without the fix, and the seats stayed as they were. The groups that were not on it served. All did once it had room again.

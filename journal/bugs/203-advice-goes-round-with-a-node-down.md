@@ -28,3 +28,7 @@ The script of bug 178, on three to five nodes under writes, ended on the old dis
 ## Cost
 
 While groups are stopped, an old disk may be put back later than it could have been.
+
+## Review
+
+A tester read the fix and ran its tests, which pass. The new clause only adds to the groups that rest on a disk, so it can keep a disk in longer, but never advises one out. No new fault was staged.

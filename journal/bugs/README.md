@@ -214,3 +214,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 202 | [A dead node was never fenced if the only spare node was drained or full](202-no-seat-no-fence.md) | fixed |
 | 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed |
 | 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed |
+| 210 | [A whole ledger could not be read, if the metadata group was lost and no other group was](210-no-last-leap.md) | fixed |
+| 211 | [A drained node can be given a replica of the metadata group](211-drained-node-takes-a-seat.md) | open |
+| 212 | [A damaged last copy of the metadata group left a whole ledger unreadable](212-damaged-last-copy-of-the-map.md) | fixed |

@@ -993,5 +993,8 @@ Those now name no leader too, and their copies count towards the limit.
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
-| `the_rules_hold_under_any_commands` lets a drained node gain a replica of the metadata group, if that group then wants three and lists a suspect disk. | It demanded what caused [the bug](../bugs/202-no-seat-no-fence.md). | No: it is looser in that one case. `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` bounds it. |
+| `the_rules_hold_under_any_commands` lets a drained node gain a replica of the metadata group, if that group then wants three and lists a suspect disk. | No, but it demanded what caused [the bug](../bugs/202-no-seat-no-fence.md). | No: it is looser in that one case. `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` bounds it. |
 | The simulator's `is_owed_marks` counts drained nodes among the three that a fence needs. | Yes. It excused a wait that the guarantees do not. | Stricter. |
+
+**Second reading.** The second is stricter. The first was not wrong: it held promise O6, and its replacement is looser. It would even pass a drained node that took a seat which an active one could have, so only the other test guards that.
+The breach is now [bug 211](../bugs/211-drained-node-takes-a-seat.md), and `a_drained_node_is_given_no_new_replica` demands the old rule as an expected failure. When that passes, the allowance must go.

@@ -65,3 +65,15 @@ fn a_full_newcomer_is_not_exchanged_for_another_that_is_full() {
     cluster.settle();
     assert_eq!(nodes_of(cluster.map.metadata()), [2, 3, 5]);
 }
+
+/// The promise as it was made. The fix for bug 202 breaks it, which is bug 211.
+#[test]
+#[should_panic(expected = "a drained node was given a replica")]
+fn a_drained_node_is_given_no_new_replica() {
+    let mut cluster = cluster_with(&[4], &[]);
+    cluster.run(Command::Suspect(1)).unwrap();
+    cluster.settle();
+    let data = cluster.map.spans().map(|span| &span.assignment);
+    let mut replicas = data.chain([cluster.map.metadata()]).flat_map(|it| it.replicas());
+    assert!(replicas.all(|id| id.node() != 4), "a drained node was given a replica");
+}
