@@ -22,7 +22,7 @@ If the metadata group has no copy, `recover` ends only once every node has that 
 ## Test
 
 `a_fenced_node_is_let_in_though_no_group_needs_reviving` and `groups_that_were_revived_before_the_metadata_group_was_lost_can_be_read` use real nodes, and compare every key. Both fail without the fix, the first since the command does not ask.
-With it, the tester's stagings read every group and back it up, also after a restart. 300 of the simulator's seeds that need `recover` pass.
+With it, the tester's stagings read every group and back it up, also after a restart. 1,500 of the simulator's seeds that need `recover` pass.
 
 ## Cost
 
