@@ -5,6 +5,7 @@ mod heartbeats;
 mod leaving;
 mod notes;
 mod old_disks;
+mod relays;
 mod revival;
 mod upkeep;
 
@@ -112,7 +113,7 @@ impl Coordinator {
                 (disk, has_past),
                 location,
                 repair_after,
-                PendingRequests::new(boot),
+                PendingRequests::new(node, boot),
             ),
             placement_driver: PlacementDriver::default(),
             publisher: Publisher::new(disk),
@@ -136,7 +137,7 @@ impl Coordinator {
                 break;
             }
             for body in std::mem::take(&mut self.outbox.loopback) {
-                self.act_on(self.disk.node, self.map_store.version(), body);
+                self.act_on(self.disk.node, &[], self.map_store.version(), body);
             }
         }
     }
@@ -233,7 +234,7 @@ impl Coordinator {
             Event::Leap { from, is_last } => self.leap(from, is_last),
             Event::Newest(version) => self.recovery.take_as_newest(version),
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
-            Event::ControlMessage { from, bytes } => self.read_note(from, &bytes),
+            Event::ControlMessage { from, bytes } => self.read_note(from, &[], &bytes),
             Event::Called => self.monitor.note_call(),
             Event::Unreached(node) => drop(self.outbox.send(node, Body::Unreached)),
             Event::LinkReset(node) => self.monitor.link_reset(node),

@@ -4,6 +4,7 @@ use crate::{
     joining::boots::Roll,
     recovery::{Answer, Page},
 };
+use bytes::Bytes;
 use quillmark_liveness::{Heartbeat, Probation};
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId};
 use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};
@@ -89,6 +90,18 @@ pub(crate) enum Body {
     RelayedReport(NodeId, PendingId, MetadataRequest),
     /// The sender had a request for the receiver, whose client port did not answer.
     Unreached,
+    Relayed(Relayed),
+}
+
+/// A metadata request or a verdict, on its way through other nodes. A node of protocol 6 ignores it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Relayed {
+    /// The nodes before the sender, from the author on.
+    pub(crate) passed: Vec<NodeId>,
+    /// The nodes after the receiver. A request goes on beyond them, until it finds the leader.
+    pub(crate) ahead: Vec<NodeId>,
+    /// The [`Note`], as its author would have sent it directly.
+    pub(crate) note: Bytes,
 }
 
 /// Ties an answer to its question, across restarts.
@@ -165,6 +178,7 @@ mod tests {
         let added = added.chain(include_str!("../tests/samples/witness-7.hex").lines());
         let added = added.chain(include_str!("../tests/samples/relayed-report-7.hex").lines());
         let added = added.chain(include_str!("../tests/samples/unreached-7.hex").lines());
+        let added = added.chain(include_str!("../tests/samples/relayed-7.hex").lines());
         for line in include_str!("../tests/samples/notes-5.hex").lines().chain(added) {
             let line = &format!("{line}{END}");
             let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();

@@ -3,7 +3,7 @@
 use crate::{
     Action, Counts, codec,
     joining::boots::Roll,
-    message::{Body, Header},
+    message::{Body, Header, Relayed},
 };
 use bytes::Bytes;
 use quillmark_model::{DiskId, NodeId, Urgency};
@@ -56,11 +56,23 @@ impl Actions {
             self.loopback.push_back(body);
             return 0;
         }
-        let bytes = codec::encode(&(&self.header, body, &self.roll, self.disk));
+        let bytes = self.note(body);
         let length = bytes.len();
         self.counts.notes_sent += 1;
         self.push(Action::Send { to, bytes });
         length
+    }
+
+    /// Sends a note through the nodes of `way`, if there are any.
+    pub(crate) fn send_by(&mut self, way: &[NodeId], body: Body) {
+        if let Some((&first, ahead)) = way.split_first() {
+            let (ahead, note) = (ahead.to_vec(), self.note(body));
+            self.send(first, Body::Relayed(Relayed { passed: Vec::new(), ahead, note }));
+        }
+    }
+
+    fn note(&self, body: Body) -> Bytes {
+        codec::encode(&(&self.header, body, &self.roll, self.disk))
     }
 
     pub(crate) fn store(&mut self, purpose: Storing, values: Vec<(String, Option<Bytes>)>) {

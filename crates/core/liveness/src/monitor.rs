@@ -110,6 +110,11 @@ impl Monitor {
         self.peers.contains_key(&node)
     }
 
+    /// The neighbours.
+    pub fn watched(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+
     /// How many neighbours there are.
     pub fn neighbours(&self) -> usize {
         self.peers.len()

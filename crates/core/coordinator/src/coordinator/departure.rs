@@ -32,6 +32,7 @@ impl Coordinator {
             self.is_retired_in(view.map()) && view.enforced_map_version() == view.map().version()
         });
         let word = Command::Depart { node: self.disk.node, disk: self.disk.id };
-        self.metadata_client.depart(is_silent.then_some(word), map, self.now, &mut self.outbox);
+        let word = is_silent.then_some(word);
+        self.metadata_client.depart(word, map, &self.monitor, self.now, &mut self.outbox);
     }
 }

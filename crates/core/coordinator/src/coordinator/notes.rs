@@ -11,7 +11,8 @@ use quillmark_placement::Map;
 use std::sync::Arc;
 
 impl Coordinator {
-    pub(super) fn read_note(&mut self, from: NodeId, bytes: &[u8]) {
+    /// Reads a note of `from`. If it was relayed, `way` leads back there.
+    pub(super) fn read_note(&mut self, from: NodeId, way: &[NodeId], bytes: &[u8]) {
         let note = codec::decode::<Note>(bytes).filter(|_| from != self.disk.node);
         let Some((header, body, roll, Some(disk))) = note else {
             self.outbox.counts.notes_ignored += 1;
@@ -31,11 +32,13 @@ impl Coordinator {
             return;
         }
         self.strangers.remove(&from);
-        if let Some(address) = header.address {
+        // A relayed note does not show that its author can be reached.
+        let is_direct = way.is_empty();
+        if let Some(address) = header.address.filter(|_| is_direct) {
             let sender = (from, roll.stamp.boot);
             self.addresses.welcome(sender, (address, header.moved), self.now, &mut self.outbox);
         }
-        if header.version > self.map_store.version() && self.addresses.knows(from) {
+        if is_direct && header.version > self.map_store.version() && self.addresses.knows(from) {
             self.gossip.hear_of(from, header.version);
         }
         // A node without a map cannot tell whose boots these are until it has taken one.
@@ -43,14 +46,14 @@ impl Coordinator {
         if is_member && had_map && !self.read_roll(from, &roll) {
             return;
         }
-        self.act_on(from, header.version, body);
+        self.act_on(from, way, header.version, body);
         if is_member && !had_map && self.map_store.latest().is_some() {
             self.read_roll(from, &roll);
         }
     }
 
     /// Acts on a note from a node of no other cluster, whose map is at `version`.
-    pub(super) fn act_on(&mut self, from: NodeId, version: MapVersion, body: Body) {
+    pub(super) fn act_on(&mut self, from: NodeId, way: &[NodeId], version: MapVersion, body: Body) {
         let (now, outbox) = (self.now, &mut self.outbox);
         match (body, &mut self.unbootstrapped) {
             (Body::Head(pending_id, head), unbootstrapped) => {
@@ -102,11 +105,12 @@ impl Coordinator {
             (Body::MetadataRequest(pending_id, metadata_request), _) => {
                 if self.keeps_metadata() {
                     let (placement_driver, desk) = self.placement_driver_at_desk();
-                    placement_driver.receive(from, pending_id, metadata_request, desk);
+                    placement_driver.receive((from, way), pending_id, metadata_request, desk);
                 } else {
                     self.outbox.send(from, Body::Redirect(pending_id, 0));
                 }
             }
+            (Body::Relayed(relayed), _) => self.relay(from, relayed),
             (Body::RelayedReport(reporter, pending_id, report), _) => {
                 if self.keeps_metadata() {
                     let (placement_driver, desk) = self.placement_driver_at_desk();
@@ -114,7 +118,7 @@ impl Coordinator {
                 }
             }
             (Body::Verdict(pending_id, verdict), _) => {
-                self.metadata_client.settle((from, pending_id), verdict, outbox);
+                self.metadata_client.settle((from, way, pending_id), verdict, outbox);
             }
             (Body::Redirect(pending_id, hint), _) => {
                 self.metadata_client.pending_requests.redirect(pending_id, from, hint, now);

@@ -134,11 +134,11 @@ impl MetadataClient {
 
     pub(crate) fn settle(
         &mut self,
-        (from, pending_id): (NodeId, PendingId),
+        (from, way, pending_id): (NodeId, &[NodeId], PendingId),
         verdict: Result<Committed, Refused>,
         outbox: &mut Actions,
     ) {
-        match self.pending_requests.finish(pending_id, from) {
+        match self.pending_requests.finish(pending_id, from, way) {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
@@ -201,7 +201,7 @@ impl MetadataClient {
                 self.pending_requests.start(pending_id, purpose, metadata_request, now + timeout);
             }
         }
-        self.pending_requests.pursue(map, now, outbox);
+        self.pending_requests.pursue(map, monitor, now, outbox);
     }
 
     /// In place of [`pursue`](Self::pursue) on a retired node, which has only its `word` left to give.
@@ -209,6 +209,7 @@ impl MetadataClient {
         &mut self,
         word: Option<Command>,
         map: &Map,
+        monitor: &Monitor,
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -227,7 +228,7 @@ impl MetadataClient {
                 now + TIMEOUT,
             );
         }
-        self.pending_requests.pursue(map, now, outbox);
+        self.pending_requests.pursue(map, monitor, now, outbox);
     }
 
     pub(crate) fn next_wake(&self) -> Option<Moment> {

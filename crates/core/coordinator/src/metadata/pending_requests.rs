@@ -2,8 +2,10 @@
 
 use crate::{
     message::{Body, MetadataRequest, PendingId},
+    metadata::detours::Detours,
     outbox::Actions,
 };
+use quillmark_liveness::Monitor;
 use quillmark_model::{BootId, Moment, NodeId};
 use quillmark_placement::{DiskState, Map};
 use std::{
@@ -45,6 +47,7 @@ pub(crate) struct PendingRequests {
     turn: usize,
     /// Whether the next report of missing neighbours goes to every member.
     tells_all: bool,
+    pub(crate) detours: Detours,
 }
 
 #[derive(Debug)]
@@ -59,8 +62,9 @@ struct PendingRequest {
 }
 
 impl PendingRequests {
-    pub(crate) fn new(boot: BootId) -> PendingRequests {
-        PendingRequests { boot, open: BTreeMap::new(), leader: 0, turn: 0, tells_all: false }
+    pub(crate) fn new(node: NodeId, boot: BootId) -> PendingRequests {
+        let (open, detours) = (BTreeMap::new(), Detours::new(node, boot));
+        PendingRequests { boot, open, leader: 0, turn: 0, tells_all: false, detours }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -104,8 +108,17 @@ impl PendingRequests {
         self.tells_all = true;
     }
 
-    /// Closes a pending request that `leader` has answered.
-    pub(crate) fn finish(&mut self, pending_id: PendingId, leader: NodeId) -> Option<Purpose> {
+    /// Closes a pending request that `leader` has answered, directly or by this `way`.
+    pub(crate) fn finish(
+        &mut self,
+        pending_id: PendingId,
+        leader: NodeId,
+        way: &[NodeId],
+    ) -> Option<Purpose> {
+        // A direct answer ends the detour, even if it comes second.
+        if way.is_empty() || self.open.contains_key(&pending_id) {
+            self.detours.remember(way);
+        }
         let pending_request = self.open.remove(&pending_id)?;
         self.leader = leader;
         Some(pending_request.purpose)
@@ -137,10 +150,24 @@ impl PendingRequests {
     }
 
     /// Sends whatever is due.
-    pub(crate) fn pursue(&mut self, map: &Map, now: Moment, outbox: &mut Actions) {
+    pub(crate) fn pursue(
+        &mut self,
+        map: &Map,
+        monitor: &Monitor,
+        now: Moment,
+        outbox: &mut Actions,
+    ) {
         for (&pending_id, pending_request) in
             self.open.iter_mut().filter(|(_, it)| it.send_at <= now)
         {
+            let request =
+                || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
+            if pending_request.asked.is_some() || pending_request.redirections == 0 {
+                self.detours.follow(request, outbox);
+            }
+            if let Some(silent) = pending_request.asked {
+                self.detours.search((request, silent), (map, monitor), now, outbox);
+            }
             if pending_request.asked == Some(self.leader) || map.node(self.leader).is_none() {
                 let members = members_to_ask(map);
                 self.leader = members[self.turn % members.len()];
@@ -159,8 +186,7 @@ impl PendingRequests {
                 asked.extend(members_to_ask(map));
             }
             for member in asked {
-                let metadata_request = pending_request.metadata_request.clone();
-                outbox.send(member, Body::MetadataRequest(pending_id, metadata_request));
+                outbox.send(member, request());
             }
         }
     }
@@ -171,7 +197,7 @@ impl PendingRequests {
 }
 
 /// The metadata group's members, less those that are destroyed if any other is left.
-fn members_to_ask(map: &Map) -> Vec<NodeId> {
+pub(super) fn members_to_ask(map: &Map) -> Vec<NodeId> {
     let state = |id| map.state_of(map.disk_of(id)?);
     let (destroyed, others): (Vec<_>, Vec<_>) =
         map.metadata().replicas().partition(|&id| state(id) == Some(DiskState::Destroyed));

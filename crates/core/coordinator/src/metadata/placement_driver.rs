@@ -35,6 +35,8 @@ pub(crate) struct PlacementDriver {
     leads: bool,
     /// The version of a leap that this boot has made, until the metadata group is found to have it.
     leap: Option<MapVersion>,
+    /// The member that it found leading instead, or 0.
+    other_leader: NodeId,
     waiting: Vec<Waiting>,
     in_flight: Option<(u64, Step)>,
     /// Whether a job is running, even one that is no longer awaited.
@@ -52,6 +54,8 @@ pub(crate) struct PlacementDriver {
 #[derive(Debug)]
 struct Waiting {
     from: NodeId,
+    /// The way back, if a copy of it was relayed.
+    way: Vec<NodeId>,
     pending_id: PendingId,
     command: Option<Command>,
     /// What to relay if another member leads, since the reporter may be cut off from that one.
@@ -97,15 +101,26 @@ impl Desk<'_> {
     fn map(&self) -> Arc<Map> {
         self.map_store.latest().expect("a member of the metadata group has a map").clone()
     }
+
+    /// A relayed request is answered directly too, so that its sender finds out when the link is back.
+    fn answer(
+        &mut self,
+        (to, way): (NodeId, &[NodeId]),
+        pending_id: PendingId,
+        verdict: Result<Committed, Refused>,
+    ) {
+        self.outbox.send(to, Body::Verdict(pending_id, verdict.clone()));
+        self.outbox.send_by(way, Body::Verdict(pending_id, verdict));
+    }
 }
 
 impl PlacementDriver {
     pub(crate) fn receive(
         &mut self,
-        from: NodeId,
+        (from, way): (NodeId, &[NodeId]),
         pending_id: PendingId,
         metadata_request: MetadataRequest,
-        desk: Desk,
+        mut desk: Desk,
     ) {
         // Even by a member that has yet to find out that it leads.
         self.take_report((from, pending_id), &metadata_request, &desk);
@@ -114,8 +129,7 @@ impl PlacementDriver {
             MetadataRequest::Absent(_) | MetadataRequest::Needs(_) if self.leads => {
                 let version = desk.map_store.version();
                 let noted = Committed { outcome: Outcome::Recorded, version };
-                desk.outbox.send(from, Body::Verdict(pending_id, Ok(noted)));
-                return;
+                return desk.answer((from, way), pending_id, Ok(noted));
             }
             MetadataRequest::Full => {
                 self.full.insert(from, desk.now);
@@ -128,15 +142,18 @@ impl PlacementDriver {
             }
             MetadataRequest::Confirm => None,
             MetadataRequest::Command(command) if self.is_still_missing(&command, &desk) => {
-                desk.outbox.send(from, Body::Verdict(pending_id, Err(Refused::StillMissing(from))));
-                return;
+                return desk.answer((from, way), pending_id, Err(Refused::StillMissing(from)));
             }
             MetadataRequest::Command(command) => Some(command),
         };
         let repeated =
-            self.waiting.iter().any(|known| (known.from, known.pending_id) == (from, pending_id));
-        if !repeated && self.waiting.len() < MAX_WAITING {
-            self.waiting.push(Waiting { from, pending_id, command, report });
+            self.waiting.iter().position(|it| (it.from, it.pending_id) == (from, pending_id));
+        if let Some(known) = repeated.map(|index| &mut self.waiting[index]) {
+            if known.way.is_empty() {
+                known.way = way.to_vec();
+            }
+        } else if self.waiting.len() < MAX_WAITING {
+            self.waiting.push(Waiting { from, way: way.to_vec(), pending_id, command, report });
         }
     }
 
@@ -184,7 +201,7 @@ impl PlacementDriver {
 
     /// Sends every metadata client on to `leader`, and forgets the request in flight.
     pub(crate) fn step_down(&mut self, leader: NodeId, outbox: &mut Actions) {
-        (self.leads, self.in_flight) = (false, None);
+        (self.leads, self.other_leader, self.in_flight) = (false, leader, None);
         for Waiting { from, pending_id, report, .. } in self.waiting.drain(..) {
             if let Some(report) = report.filter(|_| leader != 0) {
                 outbox.send(leader, Body::RelayedReport(from, pending_id, report));
@@ -203,6 +220,10 @@ impl PlacementDriver {
 
     pub(crate) fn leads(&self) -> bool {
         self.leads
+    }
+
+    pub(crate) fn other_leader(&self) -> NodeId {
+        self.other_leader
     }
 
     fn is_busy(&self) -> bool {
@@ -360,7 +381,7 @@ impl PlacementDriver {
                 }
                 for (waiting, result) in self.waiting.drain(..results.len()).zip(results) {
                     let verdict = result.map(|outcome| Committed { outcome, version });
-                    desk.outbox.send(waiting.from, Body::Verdict(waiting.pending_id, verdict));
+                    desk.answer((waiting.from, &waiting.way), waiting.pending_id, verdict);
                 }
             }
             Step::Upgrade => self.caught_up(true, desk.now),
