@@ -1,6 +1,6 @@
 //! A running node is fenced and cannot ask to be let in, and then some group cannot do without it.
 
-use super::SEEDS;
+use super::{SEEDS, detours::is_relayed};
 use crate::{
     event_queue::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -27,6 +27,12 @@ impl Simulation {
         let far: Vec<_> = self.nodes().filter(is_far).collect();
         self.begin_absence(Absence::partition(&[FENCED], far.into_iter()));
         self.end_absence(&whole);
+        self.withhold_detours();
+    }
+
+    /// Keeps it from asking through its neighbours, so that only their need can let it in.
+    fn withhold_detours(&mut self) {
+        self.network.filters.push(Box::new(|from, _, it| from == FENCED && is_relayed(it)));
     }
 }
 
@@ -45,6 +51,7 @@ fn a_fenced_member_that_holds_the_last_entry_is_let_in_behind_a_cut() {
         simulation.run_for(5 * SECOND);
         simulation.fence_behind_cut(seed, group, restarted);
         simulation.network.filters.clear();
+        simulation.withhold_detours();
         assert!(simulation.takes_write(group, 0, 30 * SECOND), "seed {seed}");
         simulation.recover_unaided();
     }

@@ -62,11 +62,9 @@ fn a_fence_is_lifted_on_the_word_of_a_neighbour_that_cannot_reach_the_metadata_l
     }
 }
 
-/// What is left of bug 197: the map spreads over any number of links, and a report over two.
 #[test]
-#[should_panic(expected = "the group has stopped")]
 fn two_members_serve_though_they_reach_the_metadata_group_only_through_another_node() {
-    for seed in 0..SEEDS {
+    for seed in 0..4 * SEEDS {
         let mut simulation = Simulation::calm(seed, 9, 45);
         // The chain runs from `lone` over `neighbour` to `bridge`, which is not in the metadata group.
         let group = simulation.group_where(|nodes| nodes.iter().any(|&it| it > 5));
@@ -82,5 +80,7 @@ fn two_members_serve_though_they_reach_the_metadata_group_only_through_another_n
         simulation.leave_one_link(lone, neighbour);
         simulation.run_for(10 * SECOND);
         assert!(simulation.takes_write(group, 0, 30 * SECOND), "the group has stopped");
+        simulation.demand_steady_writes(group, lone);
+        simulation.recover_unaided();
     }
 }

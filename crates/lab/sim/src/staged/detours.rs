@@ -1,0 +1,141 @@
+//! One link is cut, between a node and the metadata group's leader. Its requests must go round that.
+
+use super::SEEDS;
+use crate::{
+    event_queue::SECOND,
+    lulls::{MARK_TIMEOUT, Stop},
+    simulation::Simulation,
+    world::{Absence, Event, Packet},
+};
+use quillmark_model::{ClusterId, GroupId, MapVersion, NodeId};
+use quillmark_placement::Command;
+use std::mem;
+
+/// It leads the metadata group.
+const LEADER: NodeId = 1;
+
+/// Whether it is a note that carries another. Its kind follows its format and its header.
+pub(super) fn is_relayed(packet: &Packet) -> bool {
+    const RELAYED: u32 = 27;
+    type Start = (u8, Option<ClusterId>, MapVersion, Option<String>, bool, u32);
+    let Packet::ControlMessage(bytes) = packet else { return false };
+    postcard::from_bytes::<Start>(bytes).is_ok_and(|(.., kind)| kind == RELAYED)
+}
+
+impl Simulation {
+    /// A group without that leader, and its nodes, which are in the metadata group in some seeds.
+    fn away_from_the_leader(seed: u64) -> (Simulation, GroupId, [NodeId; 3]) {
+        let mut simulation = Simulation::calm(seed, [6, 7, 12][seed as usize % 3], 36);
+        let group = simulation.group_where(|nodes| !nodes.contains(&LEADER));
+        let nodes = simulation.nodes_of(group).try_into().expect("there are three");
+        (simulation, group, nodes)
+    }
+
+    fn cut_from_the_leader(&mut self, node: NodeId) {
+        self.begin_absence(Absence::partition(&[node], [LEADER].into_iter()));
+    }
+
+    /// Only a confirmed map will let the node that is returned speak in the group after a restart.
+    fn beside_a_dead_node(seed: u64) -> (Simulation, GroupId, NodeId) {
+        let (mut simulation, group, [dead, node, _]) = Simulation::away_from_the_leader(seed);
+        simulation.begin_absence(Absence::Down(dead));
+        simulation.run_for(MARK_TIMEOUT);
+        assert!(simulation.has_mark(node, dead));
+        simulation.cut_from_the_leader(node);
+        simulation.run_for(3 * SECOND);
+        (simulation, group, node)
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_the_metadata_leader_serves_after_a_restart_beside_a_dead_one() {
+    for (seed, stop) in (0..3 * SEEDS).zip([Stop::Kill, Stop::Clean].into_iter().cycle()) {
+        let (mut simulation, group, node) = Simulation::beside_a_dead_node(seed);
+        let boot = simulation.process(node).boot;
+        match stop {
+            Stop::Clean => simulation.terminate(node),
+            Stop::Kill => simulation.crash(node),
+        }
+        simulation
+            .await_state("it is back", |it| it.running(node).is_some_and(|it| it.boot != boot));
+        assert!(simulation.takes_write(group, 0, 5 * SECOND), "seed {seed}");
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_relayed_confirmation_counts_for_no_other_boot_and_no_clone() {
+    for seed in 0..2 * SEEDS {
+        let (mut simulation, group, node) = Simulation::beside_a_dead_node(seed);
+        let filter = move |_, to, packet: &Packet| to == node && is_relayed(packet);
+        simulation.network.filters.push(Box::new(filter));
+        simulation.crash(node);
+        simulation.start(node);
+        simulation.run_for(3 * SECOND);
+        let is_cloned = seed % 2 == 1;
+        if is_cloned {
+            let copy = simulation.copy_of(node);
+            assert!(simulation.start_twin(node, copy));
+        } else {
+            simulation.crash(node);
+            simulation.start(node);
+        }
+        let mut verdicts = mem::take(&mut simulation.network.withheld);
+        simulation.run_for(3 * SECOND);
+        if is_cloned {
+            // The original gets its clone's instead.
+            verdicts = mem::take(&mut simulation.network.withheld);
+            simulation.swap_twins();
+        }
+        assert!(!verdicts.is_empty(), "nothing was relayed");
+        for (from, to, packet) in verdicts {
+            simulation.event_queue.after(0, Event::Arrival { from, to, packet });
+        }
+        assert!(!simulation.run_until(3 * SECOND, |it| it.speaks(node, group)), "seed {seed}");
+        if is_cloned {
+            simulation.delete_twin();
+        }
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_fenced_node_joins_again_though_it_is_cut_off_from_the_metadata_leader() {
+    for seed in 0..SEEDS {
+        let (mut simulation, _, [node, neighbour, _]) = Simulation::away_from_the_leader(seed);
+        simulation.begin_absence(Absence::Down(node));
+        simulation.await_state("it is fenced", |it| it.has_mark(neighbour, node));
+        simulation.cut_from_the_leader(node);
+        simulation.end_absence(&Absence::Down(node));
+        simulation.await_state("it is let in", |it| !it.record(node).is_missing());
+        assert!(!simulation.run_until(10 * SECOND, |it| it.record(node).is_missing()));
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn an_empty_disk_is_admitted_though_it_is_cut_off_from_the_metadata_leader() {
+    for seed in 0..SEEDS {
+        let (mut simulation, _, [node, ..]) = Simulation::away_from_the_leader(seed);
+        let old = simulation.record(node).disk();
+        simulation.cut_from_the_leader(node);
+        simulation.fail_mount(node);
+        simulation.start(node);
+        simulation.await_state("it is admitted", |it| it.record(node).disk() != old);
+    }
+}
+
+#[test]
+fn a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader() {
+    for seed in 0..SEEDS {
+        let (mut simulation, group, nodes) = Simulation::away_from_the_leader(seed);
+        let [leader, from, _] = nodes;
+        let to = simulation.nodes().filter(|it| !nodes.contains(it)).max().expect("there are six");
+        simulation.cut_from_the_leader(leader);
+        let command = Command::Move { groups: vec![group], from, to, move_id: None };
+        simulation.command_at(leader, command);
+        simulation
+            .await_state("it has moved", |it| it.latest_map().replica_on(group, from).is_none());
+        simulation.recover_unaided();
+    }
+}
