@@ -1,6 +1,6 @@
 # 197. A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader
 
-**Status:** fixed if that neighbour reaches a member of the metadata group that knows the leader. Open for longer chains of links.
+**Status:** fixed if that neighbour reaches a member of the metadata group that knows the leader, and with [bug 208](208-requests-reach-only-the-leader.md) for chains of up to eight links. Open for longer ones.
 
 **Found by:** a tester of the core, on real processes, with random cuts of links.
 
@@ -25,9 +25,11 @@ In `sim/staged/reports.rs`, these fail without the fix: `a_node_is_not_fenced_th
 
 ## What is left
 
-A report is relayed once, and the map spreads over any number of links. So two nodes that reach the metadata group only through a third, which is no member or knows no leader, can still be fenced and learn of it.
-`two_members_serve_though_they_reach_the_metadata_group_only_through_another_node` is expected to fail. No fix for that has been built.
-Flooding the reports would have every node pass every other's on to all its neighbours, each second, whenever the metadata group has no leader. Sending them back along the way that the map came may do.
+This relays a report once, and at once. If that is not enough, the report takes one of the detours of bug 208, like any other request. The nodes may be fenced until one is found.
+`two_members_serve_though_they_reach_the_metadata_group_only_through_another_node` was expected to fail, and now passes.
+
+A walk ends after eight links, and the map spreads over any number. So `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` is expected to fail.
+A walk also picks its steps at random, so a shorter chain with many dead ends may take long to find. Without the bound, every walk could cross the whole cluster whenever the metadata group has no leader.
 
 ## Cost
 

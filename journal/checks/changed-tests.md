@@ -998,3 +998,9 @@ Those now name no leader too, and their copies count towards the limit.
 
 **Second reading.** The second is stricter. The first was not wrong: it held promise O6, and its replacement is looser. It would even pass a drained node that took a seat which an active one could have, so only the other test guards that.
 The breach is now [bug 211](../bugs/211-drained-node-takes-a-seat.md), and `a_drained_node_is_given_no_new_replica` demands the old rule as an expected failure. When that passes, the allowance must go.
+## With bug 208
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The two tests in `sim/staged/needs.rs` withhold the notes that the fenced node sends on detours. | Their staging was. It took a node that is cut off from the metadata group's leader to be unable to ask, and [now it can](../bugs/208-requests-reach-only-the-leader.md). One failed with "it was let in for nothing". | Yes. Only the need of its groups can let it in, as before. Seeds, limits and assertions are the same. |
+| `two_members_serve_though_they_reach_the_metadata_group_only_through_another_node` is no longer expected to fail. | No. | Stricter: four times the seeds, and 20 s of steady writes. |

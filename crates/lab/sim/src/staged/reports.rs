@@ -3,6 +3,7 @@
 use super::SEEDS;
 use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
 use quillmark_model::{GroupId, NodeId};
+use quillmark_placement::Map;
 
 /// It leads the metadata group.
 const LEADER: NodeId = 1;
@@ -82,5 +83,36 @@ fn two_members_serve_though_they_reach_the_metadata_group_only_through_another_n
         assert!(simulation.takes_write(group, 0, 30 * SECOND), "the group has stopped");
         simulation.demand_steady_writes(group, lone);
         simulation.recover_unaided();
+    }
+}
+
+/// Makes `chain` this long, of neighbours outside the metadata group.
+fn lengthen(chain: &mut Vec<NodeId>, length: usize, map: &Map) -> bool {
+    chain.len() == length
+        || map.neighbours(chain[chain.len() - 1]).into_iter().any(|next| {
+            if next <= 5 || chain.contains(&next) {
+                return false;
+            }
+            chain.push(next);
+            lengthen(chain, length, map) || chain.pop().is_none()
+        })
+}
+
+/// What is left of bug 197: the map spreads over any number of links, and a request over eight.
+#[test]
+#[should_panic(expected = "the group has stopped")]
+fn two_members_serve_at_the_end_of_a_chain_of_ten_nodes() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 20, 100);
+        let group = simulation.group_where(|nodes| nodes[0] > 5 && nodes[1] > 5);
+        let mut chain = simulation.nodes_of(group)[..2].to_vec();
+        assert!(lengthen(&mut chain, 10, simulation.latest_map()));
+        for (place, &node) in chain[..9].iter().enumerate() {
+            let near = &chain[place.saturating_sub(1)..=place + 1];
+            let far = simulation.nodes().filter(|it| !near.contains(it));
+            simulation.begin_absence(Absence::partition(&[node], far));
+        }
+        simulation.run_for(10 * SECOND);
+        assert!(simulation.takes_write(group, 0, 30 * SECOND), "the group has stopped");
     }
 }

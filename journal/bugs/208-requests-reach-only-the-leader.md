@@ -1,0 +1,39 @@
+# 208. One cut link, to the metadata group's leader, kept a restarted node's groups stopped
+
+**Status:** fixed.
+
+**Found by:** a tester of the core, on real processes.
+
+## How it showed
+
+Of six nodes, X had been dead for 12 s, and was fenced and marked. The link between Y and the metadata group's leader was cut, and Y was restarted.
+The seven groups of X and Y that the leader had no part in took no write in 33 s. They served 2 s after the link returned.
+
+## Cause
+
+A mark counts only once the metadata group has confirmed the map, and Y could ask only the leader itself. [Bug 197](197-reports-reach-only-the-leader.md) had relayed two kinds of report, and no answers.
+Joins, the ends of moves and operators' commands waited in the same way.
+
+## Fix
+
+A request that meets 500 ms of silence is also sent on up to four walks (`coordinator/metadata/detours.rs`). Each node passes it to the leader if it knows one, and otherwise to a member or a neighbour that it has not passed.
+The verdict returns by the same nodes. Later requests take that detour too, until a verdict comes directly.
+
+What is relayed is the whole note, with its author's cluster, disk and roll of boots (`coordinator/coordinator/relays.rs`). The last node reads it with the code that reads any other, and notes could always be late or repeated.
+So the leader still stores the asker's boot before it answers, a destroyed disk is still turned away, and a verdict still counts only for the boot that asked. The nodes in between decide nothing.
+
+## Test
+
+In `sim/staged/detours.rs`, these fail when no walk is begun:
+
+- `a_node_that_is_cut_off_from_the_metadata_leader_serves_after_a_restart_beside_a_dead_one`
+- `a_fenced_node_joins_again_though_it_is_cut_off_from_the_metadata_leader`
+- `a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader`
+
+`a_relayed_confirmation_counts_for_no_other_boot_and_no_clone` holds verdicts back, and gives them to a later boot, or to the original of the clone that asked.
+
+## Cost
+
+One more note in protocol 7. A node of protocol 6 ignores it, so a detour needs the new version at every node on it.
+A node whose requests meet silence begins at most ten walks a second, of at most eight notes each, also when there is no leader to find. On a detour, each request and verdict is sent twice.
+A fenced node that is cut off from the leader, but that most neighbours hear, is now let in even if no group needs it.
