@@ -31,6 +31,7 @@ In `sim/staged/detours.rs`, these fail when no walk is begun:
 - `a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader`
 
 `a_relayed_confirmation_counts_for_no_other_boot_and_no_clone` holds verdicts back, and gives them to a later boot, or to the original of the clone that asked.
+The tester's staging held in one run, with the seven groups serving after 1.6 s. So did 23,000 seeds of the simulator.
 
 ## Cost
 
