@@ -70,6 +70,7 @@ How the promises were checked, and what each check found.
 - [A fourth time](checks/promises/fourth-check.md). The same, with an exact model and crashes at calls of the file system. It found five bugs.
 - [A fifth time](checks/promises/fifth-check.md). The same, after the fixes of those and of bugs 127 to 162. It found one.
 - [A sixth time](checks/promises/sixth-check.md). The same, all on one build, with random cuts of links. It found two.
+- [A seventh time](checks/promises/seventh-check.md). The same, after the fixes of bugs 176 to 207. It found three gaps in them.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.

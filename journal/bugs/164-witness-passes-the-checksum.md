@@ -1,6 +1,6 @@
 # 164. A witness that has passed a caveat's checksum is shelved for good
 
-**Status:** open, though every cause that has been traced is mended, and it is now rare. No data is lost, and no answer is wrong.
+**Status:** open, though every cause that has been traced is mended. No data is lost, and no answer is wrong.
 
 **Found by:** a tester of bug 98's fix, on real processes.
 
@@ -61,7 +61,9 @@ But the same pauses with 60 groups and the Rust tests' load left some in one run
 - The only second checksum is on a node that is away when the witness is shelved. Checksums travel only with snapshots.
 - A witness crashes between passing a landmark and storing its checksum, and was flushed meanwhile. Or its node still speaks protocol 6.
 
-In each the copy stays shelved, and the log says so after half a minute. No dispute is raised if it differs.
+[Under random faults](../checks/promises/seventh-check.md#not-settled), 19 runs of 44 ended with copies shelved, so it is not rare.
+
+In each of these cases the copy stays shelved, and the log says so after half a minute. No dispute is raised if it differs.
 
 ## Test
 
