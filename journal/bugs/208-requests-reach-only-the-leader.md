@@ -38,3 +38,13 @@ The tester's staging held in one run, with the seven groups serving after 1.6 s.
 One more note in protocol 7. A node of protocol 6 ignores it, so a detour needs the new version at every node on it.
 A node whose requests meet silence begins at most ten walks a second, of at most eight notes each, also when there is no leader to find. On a detour, each request and verdict is sent twice.
 A fenced node that is cut off from the leader, but that most neighbours hear, is now let in even if no group needs it.
+
+## Review
+
+A tester who did not write the fix read it, and saw no way for an old, empty or destroyed disk, a clone or another cluster to get an answer that it would not get directly. Destroyed disks that still run, and other clusters, were not staged.
+On real processes under a recorded load, four runs on 5 to 7 nodes restarted, rolled back, emptied and cloned a node that was cut off from the leader, among other cuts. No read or write was wrong, and none was lost.
+Three runs with random cuts that had failed before held, one on 5 nodes and two on 21. No group with two connected members stopped in their 111 sets of cuts.
+
+The review found one fault in the fix as first made: **an operator's command that was refused could take effect later.** The map remembers only the ids of accepted commands, and the first verdict now leaves other copies under way.
+A node was cut off from the leader, and a move from D to A was refused there, since the group was not on D. A move from A to D was then acknowledged. When the link returned, the first request arrived, and the group went back to A.
+That showed 4 times of 4, and as often with the copy held by a paused node. Before the fix the same call timed out, which leaves its outcome open.
