@@ -32,3 +32,6 @@ While groups are stopped, an old disk may be put back later than it could have b
 ## Review
 
 A tester read the fix and ran its tests, which pass. The new clause only adds to the groups that rest on a disk, so it can keep a disk in longer, but never advises one out. No new fault was staged.
+
+A second tester followed the advice on real nodes in four runs: with the third node down, back early, or lost for good, and on four nodes. The advice never went round, and each ended on the old disks with every write.
+On four nodes, every group stayed stopped until the third returned. `status` said to keep both interim disks, but not to put either in. Whether that would have helped was not tried.

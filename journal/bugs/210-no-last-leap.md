@@ -27,3 +27,14 @@ With it, the tester's stagings read every group and back it up, also after a res
 ## Cost
 
 In that case `recover` now asks, so a script needs `--yes`.
+
+## Review
+
+A tester looked for a cluster that `recover --yes` now harms, on real nodes under load, and checked what the clients saw. Each case ran once, and every promise held.
+
+- Of six nodes, none was lost, or the five that keep the map were paused or restarted, or one and then another was destroyed. It made no leap, and while they were paused it refused.
+- Of eight nodes, the five that keep the map were destroyed, and the groups were on the other three. They took writes after the leap, and after a restart of each node in turn. The backup ended.
+  The same held in three runs in which moves to the destroyed nodes had just begun.
+- As before, but one of the three had been cut off for nine seconds, and another came back on an old copy of its disk. With its link to the only current copy cut, the groups waited, also after the leap. They served once it was mended.
+
+After a restart, `recover` leaps again although the groups serve. That did no harm. Not tried: a group with one destroyed disk and one old one.

@@ -34,3 +34,9 @@ The copy keeps its last few edits from before the leap, which take a little room
 ## Suspects
 
 By reading, and not reproduced: if a block of that last copy cannot be read from the disk at all, the metadata group may still never serve.
+
+## Review
+
+A tester ran the staging with a copy that is both condemned and garbled, and followed the advice. Every group was read and backed up.
+In another run the survivor was killed as soon as it showed the leap, three times over. The next `recover` made every group readable, and the cluster was rebuilt with every write.
+But if the record is damaged after `recover` has ended, the ledger is unreadable until a restart and another `recover`: [bug 222](222-revived-map-is-damaged.md).

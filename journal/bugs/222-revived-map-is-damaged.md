@@ -1,0 +1,27 @@
+# 222. `recover` finds nothing to do if the revived metadata group's only copy is damaged
+
+**Status:** open.
+
+**Found by:** a tester, in the review of [bug 212](212-damaged-last-copy-of-the-map.md). It is older than that fix.
+
+## How it shows
+
+Two of three nodes are destroyed, and `recover` revives every group on the third. Before the others are rebuilt, a bit is flipped in the metadata group's record of the map's version.
+From then on no group answers a read, and nodes on empty disks are not admitted. `recover` succeeds with "No group can be revived", and `status` gives no reason.
+Only the node's log does, once a second: "a record in this node's copy of the metadata group is damaged".
+
+Nothing is lost, and no answer is wrong. After a restart of that node, `recover` revives the groups again, and the cluster is rebuilt with every write. That needs the fix of bug 212.
+
+## Cause
+
+A leader that cannot read the version asks for its copy to be condemned, which is refused, since there is no other. It writes over the record only if it has just made a leap.
+And `recover` orders none, since the group has a leader and the node's map is current.
+
+## What is left to try
+
+No fix has been tried. The node could tell `recover` that it doubts its copy, and a sole voter that does so could be made to leap again.
+To write over the record without a leap is not enough: by reading, the copy is then rejected for having an edit later than the version that was written.
+
+## Test
+
+`known-issues/plain/revived_map_is_damaged.py` is expected to fail. It passes with the damage left out.
