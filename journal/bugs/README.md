@@ -219,3 +219,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 212 | [A damaged last copy of the metadata group left a whole ledger unreadable](212-damaged-last-copy-of-the-map.md) | fixed |
 | 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed |
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
+| 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |

@@ -51,6 +51,8 @@ pub(crate) struct PeerClock {
     heard: Option<(u64, Moment)>,
     /// The least and the most that its origin can be.
     bounds: Option<(i64, i64)>,
+    /// Its origin by its own monotonic clock, when those were first drawn. A step shows in that.
+    bounded_origin: i64,
     is_borne_out: bool,
 }
 
@@ -63,7 +65,13 @@ impl PeerClock {
         let earliest = Moment(asked.saturating_add(held)).min(own.now);
         let [least, most] = [own.now, earliest].map(|at| origin(reading.unix_micros, at));
         let narrowed = self.bounds.map(|old| (old.0.max(least), old.1.min(most)));
-        self.bounds = narrowed.filter(|it| it.0 <= it.1).or(Some((least, most)));
+        // Bounds from before a step are those of another time, even if they overlap the new ones.
+        let stated = origin(reading.unix_micros, Moment(reading.moment));
+        let has_stepped = stated.abs_diff(self.bounded_origin) > STEP_MICROS as u64;
+        self.bounds = narrowed.filter(|it| it.0 <= it.1 && !has_stepped);
+        if self.bounds.is_none() {
+            (self.bounds, self.bounded_origin) = (Some((least, most)), stated);
+        }
         self.is_borne_out = reading.is_borne_out;
     }
 

@@ -222,6 +222,23 @@ fn a_node_that_starts_while_another_is_down_goes_by_the_one_that_has_kept_its_ti
     }
 }
 
+/// The queued heartbeats bound that clock so roughly that its old time and its new one both fit.
+#[test]
+fn a_node_that_was_paused_does_not_take_up_the_time_that_a_neighbour_had_before_it_was_set() {
+    let mut nodes = Nodes::new(&[0, -4, 0, 0]);
+    // Node 0 hears only the wrong clock, so it has no time to keep to.
+    nodes.restart(0, 0);
+    nodes.nodes[0].monitor.follow_map(2, &[1].into());
+    nodes.run(SECOND);
+    assert!(nodes.nodes[0].monitor.time_of_day().is_doubtful());
+    nodes.nodes[0].is_paused = true;
+    nodes.run(SECOND / 5);
+    nodes.nodes[1].error = 0;
+    nodes.run(20 * SECOND);
+    nodes.nodes[0].is_paused = false;
+    nodes.run_checking(10 * SECOND, |it| assert_eq!(it.error_of(0), 0));
+}
+
 #[test]
 fn a_clock_that_is_far_off_is_overruled_over_slow_links_too() {
     for error in [-30, 30, 0] {
