@@ -2,7 +2,7 @@
 
 use crate::backup::{export, replace};
 use crate::backup_faults::{Running, id_in};
-use crate::harness::{Cluster, GROUPS, account_in, scratch};
+use crate::harness::{Cluster, GROUPS, TIMEOUT, account_in, scratch};
 use crate::scrub::await_all_alike;
 use quillmark_proto::InjectFaultRequest;
 
@@ -59,6 +59,36 @@ async fn a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn() {
     cluster.shell("cluster wait").await.succeeds();
     cluster.kill(1).await;
     backup.finish().await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
+    assert_eq!(export(&cluster).await, expected);
+}
+
+#[tokio::test]
+async fn a_restarted_node_does_not_confirm_its_own_damaged_reading() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let (mut cluster, directory) = (Cluster::start_with(3, &flags).await, scratch());
+    let path = directory.path().display();
+    let backup = format!("backup {path}");
+    for group in 0..GROUPS {
+        cluster.client.put(account_in(group, "shop"), "key", "value-0").await.unwrap();
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+    }
+    let expected = export(&cluster).await;
+    for group in 0..GROUPS {
+        let fault = InjectFaultRequest { garble_group: Some(group), ..<_>::default() };
+        cluster.connect(1).await.admin().inject_fault(fault).await.unwrap();
+    }
+    cluster.shell(&backup).await.succeeds();
+    // A clean stop, so that the damage is on the disk.
+    cluster.nodes.terminate(1, TIMEOUT).await.unwrap();
+    cluster.restart(1).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.kill(3).await;
+    cluster.shell(&backup).await.succeeds();
+    cluster.restart(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.shell(&backup).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
     cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
     assert_eq!(export(&cluster).await, expected);

@@ -35,7 +35,8 @@ pub(crate) async fn take(
         let known = known.filter(|it| it.second_origin == 0 && it.version == min_version)?;
         Some((group, vec![known.node]))
     });
-    let mut readings = collect(walk(groups.clone()).avoiding(unconfirmed.collect())).await?;
+    let unconfirmed = BTreeMap::from_iter(unconfirmed);
+    let mut readings = collect(walk(groups.clone()).avoiding(unconfirmed.clone())).await?;
 
     let disputed = groups.iter().filter_map(|&WantedGroup { group, known, .. }| {
         let (known, found) = (known?, readings[&group].revision);
@@ -45,6 +46,16 @@ pub(crate) async fn take(
     let disputed = BTreeMap::from_iter(disputed);
     groups.retain(|it| disputed.contains_key(&it.group));
     readings.extend(collect(walk(groups).settling(&disputed)).await?);
+
+    // A restart gives a copy a new origin but keeps its damage, so no node confirms its own reading.
+    // Older backups name no node.
+    for (group, nodes) in unconfirmed {
+        let found = &mut readings.get_mut(&group).expect("every group was read").revision;
+        let may_be_own = nodes.contains(&found.node) || nodes.contains(&0);
+        if may_be_own && reader.client.map().nodes_of(group).len() > 1 {
+            found.second_origin = 0;
+        }
+    }
     Ok(readings)
 }
 
