@@ -25,3 +25,7 @@ A busy node is waited out for 65 s here too (`backup/claim.rs`). One that accept
 
 Such a restore waits 65 s, and so does its test. The wait of bug 206 may follow. A node that doubts a clock which is over a minute behind is now passed over, like one that does not answer.
 Each group's epoch still refuses the earlier command's writes. No format changed.
+
+## Review
+
+Another tester read the fix, and reran the case on real processes. The restore succeeded after about 65 s, and the cluster exported what was backed up. Nothing was found. A wrong clock on the busy node was not tried.

@@ -25,3 +25,10 @@ In a dispute only a failure to send that very group counts (`backup/walk.rs`). T
 
 If the third node hangs, each disputed group waits one timeout for it. No format changed.
 While only two copies that differ can be read, the backup has what the earlier reading's node says, and does not mention the difference.
+
+## Review
+
+On real nodes, after a sound backup, a follower's copy was damaged in 20 groups of 30. Backups were made with the third node down, with all up, and with the third paused. All restored every value, both from S3 and with every share relayed by the command.
+
+Where the first backup had read the damaged copy, one made with the third node down restored the wrong values, as the cost says. The next, with all nodes up, was right.
+**But if the damaged copy's node had been restarted meanwhile, the next was wrong too:** [bug 220](220-node-confirms-its-own-reading.md).

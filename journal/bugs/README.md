@@ -205,6 +205,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed |
 | 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed |
 | 215 | [In a rolling restart, a backup still took a damaged copy that two others contradicted](215-dissenter-decides-a-backup.md) | fixed |
+| 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
 | 209 | [An interrupted restore could not be finished beside a node that had been cut off since it started](209-resumed-restore-beside-a-doubtful-clock.md) | fixed |
 | 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed |
 | 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |
