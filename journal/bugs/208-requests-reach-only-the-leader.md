@@ -18,6 +18,7 @@ Joins, the ends of moves and operators' commands waited in the same way.
 
 A request that meets 500 ms of silence is also sent on up to four walks (`coordinator/metadata/detours.rs`). Each node passes it to the leader if it knows one, and otherwise to a member or a neighbour that it has not passed.
 The verdict returns by the same nodes. Later requests take that detour too, until a verdict comes directly.
+An operator's command [takes none](223-refused-command-runs-later.md), so it must be given at a node that reaches the leader.
 
 What is relayed is the whole note, with its author's cluster, disk and roll of boots (`coordinator/coordinator/relays.rs`). The last node reads it with the code that reads any other, and notes could always be late or repeated.
 So the leader still stores the asker's boot before it answers, a destroyed disk is still turned away, and a verdict still counts only for the boot that asked. The nodes in between decide nothing.
@@ -28,7 +29,7 @@ In `sim/staged/detours.rs`, these fail when no walk is begun:
 
 - `a_node_that_is_cut_off_from_the_metadata_leader_serves_after_a_restart_beside_a_dead_one`
 - `a_fenced_node_joins_again_though_it_is_cut_off_from_the_metadata_leader`
-- `a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader`
+- `a_move_is_ended_by_a_node_that_is_cut_off_from_the_metadata_leader`
 
 `a_relayed_confirmation_counts_for_no_other_boot_and_no_clone` holds verdicts back, and gives them to a later boot, or to the original of the clone that asked.
 The tester's staging held in one run, with the seven groups serving after 1.6 s. So did 23,000 seeds of the simulator.
@@ -48,3 +49,4 @@ Three runs with random cuts that had failed before held, one on 5 nodes and two 
 The review found one fault in the fix as first made: **an operator's command that was refused could take effect later.** The map remembers only the ids of accepted commands, and the first verdict now leaves other copies under way.
 A node was cut off from the leader, and a move from D to A was refused there, since the group was not on D. A move from A to D was then acknowledged. When the link returned, the first request arrived, and the group went back to A.
 That showed 4 times of 4, and as often with the copy held by a paused node. Before the fix the same call timed out, which leaves its outcome open.
+That is [bug 223](223-refused-command-runs-later.md).

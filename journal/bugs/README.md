@@ -221,3 +221,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed |
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
 | 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
+| 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |

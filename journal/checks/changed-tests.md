@@ -1004,3 +1004,11 @@ The breach is now [bug 211](../bugs/211-drained-node-takes-a-seat.md), and `a_dr
 |---|---|---|
 | The two tests in `sim/staged/needs.rs` withhold the notes that the fenced node sends on detours. | Their staging was. It took a node that is cut off from the metadata group's leader to be unable to ask, and [now it can](../bugs/208-requests-reach-only-the-leader.md). One failed with "it was let in for nothing". | Yes. Only the need of its groups can let it in, as before. Seeds, limits and assertions are the same. |
 | `two_members_serve_though_they_reach_the_metadata_group_only_through_another_node` is no longer expected to fail. | No. | Stricter: four times the seeds, and 20 s of steady writes. |
+
+**Second reading.** Agreed. The filter drops only notes of the new kind, and only from the fenced node, so both tests in `needs.rs` stage what they did before.
+
+## With bug 223
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader` gives its command at the leader, and is now `a_move_is_ended_by_…`. | Yes. It demanded the detour that caused [the bug](../bugs/223-refused-command-runs-later.md). The tester who found that asked for this change. | For the end of the move. A new test demands the opposite of its beginning. |

@@ -162,11 +162,14 @@ impl PendingRequests {
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
-            if pending_request.asked.is_some() || pending_request.redirections == 0 {
-                self.detours.follow(request, outbox);
-            }
-            if let Some(silent) = pending_request.asked {
-                self.detours.search((request, silent), (map, monitor), now, outbox);
+            // A refusal leaves no trace in the map, so a copy that came after it could still run.
+            if !matches!(pending_request.purpose, Purpose::Operator(_)) {
+                if pending_request.asked.is_some() || pending_request.redirections == 0 {
+                    self.detours.follow(request, outbox);
+                }
+                if let Some(silent) = pending_request.asked {
+                    self.detours.search((request, silent), (map, monitor), now, outbox);
+                }
             }
             if pending_request.asked == Some(self.leader) || map.node(self.leader).is_none() {
                 let members = members_to_ask(map);

@@ -126,16 +126,31 @@ fn an_empty_disk_is_admitted_though_it_is_cut_off_from_the_metadata_leader() {
 }
 
 #[test]
-fn a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader() {
+fn a_move_is_ended_by_a_node_that_is_cut_off_from_the_metadata_leader() {
     for seed in 0..SEEDS {
         let (mut simulation, group, nodes) = Simulation::away_from_the_leader(seed);
         let [leader, from, _] = nodes;
         let to = simulation.nodes().filter(|it| !nodes.contains(it)).max().expect("there are six");
         simulation.cut_from_the_leader(leader);
         let command = Command::Move { groups: vec![group], from, to, move_id: None };
-        simulation.command_at(leader, command);
+        simulation.command_at(LEADER, command);
         simulation
             .await_state("it has moved", |it| it.latest_map().replica_on(group, from).is_none());
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive() {
+    for seed in 0..SEEDS {
+        let (mut simulation, group, nodes) = Simulation::away_from_the_leader(seed);
+        let [asked, from, _] = nodes;
+        let to = simulation.nodes().filter(|it| !nodes.contains(it)).max().expect("there are six");
+        simulation.cut_from_the_leader(asked);
+        let command = Command::Move { groups: vec![group], from, to, move_id: None };
+        simulation.command_at(asked, command);
+        simulation.run_for(4 * SECOND);
+        assert!(simulation.latest_map().replica_on(group, to).is_none(), "seed {seed}");
         simulation.recover_unaided();
     }
 }
