@@ -1,7 +1,7 @@
 //! Client ports are cut off, while the links between peers work. A node's map names its own proxies,
 //! so a client that takes its map from one node is cut off from the same ports as that one.
 
-use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, request};
+use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, request, until};
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
 
@@ -51,4 +51,46 @@ async fn such_a_leader_hands_over_to_a_drained_node_if_no_other_is_left() {
     assert_eq!(reply.version, 1, "{reply:?}");
     cluster.nodes.network().heal_all();
     cluster.await_leader(1, group).await;
+}
+
+#[tokio::test]
+async fn such_a_leader_hands_over_though_its_own_scrubber_reaches_it() {
+    let cluster = Cluster::launch(3, |it| {
+        (it.proxied, it.forwarding_proxied) = (true, true);
+        it.node_arguments = vec!["--scrub-every=2s".into()];
+    })
+    .await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
+    let reply = cluster.connect(3).await.ledger().execute(add).await.unwrap().into_inner();
+    assert_eq!(reply.version, 1, "{reply:?}");
+}
+
+#[tokio::test]
+async fn such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is_left() {
+    let mut cluster =
+        Cluster::launch(5, |it| (it.proxied, it.forwarding_proxied) = (true, true)).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    // So the move cannot end under this leader.
+    cluster.nodes.network().cut(1, 4);
+    let moving = tokio::spawn(Move::new(&[group], 3, 4).insist(cluster.connect(3).await));
+    for node in [1, 5] {
+        until("the move has begun", async || {
+            let spans = cluster.map(node).await.spans;
+            spans.iter().any(|it| (it.start..it.end).contains(&group) && it.nodes.contains(&4))
+        })
+        .await;
+    }
+    cluster.kill(2).await;
+    cluster.nodes.network().cut_client_port(1);
+    // Its map no longer names node 3 for the group, so that one is not asked to relay.
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
+    let client = Client::connect([cluster.address(5)], options).await.unwrap();
+    let reply = client.request(request(&account_in(group, "a"), [Op::add("count", 1, None)])).await;
+    assert_eq!(reply.version, 1, "{reply:?}");
+    moving.abort();
 }

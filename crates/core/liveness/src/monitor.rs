@@ -319,6 +319,7 @@ impl Monitor {
                 willingness,
                 is_disk_full,
                 is_better_reached: false,
+                is_unreachable: self.is_unreachable(),
             }),
             health: fitness.into(),
             is_waiting,

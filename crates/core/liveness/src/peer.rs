@@ -193,6 +193,7 @@ impl Peer {
                 is_disk_full: latest.report.is_disk_full,
                 is_better_reached: own_port.is_worse_than_that_of(self.node)
                     && latest.report.fitness != Fitness::Leaving,
+                is_unreachable: false,
             })
         });
         Sighting {

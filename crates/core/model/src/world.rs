@@ -66,6 +66,8 @@ pub struct Presence {
     pub is_disk_full: bool,
     /// Whether clients reach it, while nobody reaches this node. It is then the better leader, even if unwilling.
     pub is_better_reached: bool,
+    /// Whether nobody reaches its client port. A node knows this only of itself.
+    pub is_unreachable: bool,
 }
 
 /// How fit a live node is to lead.

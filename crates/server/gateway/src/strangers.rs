@@ -22,6 +22,14 @@ const DESCRIPTIONS: [&str; 4] = [
     "/grpc.health.v1.Health/Check",
 ];
 
+/// What a node also asks of itself, so that it shows nothing of who else can reach the port.
+const SELF_CALLS: [&str; 4] = [
+    "/quillmark.v1.Admin/GetDigest",
+    "/quillmark.v1.Admin/ExamineCopy",
+    "/quillmark.v1.Admin/ReadMembership",
+    "/quillmark.v1.Admin/Condemn",
+];
+
 pub(crate) async fn turn_away<B: Backend>(
     State(backend): State<Arc<B>>,
     call: Request,
@@ -53,7 +61,7 @@ pub(crate) async fn turn_away<B: Backend>(
         return Status::from(Refusal::new(reason, why)).into_http();
     }
     // A supervisor's health check names no cluster, and may come from this side of a firewall.
-    if call.headers().contains_key(CLUSTER_HEADER) {
+    if call.headers().contains_key(CLUSTER_HEADER) && !SELF_CALLS.contains(&call.uri().path()) {
         backend.note_call();
     }
     next.run(call).await

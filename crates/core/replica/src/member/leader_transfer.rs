@@ -207,7 +207,9 @@ fn successor<T>(
             let presence = turn.world.presence(*other);
             ready(other) && presence.is_some_and(|it| it.is_better_reached) && could_win(*other)
         };
-        let others = || wanted.iter().copied();
+        // Under a leader that nobody reaches the group serves nothing, so a voter that is to leave will do.
+        let is_unreachable = turn.world.presence(id)?.is_unreachable;
+        let others = || wanted.iter().chain(voters.iter().filter(|_| is_unreachable)).copied();
         return others().find(willing).or_else(|| others().find(better_reached));
     }
     // Another leader would have to begin the transfer again, and its spool may lack the entries.

@@ -111,6 +111,7 @@ impl World for Surroundings<'_> {
             willingness: Willingness::Willing,
             is_disk_full,
             is_better_reached: false,
+            is_unreachable: false,
         })
     }
 
