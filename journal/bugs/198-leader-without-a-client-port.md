@@ -16,7 +16,7 @@ Fitness to lead was judged on the peer port alone. But redirects, forwarding and
 
 A node that cannot forward or relay a request, because its probe gets no answer, complains to that node over the peer link. A node that gets two complaints 3 s apart, and no call between them,
 becomes unwilling to lead, as a drained one is (`liveness/client_port.rs`). It keeps its votes. The next call ends that, so the node that complained probes it until it answers.
-A call is any request for an account, or any that names the cluster. A supervisor's health check is neither.
+A call is any request for an account, or any that names the cluster, [but for the scrubber's](216-scrubber-counts-as-a-caller.md). A supervisor's health check is neither.
 
 Only a request that cannot be served starts this. An overloaded node is called all the time, and so is one whose firewall admits only clients. If all ports fail, no node has a request to complain of.
 

@@ -24,3 +24,8 @@ It complains all the same (`gateway/requests/execute.rs`). That cannot depose a 
 ## Cost
 
 A request that expires during a probe costs a note, and one more probe a second later. Requests share both. No format changed.
+
+## Review
+
+A developer who had not written it used three real nodes and a firewall, once. With the port closed and deadlines of 50 ms, all 12 groups served within 3.3 s.
+With all ports open, 10 s of calls with deadlines of 0.3 to 4 ms changed no term, and no node thought itself unreachable. One case stays down: [bug 219](219-hasty-calls-beside-a-drained-member.md).

@@ -222,3 +222,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
 | 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
+| 216 | [An unreachable leader went on leading while its own scrubber called it](216-scrubber-counts-as-a-caller.md) | fixed |
+| 217 | [An unreachable leader kept a group whose other live member was being moved away](217-unreachable-leader-and-leaving-member.md) | fixed |
+| 219 | [Under short deadlines, an unreachable leader keeps a group whose other live member is drained](219-hasty-calls-beside-a-drained-member.md) | open |

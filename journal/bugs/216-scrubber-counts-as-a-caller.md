@@ -1,0 +1,28 @@
+# 216. An unreachable leader went on leading while its own scrubber called it
+
+**Status:** fixed.
+
+**Found by** a check of the promises, on real processes. It was a gap in the fix of [bug 198](198-leader-without-a-client-port.md).
+
+## How it showed
+
+A firewall closed a node's client port to all but that machine. With `--scrub-every 2s` and 40 groups, the 8 that it led took no write for 50 s. Nothing was lost.
+
+## Cause
+
+The scrubber reads the node's own copy through its own client port, and names the cluster. That counted as a call, which outweighs all complaints. One every 3 s was enough.
+
+## Fix
+
+`GetDigest`, `ExamineCopy`, `ReadMembership` and `Condemn`, which a node also asks of itself, no longer count (`gateway/strangers.rs`). A node that can be reached is still not deposed, since whoever complains also probes it.
+
+## Test
+
+`such_a_leader_hands_over_though_its_own_scrubber_reaches_it`, which fails without the fix.
+
+## Cost
+
+If all that complained have restarted, another node's scrubber no longer has the node take its groups back. Any other call does. No format changed.
+
+A node that has listed accounts keeps a client, which asks a random node for its status every 30 s. By the code, it still counts as a caller when it asks its own node,
+which then takes its groups back until it has been complained of again. That was not staged.
