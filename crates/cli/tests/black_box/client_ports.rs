@@ -75,8 +75,9 @@ async fn such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is
     cluster.shell("cluster wait").await.succeeds();
     let group = cluster.group_led_by(1);
     cluster.await_leader(1, group).await;
-    // So the move cannot end under this leader.
+    // So the move cannot end yet.
     cluster.nodes.network().cut(1, 4);
+    cluster.nodes.network().cut(3, 4);
     let moving = tokio::spawn(Move::new(&[group], 3, 4).insist(cluster.connect(3).await));
     for node in [1, 5] {
         until("the move has begun", async || {
@@ -87,10 +88,8 @@ async fn such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is
     }
     cluster.kill(2).await;
     cluster.nodes.network().cut_client_port(1);
-    // Its map no longer names node 3 for the group, so that one is not asked to relay.
-    let options = Options { timeout: TIMEOUT, ..Options::default() };
-    let client = Client::connect([cluster.address(5)], options).await.unwrap();
-    let reply = client.request(request(&account_in(group, "a"), [Op::add("count", 1, None)])).await;
+    let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
+    let reply = cluster.connect(5).await.ledger().execute(add).await.unwrap().into_inner();
     assert_eq!(reply.version, 1, "{reply:?}");
     moving.abort();
 }
