@@ -34,3 +34,4 @@ A developer who had not written it used real nodes and a firewall. **Two cases s
 
 With the drained node leading and the third dead, the closed port and the open one were swapped, and all 12 groups served within 0.3 s. With both then closed for 10 s, no term changed.
 Two nodes that complain of each other at the same moment were not staged.
+The simulator's staged tests and seeds pass with this fix and those of bugs 216 and 217, though it has no client ports.

@@ -18,7 +18,7 @@ The scrubber reads the node's own copy through its own client port, and names th
 
 ## Test
 
-`such_a_leader_hands_over_though_its_own_scrubber_reaches_it`, which fails without the fix.
+`such_a_leader_hands_over_though_its_own_scrubber_reaches_it`, which fails without the fix. In the staging that showed it, all 40 groups served.
 
 ## Cost
 

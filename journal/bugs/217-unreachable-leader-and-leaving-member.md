@@ -15,11 +15,12 @@ An unwilling leader handed over only to a member that the map wants. Nor did the
 ## Fix
 
 A leader that nobody reaches also considers the voters that are to leave (`member/leader_transfer.rs`). Such a one must be willing, or [have complained](214-unreachable-leader-and-drained-member.md).
-A complaint alone would not do as the sign, since clients do not relay through a member that the map has dropped. A leader that is only drained or slow chooses as before.
+Clients may never ask a member that the map has dropped, so it need not have had a reason to complain. A leader that is only drained or slow chooses as before.
 
 ## Test
 
-`such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is_left`, which fails without the fix.
+`such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is_left`, which fails without the fix. In the staging that showed it, all 20 groups served and the move ended.
+Neither makes sure that the leaving member has not complained, so no test holds the choice of one that is merely willing.
 
 ## Cost
 
