@@ -1,6 +1,6 @@
 # 176. The repair of a node went on after it had returned, and was then undone
 
-**Status:** fixed, as to the needless repairs. The failure of `quillmark chaos` that led to them, on a machine that was starved of CPU, is **not shown to be cured**: see [below](#the-chaos-episode).
+**Status:** fixed, as to the needless repairs. The failure of `quillmark chaos` that led to them is **not cured**, and is now [bug 221](221-moves-wait-for-laggards.md): see [below](#the-chaos-episode).
 
 **Found by:** `quillmark chaos --seed 3301 --duration 30m` on 670c927, at a load of 300 to 570 on 32 cores.
 
@@ -35,7 +35,9 @@ Before the fix, `--seed 3301 --faults two-failed-mounts` failed three runs of th
 In one, 282 groups were moving at the limit, and went on to 32 after a restart. In another, about 620 hardly moved under load, while nodes did not answer for seconds, and all ended within 15 s of the load's end.
 So those moves were slow and not stuck, and nothing here changes that.
 With the first form of the fix, seven such episodes passed at a load of 90 to 560. That run was not held to a few cores, so it is no comparison.
-It stays among [the known faults](../../docs/guarantees.md#known-faults).
+
+With the fix, on d74bfbd6, the same seed failed alike after 1,314 s, with 142 groups moving. Those moves were slow and not stuck too. Staged again, moves crawled even on nodes that had CPU to spare,
+since each waited 5 s for a copy that lagged. That is [bug 221](221-moves-wait-for-laggards.md), which is open. Whether it caused the failure on 670c927 cannot be told without the logs.
 
 ## Cost
 

@@ -225,3 +225,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 216 | [An unreachable leader went on leading while its own scrubber called it](216-scrubber-counts-as-a-caller.md) | fixed |
 | 217 | [An unreachable leader kept a group whose other live member was being moved away](217-unreachable-leader-and-leaving-member.md) | fixed |
 | 219 | [Under short deadlines, an unreachable leader keeps a group whose other live member is drained](219-hasty-calls-beside-a-drained-member.md) | open |
+| 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | open |

@@ -1,6 +1,6 @@
 # The long checks of version 0.2
 
-**Status:** passed, after [one seed of the simulator](#the-seed-that-failed) had led to a last fix, and with one earlier failure of `quillmark chaos` that is not explained. No run lost an acknowledged write or gave a wrong answer.
+**Status:** passed, after [one seed of the simulator](#the-seed-that-failed) had led to a last fix, and with one earlier failure of `quillmark chaos` that is not explained. Since then its seed 3301 has [failed twice](#long-runs-on-d74bfbd6), and that is still open. No run lost an acknowledged write or gave a wrong answer.
 
 Unless a row says otherwise, each ran on virtual machines of 8 cores that did nothing else, from a build with the `quick` profile.
 
@@ -121,7 +121,8 @@ They shared one machine of 32 cores, whose load was up to 600. All but the seeds
 
 | Check | Result |
 |---|---|
-| `quillmark chaos --seed 60417 --duration 30m` | Passed, with 270 faults, 59 power cuts, 1,548,321 acknowledged writes and 3,963 removals. Seed 3301 ran beside it, and **failed**. |
+| `quillmark chaos --seed 60417 --duration 30m` | Passed, with 270 faults, 59 power cuts, 1,548,321 acknowledged writes and 3,963 removals. Seed 3301 ran beside it. |
+| `quillmark chaos --seed 3301 --duration 30m` | **Failed** after 1,314 s, at a load of about 550: a minute after `two-failed-mounts` and two power cuts, 142 groups were still moving. It had 186 faults and 1,137,746 acknowledged writes, of which none was lost, and no answer was wrong. The moves were slow and not stuck: none was left when the nodes were started again from their disks. Staging it again showed [bug 221](../bugs/221-moves-wait-for-laggards.md), which is open, and is the likely cause. |
 | [The test of 6 GiB on 8](../bugs/132-merge-frees-nothing.md#test) | Passed, for the first time. |
 | The simulator, seeds 20,000 to 54,999 | **Seed 43719 failed,** on a node's time. The others passed, and the run was then stopped for want of cores. |
 
@@ -131,7 +132,7 @@ All shared one machine of 32 cores with much other work. The machine was then sh
 
 | Check | Load | Result |
 |---|---|---|
-| `quillmark chaos --seed 3301 --duration 30m` | 300 to 570 | **Failed** after 1,222 s: after `two-failed-mounts`, 835 groups stayed moving. Nothing was lost. That led to bug 176, whose fix is [not shown to cure it](../bugs/176-repair-outlasts-the-absence.md#the-chaos-episode). |
+| `quillmark chaos --seed 3301 --duration 30m` | 300 to 570 | **Failed** after 1,222 s: after `two-failed-mounts`, 835 groups stayed moving. Nothing was lost. That led to bug 176, whose fix [did not cure it](../bugs/176-repair-outlasts-the-absence.md#the-chaos-episode). |
 | `storm-full` | 150 to 230 | None of 11.6 million answers was wrong, and no node exited. Every limit on latency was missed, which at that load says nothing. |
 | The promises, on one build, by someone who wrote none of the node | | Of about 1.3 million writes none was lost, and no answer was wrong. L13, M3 and O6 were broken by new bugs, and B6, L16, S2, S10, S11 and O8 by known ones. B5 was not measured. The table itself was lost. |
 | The review's 112 reproductions | | 105 held. Three could not stage their fault, and three missed limits on time. The last, for a dispute that hides a copy, uses a way round that `export --node` has replaced. |
