@@ -18,7 +18,7 @@ An operator's command takes no detour (`coordinator/metadata/pending_requests.rs
 
 ## Test
 
-`a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive`, which fails without the fix.
+`a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive`, which fails without the fix. On real processes, both of the tester's stagings now time out where they were refused.
 
 ## Cost
 

@@ -171,58 +171,58 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed |
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
 | 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | fixed |
-| 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
-| 172 | [After several short jumps of the clocks, one more could stop a group's writes with ids](172-short-jumps-close-the-gap.md) | fixed |
-| 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |
 | 168 | [A large record of the map could be neither sent nor read](168-large-record-of-the-map.md) | fixed |
 | 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |
 | 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed |
+| 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
+| 172 | [After several short jumps of the clocks, one more could stop a group's writes with ids](172-short-jumps-close-the-gap.md) | fixed |
+| 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |
 | 175 | [A failed sync of the log's directory was a panic](175-sync-of-the-directory.md) | fixed |
 | 176 | [The repair of a node went on after it had returned, and was then undone](176-repair-outlasts-the-absence.md) | fixed |
 | 177 | [A drained node was given replicas](177-drained-node-gets-replicas.md) | fixed |
 | 178 | [After two failed mounts, the advice went round in a loop](178-advice-goes-round.md) | fixed |
 | 179 | [`cluster wait` hid groups that had stopped](179-wait-hides-stopped-groups.md) | fixed |
-| 192 | [`move` could exit 1 while an earlier copy of it was pending](192-move-fails-too-surely.md) | fixed |
-| 193 | [`cluster add` could leave `cluster.toml` empty](193-add-truncates-the-file.md) | fixed |
-| 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed |
-| 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed |
-| 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed |
 | 180 | [A crash just after `keep-copy` left acknowledged writes only in condemned copies](180-condemned-ahead-of-the-kept-copy.md) | fixed |
 | 181 | [`restore` went by its own clock, so a resent write ran twice](181-restore-goes-by-its-own-clock.md) | fixed |
 | 182 | [A value that one backup read from damaged memory stayed in every later backup](182-backup-keeps-damage-from-the-cache.md) | fixed |
 | 183 | [After `keep-copy`, a node with slow links never won the lead](183-handover-over-a-slow-link.md) | fixed |
+| 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed |
+| 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed |
+| 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed |
 | 187 | [After a cut, comparisons waited on a dead connection, though its node was heard](187-dead-connection-for-comparing.md) | fixed |
 | 188 | [A busy group with large values could not be compared](188-large-values-are-not-compared.md) | fixed |
 | 189 | [No request was forwarded to a node that was over 250 ms away](189-far-nodes-are-not-forwarded-to.md) | fixed |
 | 190 | [`keep-copy` stopped a group whose other nodes had no room for a second copy](190-keep-copy-without-room.md) | fixed |
 | 191 | [An old mark could hide the floors in a parting](191-mark-hides-a-parting.md) | fixed |
+| 192 | [`move` could exit 1 while an earlier copy of it was pending](192-move-fails-too-surely.md) | fixed |
+| 193 | [`cluster add` could leave `cluster.toml` empty](193-add-truncates-the-file.md) | fixed |
 | 194 | [A move off a full disk could delete a group's last independent copy uncompared](194-move-deletes-the-last-witness.md) | fixed |
 | 195 | [Under a long gRPC timeout, a write without a deadline could wait for over a minute and still run](195-limit-on-a-long-timeout.md) | fixed |
 | 196 | [`get` exited as for a missing key if it had no file descriptors](196-get-without-descriptors.md) | fixed |
 | 197 | [A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader](197-reports-reach-only-the-leader.md) | fixed, but open for chains of over eight links |
 | 198 | [A node whose client port nobody could reach went on leading](198-leader-without-a-client-port.md) | fixed |
 | 199 | [The manual's steps after failed mounts destroyed the only disks that held acknowledged writes](199-manual-destroys-interim-disks.md) | fixed |
-| 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed |
 | 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed |
-| 215 | [In a rolling restart, a backup still took a damaged copy that two others contradicted](215-dissenter-decides-a-backup.md) | fixed |
-| 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
-| 209 | [An interrupted restore could not be finished beside a node that had been cut off since it started](209-resumed-restore-beside-a-doubtful-clock.md) | fixed |
-| 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed |
-| 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |
-| 204 | [After a cut, a client took up to 27 s to leave the same node in the next](204-failover-after-a-second-cut.md) | fixed |
-| 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed |
 | 201 | [`recover` asked for a backup when the metadata group had only empty members left](201-metadata-group-of-empty-members.md) | fixed |
 | 202 | [A dead node was never fenced if the only spare node was drained or full](202-no-seat-no-fence.md) | fixed |
-| 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed |
-| 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed |
+| 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed |
+| 204 | [After a cut, a client took up to 27 s to leave the same node in the next](204-failover-after-a-second-cut.md) | fixed |
+| 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed |
+| 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed |
+| 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |
+| 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed |
+| 209 | [An interrupted restore could not be finished beside a node that had been cut off since it started](209-resumed-restore-beside-a-doubtful-clock.md) | fixed |
 | 210 | [A whole ledger could not be read, if the metadata group was lost and no other group was](210-no-last-leap.md) | fixed |
 | 211 | [A drained node can be given a replica of the metadata group](211-drained-node-takes-a-seat.md) | open |
 | 212 | [A damaged last copy of the metadata group left a whole ledger unreadable](212-damaged-last-copy-of-the-map.md) | fixed |
-| 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed |
-| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
-| 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
-| 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
+| 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed |
+| 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed |
+| 215 | [In a rolling restart, a backup still took a damaged copy that two others contradicted](215-dissenter-decides-a-backup.md) | fixed |
 | 216 | [An unreachable leader went on leading while its own scrubber called it](216-scrubber-counts-as-a-caller.md) | fixed |
 | 217 | [An unreachable leader kept a group whose other live member was being moved away](217-unreachable-leader-and-leaving-member.md) | fixed |
+| 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
 | 219 | [Under short deadlines, an unreachable leader keeps a group whose other live member is drained](219-hasty-calls-beside-a-drained-member.md) | open |
 | 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | open |
+| 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
+| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
+| 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |

@@ -7,8 +7,8 @@ No acknowledged write was lost, doubled or reordered, and no answer held wrong d
 **Two of those fixes had gaps that no document named. All cost only service:**
 
 1. **[Bug 197](../../bugs/197-reports-reach-only-the-leader.md) is fixed only for fences.** A node whose one link to the metadata group's leader is cut still waits after a clean restart, beside a node that died 12 s before (S2). The sixth check had shown that too. It became [bug 208](../../bugs/208-requests-reach-only-the-leader.md).
-2. **A leader whose client port is closed does not hand over while it scrubs** ([bug 198](../../bugs/198-leader-without-a-client-port.md)). Its calls to itself count as a client's. It showed with `--scrub-every 2s`.
-3. **Nor does it if one member is dead and the other is being moved away** (bug 198). If it cannot reach its own port, that move does not end either.
+2. **A leader whose client port is closed does not hand over while it scrubs** ([bug 198](../../bugs/198-leader-without-a-client-port.md)). Its calls to itself count as a client's. It showed with `--scrub-every 2s`. It became [bug 216](../../bugs/216-scrubber-counts-as-a-caller.md).
+3. **Nor does it if one member is dead and the other is being moved away** (bug 198). If it cannot reach its own port, that move does not end either. It became [bug 217](../../bugs/217-unreachable-leader-and-leaving-member.md).
 
 Gaps 2 and 3 are within S1's exception (g), but not within what the guarantees now say.
 What is left of bugs 80, 107, 133, 164 and 197 showed again. With 75,000 groups, [service returned very slowly](#not-settled) at that load.
