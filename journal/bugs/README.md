@@ -226,3 +226,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
+| 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | open |
