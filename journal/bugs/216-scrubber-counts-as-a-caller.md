@@ -26,3 +26,8 @@ If all that complained have restarted, another node's scrubber no longer has the
 
 A node that has listed accounts keeps a client, which asks a random node for its status every 30 s. By the code, it still counts as a caller when it asks its own node,
 which then takes its groups back until it has been complained of again. That was not staged.
+
+## Review
+
+A tester who did not write the fix read it, and reran the staging once on five real nodes. Checked from 10 s after the port was closed, all 40 groups served within 5.1 s, and the clients' record broke no promise.
+The tester did not run its test, nor stage the case of a node that has listed accounts.

@@ -25,3 +25,8 @@ Neither makes sure that the leaving member has not complained, so no test holds 
 ## Cost
 
 The group changes its leader once more, when the move ends. No format changed.
+
+## Review
+
+A tester who did not write the fix read it, and ran two variants of the staging on five real nodes, once each. In one, the leader still reached its own port and scrubbed every 4 s. In the other, the dead member was due for repair after 6 s.
+In both all 20 groups served while the port was closed, the move ended, and the clients' record broke no promise. The tester did not run its test.

@@ -28,3 +28,10 @@ A heartbeat has both of its sender's clocks, so a step shows in their difference
 ## Cost
 
 Eight bytes of memory for each neighbour. After a neighbour's clock has stepped, or its machine has slept, that clock is known only as well as the heartbeats since then show it. No format changed.
+
+## Review
+
+A tester who did not write the fix read it and `liveness/clocks.rs`, and found no fault. The tester ran neither its test nor the seed.
+
+On five real nodes, one was restarted so that it heard only a neighbour whose clock was 4 s behind, or ahead. It was paused for 12 s, in which that clock was set right. A second after the pause its other links returned.
+It then ran none of 1,080 writes that were 1.5 s late, and 708 of 1,080 that were in time. A build without the fix did much the same, so this shows no harm from the fix, but does not show the bug.

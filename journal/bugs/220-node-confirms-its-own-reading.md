@@ -28,3 +28,15 @@ A reading stays unconfirmed if the same node repeats it, or if the earlier backu
 
 Such a group is read once more. After the upgrade, the first two backups read every group, and only the second is sure to ask another node. No format changed.
 While only two copies that differ can be read, a backup still has what the earlier reading's node says, and does not mention the difference.
+
+## Review
+
+A tester who did not write the fix read it, and restored every backup of three stagings on real nodes, once each, with 30 groups and a directory as the store. The tester did not run its test.
+
+| Staging | Wrong values in each backup |
+|---|---|
+| The damaged copy is read, and its node restarted. Node 3 is down for the second backup, and up for two more. | 10, 10, 0, 0 |
+| The command of 670c927 reads the damaged copy. Two more backups follow. | 10, 10, 0 |
+| After a sound backup, a follower is damaged. Node 3 is then down, up and paused. | 0, 0, 0, 0 |
+
+That is as the cost above says. So the first backup after the upgrade can still keep damage that an older one took in, though every node is up.

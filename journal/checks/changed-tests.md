@@ -1012,3 +1012,6 @@ The breach is now [bug 211](../bugs/211-drained-node-takes-a-seat.md), and `a_dr
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `a_move_is_begun_and_ended_by_a_node_that_is_cut_off_from_the_metadata_leader` gives its command at the leader, and is now `a_move_is_ended_by_…`. | Yes. It demanded the detour that caused [the bug](../bugs/223-refused-command-runs-later.md). The tester who found that asked for this change. | For the end of the move. A new test demands the opposite of its beginning. |
+
+**Second reading,** of the diff alone. Agreed. The seeds, the cut and the wait for the move's end are the same. The test no longer demands that a cut-off node can begin a move, which is the fix's recorded cost.
+The new test shows that such a command is not accepted within 4 s. It stages no refusal, so it holds the fix's means, and not the rule that a refused command never runs.
