@@ -227,3 +227,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
 | 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | open |
+| 225 | [An operator's command that was refused can take effect later](225-refusal-leaves-no-trace.md) | open |

@@ -68,4 +68,4 @@ This is what became of each.
 | The planted bug `mark-ahead-of-queue` may no longer be caught. | It still was, but barely: by 1 of the first 3,500 seeds, number 2970, and by no staged test. So `SEEDS=2000` would have missed it. It takes a queue of hot writes just as a mark is written. `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` now stages that. It fails with the bug, and passes without. |
 | `export` piped into `finish_transfers.py` exits 0 if the export fails. | True of the shell's pipes. Its commands are guarded, so none does harm, but a lone leg could be missed. [The document](../../docs/backup.md) now exports to a file first. |
 | With 75,000 groups, service returns only after minutes, and with 640,000, large moves time out. | Not settled. [Both were seen](promises/seventh-check.md#not-settled) only at a load of 500 to 700 on 32 cores. |
-| A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | **Real, and not fixed.** It is [the twin of bug 223](../bugs/223-refused-command-runs-later.md#review). With a cut link and two short pauses, a refused move undid an acknowledged one in 3 of 13 tries on real nodes, and in 1 of 5 on 670c927. By reading, a command is sent again after 500 ms, and the map remembers no refusal. It has no test yet. |
+| A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | Real: [bug 225](../bugs/225-refusal-leaves-no-trace.md). |

@@ -154,3 +154,28 @@ fn a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive() {
         simulation.recover_unaided();
     }
 }
+
+/// Bug 225. The first copy is held back, as on a cut link, and a second is refused.
+#[test]
+#[should_panic(expected = "a refused move has undone a later one")]
+fn a_command_that_was_refused_is_not_carried_out_by_a_late_copy() {
+    let (mut simulation, group, nodes) = Simulation::away_from_the_leader(0);
+    let [asked, old, _] = nodes;
+    let new = simulation.nodes().filter(|it| !nodes.contains(it)).max().expect("there are six");
+    let shift = |from, to| Command::Move { groups: vec![group], from, to, move_id: None };
+    simulation.network.filters.push(Box::new(move |from, to, packet| {
+        (from, to) == (asked, LEADER) && matches!(packet, Packet::ControlMessage(_))
+    }));
+    simulation.command_at(asked, shift(new, old));
+    simulation.run_for(SECOND / 4);
+    simulation.network.filters.clear();
+    let late = mem::take(&mut simulation.network.withheld);
+    simulation.run_for(SECOND);
+    simulation.command_at(LEADER, shift(old, new));
+    simulation.await_state("it has moved", |it| it.latest_map().replica_on(group, old).is_none());
+    for (from, to, packet) in late {
+        simulation.event_queue.after(0, Event::Arrival { from, to, packet });
+    }
+    let is_back = simulation.run_until(5 * SECOND, |it| it.nodes_of(group).contains(&old));
+    assert!(!is_back, "a refused move has undone a later one");
+}
