@@ -228,3 +228,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
 | 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | open |
 | 225 | [An operator's command that was refused can take effect later](225-refusal-leaves-no-trace.md) | open |
+| 226 | [The launcher could empty `cluster.toml` just as a node read it](226-launcher-rewrites-the-file.md) | fixed |

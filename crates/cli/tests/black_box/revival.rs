@@ -97,6 +97,15 @@ async fn survivors_are_found_at_addresses_that_no_map_has() {
 }
 
 #[tokio::test]
+async fn the_launcher_does_not_change_a_file_that_a_starting_node_has_open() {
+    let mut cluster = Cluster::start(3).await;
+    let path = cluster.path("cluster.toml");
+    let (before, open) = (std::fs::read_to_string(&path), std::fs::File::open(&path));
+    cluster.nodes.relocate(3).await.unwrap();
+    assert_eq!(std::io::read_to_string(open.unwrap()).unwrap(), before.unwrap());
+}
+
+#[tokio::test]
 async fn a_revival_in_the_last_term_is_refused() {
     let mut cluster = Cluster::start(3).await;
     destroy(&mut cluster, [1, 2]).await;

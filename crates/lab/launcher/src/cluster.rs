@@ -307,7 +307,10 @@ fn loopback(port: u16) -> String {
     format!("127.0.0.1:{port}")
 }
 
+/// In one step, since a node that has just been started may be reading it.
 fn write_file(path: &Path, file: &ClusterFile) -> Result<(), Error> {
-    fs::write(path, FILE_HEADING.to_owned() + &file.to_toml())
+    let draft = path.with_extension("draft");
+    fs::write(&draft, FILE_HEADING.to_owned() + &file.to_toml())
+        .and_then(|()| fs::rename(&draft, path))
         .map_err(failed_to(format!("write {}", path.display())))
 }
