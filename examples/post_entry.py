@@ -74,7 +74,8 @@ def execute(ledger, request, deadline):
         pause = min(2 * pause, 0.5)
     if in_doubt:
         sys.exit("outcome unknown: post the same entry again to find out")
-    sys.exit(f"not posted: {refusal}")
+    # Its guard was never read, so this says nothing of the ledger.
+    sys.exit(f"{refusal}: this run had no effect, but an earlier one may have posted the entry")
 
 
 if __name__ == "__main__":

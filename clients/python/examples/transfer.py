@@ -77,7 +77,7 @@ def debit(client: Client, transfer: str, payer: str, payee: str, amount: int) ->
 
 
 def finish(client: Client, payer: str) -> dict[str, Exception]:
-    """Credits all that the payer owes. Returns what is still owed, by name, each with its reason."""
+    """Credits all that the payer owes. Returns what may still be owed, by name, each with its reason."""
     stuck, start, end = {}, OWED.encode(), OWED[:-1] + "0"
     while owed := client.execute(payer, [ops.scan(start, end)]).results[0].entries:
         for key, value in owed:
@@ -117,7 +117,9 @@ def main(client: Client, arguments: list[str]) -> bool:
         case _:
             sys.exit(__doc__)
     for name, error in stuck.items():
-        print(f"{name} is still owed: {error}", file=sys.stderr)
+        # Only an abort shows the payee's account. This run or an earlier one may have credited it.
+        state = "is still owed" if isinstance(error, Aborted) else "may still be owed"
+        print(f"{name} {state}: {error}", file=sys.stderr)
     return is_done
 
 

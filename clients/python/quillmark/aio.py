@@ -28,7 +28,10 @@ MAX_REQUEST_BYTES = 256 << 10
 
 
 class AsyncClient:
-    """Use it as `async with AsyncClient(["host:7101"]) as client`, from any number of tasks."""
+    """Use it as `async with AsyncClient(["host:7101"]) as client`, from any number of tasks.
+
+    In a process that is forked after `connect`, every call raises `Closed`.
+    """
 
     def __init__(
         self,
@@ -42,6 +45,7 @@ class AsyncClient:
         self._credentials, self._timeout = credentials, timeout
         self._discovery = Discovery(addresses, credentials, timeout)
         self._is_closed, self._supplanted_until = False, 0.0
+        self._process: int | None = None  # The one that connected.
         self._map: Map | None = None
         self._links: dict[int, Link] = {}
         self._ration = Ration()
@@ -58,7 +62,8 @@ class AsyncClient:
 
     async def connect(self) -> None:
         """Fetches the map. The client belongs for good to the cluster that it first reaches."""
-        self._is_closed = False
+        self._refuse_if_forked()
+        self._process, self._is_closed = os.getpid(), False
         known = self._map
         found = await (self._discovery.next_map(known) if known else self._discovery.first_map())
         self._adopt(found)
@@ -68,6 +73,8 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run."""
+        if self._is_forked():
+            return
         self._is_closed = True
         for link in self._links.values():
             link.close()
@@ -82,6 +89,7 @@ class AsyncClient:
         self, account: Data, operations: Iterable[Op], timeout: float | None = None
     ) -> Committed:
         """Runs the operations atomically, and at most once however often they must be sent."""
+        self._refuse_if_forked()
         timeout = min(self._timeout if timeout is None else timeout, MAX_TIMEOUT_SECONDS)
         request = wire.Request(account=ops.encode(account), ops=operations)
         request.deadline_unix_micros = int((time.time() + timeout) * 1e6)
@@ -96,11 +104,20 @@ class AsyncClient:
         finally:
             self._ration.give_back(call)
 
+    def _is_forked(self) -> bool:
+        return self._process not in (None, os.getpid())
+
+    def _refuse_if_forked(self) -> None:
+        if self._is_forked():
+            raise errors.Closed("the client was connected before this process was forked")
+
     async def _see_through(
         self, request: wire.Request, call: Call, is_write: bool, timeout: float
     ) -> Committed:
         may_have_run, was_busy, tries = False, False, 0
         while not (call.answer or self._is_closed) and (left := call.end - time.monotonic()) > 0:
+            if self._is_forked():
+                break
             try:
                 reply, was_sent = await self._attempt(request, call)
             except errors.OtherCluster as error:
@@ -130,6 +147,9 @@ class AsyncClient:
             if call.answer.HasField("aborted"):
                 raise _aborted(call.answer)
             return Committed.of(call.answer)
+        if is_write and self._is_forked():
+            raise errors.OutcomeUnknown("the write was open at a fork, and the parent may run it")
+        self._refuse_if_forked()
         if may_have_run:
             why = "the client was closed" if self._is_closed else f"no answer in {timeout} s"
             raise errors.OutcomeUnknown(f"{why}: the write may have run")

@@ -226,6 +226,7 @@ class Link:
         self._connected.set()
         while True:
             await self._wakeup.wait()
+            await self.node.halt_if_forked()
             batch, size = wire.RequestBatch(), 0
             while self._ready and size < BATCH_BYTES:
                 attempt = self._ready.popleft()

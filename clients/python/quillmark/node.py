@@ -1,6 +1,7 @@
 """Calls to one address, which name the cluster that they are meant for."""
 
 import asyncio
+import os
 
 import grpc
 
@@ -21,12 +22,19 @@ class Node:
         self._credentials = credentials
         self._channel: grpc.aio.Channel | None = None
         self._opening = asyncio.Lock()
+        self._process = os.getpid()
+
+    async def halt_if_forked(self) -> None:
+        """A child shares the socket, so the parent would take the answers to what it sent for its own."""
+        if os.getpid() != self._process:
+            await asyncio.Event().wait()
 
     async def aclose(self) -> None:
         if self._channel:
             await self._channel.close()
 
     async def _open(self) -> grpc.aio.Channel:
+        await self.halt_if_forked()
         async with self._opening:
             self._channel = self._channel or await self._new_channel()
             return self._channel

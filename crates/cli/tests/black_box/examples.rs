@@ -34,3 +34,21 @@ async fn posts_once_and_keeps_the_floor(example: impl AsyncFn([String; 4]) -> Ou
     cluster.client.add("alice", "balance", -50, None).await.unwrap();
     assert_eq!(post("refund", "20").await.succeeds(), "posted; the balance is -30\n");
 }
+
+const BUSY_EXAMPLES: &str = "crates/cli/tests/black_box/busy_examples.py";
+
+#[tokio::test]
+async fn a_refused_run_does_not_say_that_the_entry_is_not_posted() {
+    run(python(BUSY_EXAMPLES).arg("post_entry")).await.fails_with("an earlier one may have posted");
+}
+
+#[tokio::test]
+async fn a_transfer_that_has_been_credited_is_not_said_to_be_owed() {
+    let cluster = Cluster::start(3).await;
+    cluster.client.add("alice", "balance", 100, None).await.unwrap();
+    let mut send = python("clients/python/examples/transfer.py");
+    run(send.arg(cluster.address(1)).args("send 1 alice bob 30 --crash".split(' '))).await;
+    let resumed = run(python(BUSY_EXAMPLES).args(["transfer", &cluster.address(1)])).await;
+    assert_eq!(cluster.client.get("bob", "balance").await.unwrap().unwrap(), "30");
+    resumed.fails_with("alice/1 may still be owed");
+}

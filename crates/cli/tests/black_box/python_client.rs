@@ -183,6 +183,12 @@ async fn no_call_hangs_after_it_is_closed_or_forked() {
 }
 
 #[tokio::test]
+async fn a_parent_is_not_given_the_answers_to_its_forked_childs_calls() {
+    let cluster = Cluster::start(3).await;
+    run(python("clients/python/tests/fork.py").arg(cluster.address(1))).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_leader_that_has_no_room_for_its_pipeline_is_busy() {
     run(&mut python("clients/python/tests/busy.py")).await.succeeds();
 }
