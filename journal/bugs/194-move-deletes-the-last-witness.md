@@ -35,4 +35,4 @@ Such a move can begin about 5 s later, and reads one more copy. If the witness s
 On four real nodes the differing witness stayed when it was restarted, when all nodes were killed, when the other follower was paused, when the leader was drained first, and when its own node was retired.
 A sound one was let go in about 6 s. **Retiring and restarting together lost it, which is mended:** [bug 207](207-retiring-witness-restarts.md).
 
-By reading, the leader learns even of its own caveats by a call to its client port. If neither its copy nor the other follower's is described, it knows of no witness. That was not staged.
+By reading, the leader learns even of its own caveats by a call to its client port. If neither its copy nor the other follower's is described, it knows of no witness. That became [bug 236](236-leader-overlooks-its-caveats.md).

@@ -28,4 +28,4 @@ A request that expires during a probe costs a note, and one more probe a second 
 ## Review
 
 A developer who had not written it used three real nodes and a firewall, once. With the port closed and deadlines of 50 ms, all 12 groups served within 3.3 s.
-With all ports open, 10 s of calls with deadlines of 0.3 to 4 ms changed no term, and no node thought itself unreachable. One case stays down: [bug 219](219-hasty-calls-beside-a-drained-member.md).
+With all ports open, 10 s of calls with deadlines of 0.3 to 4 ms changed no term, and no node thought itself unreachable. One case stayed down, and is mended: [bug 219](219-hasty-calls-beside-a-drained-member.md).

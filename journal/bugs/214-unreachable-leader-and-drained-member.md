@@ -30,7 +30,7 @@ A drained node leads until a willing member is back. No format changed.
 ## Review
 
 A developer who had not written it used real nodes and a firewall. **Two cases stayed down.** [A member that is being moved away](217-unreachable-leader-and-leaving-member.md) is mended.
-[Short deadlines at a node outside the group](219-hasty-calls-beside-a-drained-member.md) are not.
+[Short deadlines at a node outside the group](219-hasty-calls-beside-a-drained-member.md) were mended later.
 
 With the drained node leading and the third dead, the closed port and the open one were swapped, and all 12 groups served within 0.3 s. With both then closed for 10 s, no term changed.
 Two nodes that complain of each other at the same moment were not staged.

@@ -24,8 +24,7 @@ The scrubber reads the node's own copy through its own client port, and names th
 
 If all that complained have restarted, another node's scrubber no longer has the node take its groups back. Any other call does. No format changed.
 
-A node that has listed accounts keeps a client, which asks a random node for its status every 30 s. By the code, it still counts as a caller when it asks its own node,
-which then takes its groups back until it has been complained of again. That was not staged.
+A node that has listed accounts keeps a client, which asks a random node for its status every 30 s. That counted too: [bug 235](235-lister-counts-as-a-caller.md).
 
 ## Review
 

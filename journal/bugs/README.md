@@ -221,7 +221,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 216 | [An unreachable leader went on leading while its own scrubber called it](216-scrubber-counts-as-a-caller.md) | fixed |
 | 217 | [An unreachable leader kept a group whose other live member was being moved away](217-unreachable-leader-and-leaving-member.md) | fixed |
 | 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
-| 219 | [Under short deadlines, an unreachable leader keeps a group whose other live member is drained](219-hasty-calls-beside-a-drained-member.md) | open |
+| 219 | [Under short deadlines, an unreachable leader kept a group whose other live member was drained](219-hasty-calls-beside-a-drained-member.md) | fixed |
 | 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
 | 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | open |
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
@@ -231,3 +231,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 226 | [The launcher could empty `cluster.toml` just as a node read it](226-launcher-rewrites-the-file.md) | fixed |
 | 227 | [After a fork, the asynchronous Python client gave the parent the child's answers](227-forked-async-client.md) | fixed |
 | 228 | [Two examples said that a posting had not been made, though it had](228-examples-deny-an-earlier-run.md) | fixed |
+| 234 | [Callers that left early did not have an unreachable leader hand over](234-caller-leaves-before-the-complaint.md) | fixed |
+| 235 | [An unreachable node that had listed accounts took its groups back now and then](235-lister-counts-as-a-caller.md) | fixed |
+| 236 | [A leader that reached no client port let a move delete the last witness](236-leader-overlooks-its-caveats.md) | fixed |

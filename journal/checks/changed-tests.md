@@ -1015,3 +1015,9 @@ The breach is now [bug 211](../bugs/211-drained-node-takes-a-seat.md), and `a_dr
 
 **Second reading,** of the diff alone. Agreed. The seeds, the cut and the wait for the move's end are the same. The test no longer demands that a cut-off node can begin a move, which is the fix's recorded cost.
 The new test shows that such a command is not accepted within 4 s. It stages no refusal, so it holds the fix's means, and not the rule that a refused command never runs.
+
+## With bug 219
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The expected failure `hasty_calls_beside_a_drained_member.py` is removed. | No. The bug is fixed, and the script then held. | `such_a_leader_hands_over_to_a_drained_node_for_hasty_calls_outside_the_group` stages the same with proxies. It waits for the handover, and demands no answer within 200 ms. |

@@ -3,12 +3,12 @@
 use crate::{
     full_disk::{start_with_flags, unmount},
     full_disk_snapshots::free_mib,
-    harness::{Cluster, Filling, Load, Move, account_in, until},
+    harness::{Cluster, Filling, Firewall, Load, Move, account_in, until},
     scrub::{await_all_alike, digests, holders, total},
 };
 use quillmark_proto::{ExamineCopyRequest, InjectFaultRequest};
 use std::{fs, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// With no spool, a member that has been away needs a snapshot.
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
@@ -285,6 +285,25 @@ async fn a_last_witness_is_awaited_though_its_node_restarts_while_it_is_being_re
         () = comes_back => {}
     }
     unmount(cluster);
+}
+
+#[tokio::test]
+async fn a_last_witness_is_awaited_though_the_leader_reaches_no_client_port() {
+    let mut stage = Stage::new(4, true).await;
+    stage.send_unchecked().await;
+    stage.cluster.kill(3).await;
+    stage.await_absence(3).await;
+    let (cluster, group) = (&mut stage.cluster, stage.group);
+    let Some(firewall) = Firewall::close(&[cluster.address(1), cluster.address(2)]).await else {
+        return;
+    };
+    cluster.shell("cluster retire 3 --no-wait").await.succeeds();
+    let moving = Move::new(&[group], 3, 4).insist(cluster.connect(4).await);
+    // Ample time for a move that does not wait to vote the witness out. Its node would then delete it.
+    _ = timeout(Duration::from_secs(15), moving).await;
+    firewall.open().await;
+    cluster.restart(3).await;
+    until("the damage is shown", async || total(cluster, "scrub_disputed_total").await > 0).await;
 }
 
 #[tokio::test]

@@ -4,6 +4,10 @@
 use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, request, until};
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
+use quillmark_proto::{
+    GetMapRequest, GetStatusRequest, Request, replica_status::Role, unix_micros,
+};
+use std::time::Duration;
 
 /// Nodes cannot reach these client ports, and the test's client is beside node 3.
 async fn without_ports(ports: &[u32]) -> Cluster {
@@ -68,6 +72,27 @@ async fn such_a_leader_hands_over_though_its_own_scrubber_reaches_it() {
     assert_eq!(reply.version, 1, "{reply:?}");
 }
 
+/// The client by which a node lists accounts makes these calls, though more seldom.
+#[tokio::test]
+async fn such_a_leader_hands_over_though_it_is_asked_for_its_status_and_map() {
+    let cluster = without_ports(&[]).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let mut own = cluster.connect(1).await.only_in(&cluster.map(1).await.cluster).cluster();
+    let looks_around = until("the leader has handed over", async || {
+        _ = own.get_status(GetStatusRequest::default()).await;
+        _ = own.get_map(GetMapRequest::default()).await;
+        false
+    });
+    let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
+    let mut ledger = cluster.connect(3).await.ledger();
+    tokio::select! {
+        () = looks_around => {}
+        reply = ledger.execute(add) => assert_eq!(reply.unwrap().into_inner().version, 1),
+    }
+}
+
 #[tokio::test]
 async fn such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is_left() {
     let mut cluster =
@@ -92,4 +117,46 @@ async fn such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is
     let reply = cluster.connect(5).await.ledger().execute(add).await.unwrap().into_inner();
     assert_eq!(reply.version, 1, "{reply:?}");
     moving.abort();
+}
+
+#[tokio::test]
+async fn such_a_leader_hands_over_to_a_drained_node_for_hasty_calls_outside_the_group() {
+    hands_over_for_hasty_calls(|mut get| {
+        get.deadline_unix_micros = unix_micros() + HASTE.as_micros() as u64;
+        tonic::Request::new(get)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn such_a_leader_hands_over_for_callers_that_leave_long_before_their_deadlines() {
+    hands_over_for_hasty_calls(|get| {
+        let mut call = tonic::Request::new(get);
+        call.set_timeout(HASTE);
+        call
+    })
+    .await;
+}
+
+/// Less than a call waits for one probe.
+const HASTE: Duration = Duration::from_millis(200);
+
+async fn hands_over_for_hasty_calls(hasten: impl Fn(Request) -> tonic::Request<Request>) {
+    let mut cluster =
+        Cluster::launch(5, |it| (it.proxied, it.forwarding_proxied) = (true, true)).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.shell("cluster drain 3").await.succeeds();
+    cluster.kill(2).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let outsider = cluster.connect(5).await;
+    until("the drained node leads", async || {
+        let get = request(&account_in(group, "a"), [Op::get("k")]);
+        _ = outsider.ledger().execute(hasten(get)).await;
+        cluster.role(3, group).await == Role::Leader
+    })
+    .await;
+    let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
+    assert_eq!(outsider.ledger().execute(add).await.unwrap().into_inner().version, 1);
 }

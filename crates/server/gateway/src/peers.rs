@@ -7,15 +7,19 @@ use quillmark_proto::{
     ledger_client::LedgerClient,
 };
 use quillmark_tls::Identity;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::{
+    collections::hash_map::Entry,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    runtime::Handle,
+    time::{sleep, timeout},
+};
 use tonic::{metadata::MetadataValue, transport::Channel};
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
@@ -41,7 +45,33 @@ pub(crate) struct Peers {
     cluster: Box<dyn Fn() -> String + Send + Sync>,
     known: Mutex<FxHashMap<u32, Arc<Peer>>>,
     /// The nodes that have been complained of, and have answered no probe since.
-    missed: Mutex<FxHashSet<u32>>,
+    missed: Mutex<FxHashMap<u32, Missed>>,
+    /// Counts the calls that have gone round such a node.
+    turn: AtomicUsize,
+}
+
+#[derive(PartialEq)]
+enum Missed {
+    /// By a request, which may only have been in a hurry.
+    Once,
+    /// By a later probe too, which had all its time.
+    Again,
+}
+
+/// Complains of a node as it is dropped, unless that has been reached.
+struct Complaint<'a, B: Backend> {
+    peers: &'a Arc<Peers>,
+    backend: &'a Arc<B>,
+    of: Option<u32>,
+}
+
+impl<B: Backend> Drop for Complaint<'_, B> {
+    fn drop(&mut self) {
+        // The gateway may be stopping.
+        if let Some(node) = self.of.filter(|_| Handle::try_current().is_ok()) {
+            self.peers.complain_of(node, self.backend);
+        }
+    }
 }
 
 pub(crate) struct Peer {
@@ -61,8 +91,8 @@ impl Peers {
         identity: Option<&Identity>,
         cluster: impl Fn() -> String + Send + Sync + 'static,
     ) -> Peers {
-        let (known, missed) = Default::default();
-        Peers { tls: identity.cloned(), cluster: Box::new(cluster), known, missed }
+        let (known, missed, turn) = Default::default();
+        Peers { tls: identity.cloned(), cluster: Box::new(cluster), known, missed, turn }
     }
 
     /// The node, if it is answering. A write sent to a dead or paused node would have an unknown
@@ -90,13 +120,39 @@ impl Peers {
         Some(peer)
     }
 
+    /// The same for a request, which complains if it is not. So it does if its deadline or its caller
+    /// cuts the wait short: another probe follows, whose arrival undoes that.
+    pub(crate) async fn reach_or_complain(
+        self: &Arc<Self>,
+        (node, address): (u32, String),
+        time: Duration,
+        backend: &Arc<impl Backend>,
+    ) -> Option<Arc<Peer>> {
+        let mut complaint = Complaint { peers: self, backend, of: Some(node) };
+        let peer = self.reach(node, address, time).await?;
+        complaint.of = None;
+        Some(peer)
+    }
+
+    pub(crate) fn is_out_of_reach(&self, node: u32) -> bool {
+        self.missed.lock().get(&node) == Some(&Missed::Again)
+    }
+
+    /// Those of `nodes` that are not out of reach take turns, since a call may have time for only one.
+    pub(crate) fn next_in_reach(&self, mut nodes: Vec<u32>) -> Option<u32> {
+        nodes.retain(|&node| !self.is_out_of_reach(node));
+        let place = self.turn.fetch_add(1, Relaxed).checked_rem(nodes.len())?;
+        Some(nodes[place])
+    }
+
     /// Tells `node` that a request could not be forwarded to it. It may then lead nothing until it is
     /// called again, and no client need have a reason to call it. So it is probed until it answers.
     pub(crate) fn complain_of(self: &Arc<Self>, node: u32, backend: &Arc<impl Backend>) {
         backend.note_unreached(node);
-        if !self.missed.lock().insert(node) {
-            return;
-        }
+        match self.missed.lock().entry(node) {
+            Entry::Occupied(_) => return,
+            Entry::Vacant(entry) => entry.insert(Missed::Once),
+        };
         let (peers, backend) = (self.clone(), backend.clone());
         tokio::spawn(async move {
             while let Some(address) = backend.client_address(node)
@@ -106,6 +162,7 @@ impl Peers {
                 if peers.reach(node, address, MEASURING_TIMEOUT).await.is_some() {
                     break;
                 }
+                peers.missed.lock().insert(node, Missed::Again);
             }
             peers.missed.lock().remove(&node);
         });

@@ -1,6 +1,7 @@
 //! A cluster for one test, and ways to wait on it.
 
 mod browser;
+mod firewall;
 mod fsync_fault;
 mod load;
 mod probes;
@@ -8,6 +9,7 @@ mod shell;
 mod wrong_clock;
 
 pub(crate) use browser::Browser;
+pub(crate) use firewall::Firewall;
 pub(crate) use fsync_fault::FsyncFault;
 pub(crate) use load::{Filling, Load};
 pub(crate) use probes::{Move, pipeline};

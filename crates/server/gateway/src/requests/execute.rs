@@ -152,6 +152,8 @@ impl<B: Backend> Call<'_, B> {
                 0 => (next_of(&self.guesses(), last, &mut guesses), FORWARDED_HEADER),
                 hinted => (hinted, FORWARDED_HEADER),
             };
+            let (node, header) =
+                self.way_round(node).map_or((node, header), |it| (it, RELAY_HEADER));
             last = node;
             let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
             let (began, patience) = (Instant::now(), redirect_policy.patience());
@@ -161,6 +163,15 @@ impl<B: Backend> Call<'_, B> {
             };
             redirect_policy.took(began.elapsed());
         }
+    }
+
+    /// Who is to relay at once, if earlier calls have found `node` out of reach. This one may not live
+    /// to find that out for itself.
+    fn way_round(&self, node: u32) -> Option<u32> {
+        let LedgerService { peers, backend, .. } = self.ledger;
+        let other = peers.is_out_of_reach(node).then(|| peers.next_in_reach(self.holders()))??;
+        peers.complain_of(node, backend);
+        Some(other)
     }
 
     fn group(&self) -> u64 {
@@ -199,9 +210,9 @@ impl<B: Backend> Call<'_, B> {
         patience: Option<Duration>,
         header: &'static str,
     ) -> Reply {
-        let Some(peer) = self.ledger.peers.reach(node, address, self.time_left()).await else {
-            // Even if the deadline cut the wait short. The probe goes on, and its arrival undoes this.
-            self.ledger.peers.complain_of(node, &self.ledger.backend);
+        let LedgerService { peers, backend, .. } = self.ledger;
+        let Some(peer) = peers.reach_or_complain((node, address), self.time_left(), backend).await
+        else {
             return Refusal::not_leader(0).into();
         };
         let time = self.time_left() + GRACE;

@@ -86,11 +86,13 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     let agreed = agreed_in(&described);
     let (condemned, sound): (Vec<_>, Vec<_>) = described.iter().partition(|it| it.is_condemned);
     let lasting = || sound.iter().filter(|it| !is_lost(ReplicaId(it.replica)));
+    // This copy is described by way of the client port too, which may fail.
+    let own: Vec<_> = node.state.caveats(group, applied.copy).iter().map(|it| it.id).collect();
     let is_last_witness = |id: ReplicaId| {
         let leaving = sound.iter().find(|it| it.replica == id.0);
         let is_borne_by_all = |caveat| lasting().all(|it| it.caveats.contains(caveat));
         let lacks = |caveat| leaving.is_none_or(|it| !it.caveats.contains(caveat));
-        lasting().flat_map(|it| &it.caveats).any(|it| is_borne_by_all(it) && lacks(it))
+        lasting().flat_map(|it| &it.caveats).chain(&own).any(|it| is_borne_by_all(it) && lacks(it))
     };
     // The metadata group is moved when a member is in trouble, and so can wait for none.
     let is_awaited = |&id: &ReplicaId| {
