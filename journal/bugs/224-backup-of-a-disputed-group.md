@@ -1,23 +1,43 @@
 # 224. A backup is confirmed though the only two copies that it could read differ
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a tester, in the review of [bug 215](215-dissenter-decides-a-backup.md), on real processes.
 
-## How it shows
+## How it showed
 
-One node's copy of a group is damaged in a way that no checksum of the disk shows, and the scrubber has not yet found that. A backup reads it. The next backup is made while a second node is down.
-It sees that the third node's copy differs, keeps the damaged values, and succeeds without a word. The first backup with all nodes up is right again.
+One node's copy of a group was damaged in a way that no checksum of the disk shows, and the scrubber had not yet found that. A backup read it. The next backup was made while a second node was down.
+It saw that the third node's copy differed, kept the damaged values, and succeeded without a word.
 
 ## Cause
 
-With no third copy to decide, `backup/readings.rs` believes the node of the earlier reading.
+With no third copy to decide, the node of the earlier reading was believed. Whatever a third node said was believed too, even if it agreed with neither.
 
-## What is left to try
+It had a twin. A first or `--full` backup read one copy and compared it with nothing, though the backups before a full one may then be deleted.
 
-No fix has been tried. Two copies cannot show which is right, but the command can say so. To refuse the whole backup would let one group stop the backups of all others while a node is down.
-It would be better to store the backup, name the disputed groups in it and exit with a failure, and have `restore` name them too.
+## Fix
+
+Once two readings differ, their nodes are suspects. A reading then counts only if another node has given the same, or if it is of a later version and from a node that is no suspect (`backup/evidence.rs`).
+Otherwise the group is disputed. The backup is still completed, with the suspects in its index and the group in its manifest.
+
+- `backup`, `--resume` and `--verify` name the group and exit 1, and `--list` shows it. So such a backup does not allow pruning.
+- The next backup, full or not, inherits the suspects. Neither a repeated reading nor a write ends the dispute.
+- `restore` refuses the backup. With `--accept-disputed` it restores all of it, and names the accounts to check.
+- A first or full backup compares each group with the earlier backup or with a second node, unless the group changes meanwhile (`backup/readings.rs`).
 
 ## Test
 
-`known-issues/plain/backup_of_a_disputed_group.py` is expected to fail. It passes with all nodes up.
+`nothing_takes_a_disputed_group_for_sound_until_a_third_copy_has_decided`, `a_backup_that_refers_to_no_other_does_not_rest_on_one_copy`, and those in `evidence.rs`.
+The first two fail with the program of 401f03b1: it confirms the disputed backup, and restores the damaged value from the full one.
+
+## Cost
+
+A first or full backup reads a group twice, unless the earlier backup has the same contents. That reading used to fall to the next backup. A group that is written to just before its second reading is stored twice. Neither was measured.
+A backup also fails if it holds the right values but cannot show that. If all three nodes are suspects, a group that never rests stays disputed.
+
+Indexes and manifests have one more field each. The format is still 1, and older backups are read as before. An older command ignores both fields, so it takes a disputed backup for sound.
+
+## What still rests on one copy
+
+An export does, and so does an incremental backup of a group that has changed, until the next backup. They read what a client would, and meet no second copy that could contradict it.
+The scrubber only logs a dispute, so a backup learns of it by its own comparison. Two copies with the same damage outvote a sound one.

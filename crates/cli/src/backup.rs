@@ -1,12 +1,14 @@
 //! `quillmark backup`
 
 use crate::{output, progress::Progress, target::Target};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use quillmark_backup::{Backup, Counts, Mode, Repository, Tally, Verified, back_up};
+use quillmark_backup::{Backup, Counts, Mode, Repository, Saved, Tally, Verified, back_up};
+use quillmark_proto::DisputedGroup;
 use std::time::{Duration, UNIX_EPOCH};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_NAMED_GROUPS: usize = 100;
 
 #[derive(clap::Args)]
 #[command(
@@ -47,8 +49,13 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     }
     if verify {
         let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
-        let name = describe(&backup);
+        let (name, disputed) = (describe(&backup), backup.disputed.clone());
         let (_, done) = check(backup).await?;
+        ensure!(
+            disputed.is_empty(),
+            "backup {name} is as it was written, but {}. Keep the backups before it",
+            dispute(&disputed)
+        );
         return Ok(output::line(format_args!("Backup {name} is intact: {done}."))?);
     }
     let mode = match (full, resume) {
@@ -58,13 +65,19 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     };
     let (reader, tally) = (target.reader().await?, Tally::default());
     let repository = Repository::create(&location)?;
-    let (id, done) =
+    let (Saved { id, disputed }, done) =
         follow("Backing up", &tally, back_up(&reader, &repository, mode, &tally)).await?;
     for (node, reason) in reader.relayed() {
         eprintln!(
             "Node {node} cannot write there, so its share came by way of this command: {reason}"
         );
     }
+    ensure!(
+        disputed.is_empty(),
+        "backup {id} is stored, but {}. Keep the backups before it. Back up again once every node \
+         is up, and if the copies still differ, settle that with `cluster keep-copy`",
+        dispute(&disputed)
+    );
     let unchanged = tally.counts().unchanged_groups;
     Ok(output::line(format_args!(
         "Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged."
@@ -74,7 +87,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
 async fn list_backups(repository: &Repository) -> Result<()> {
     for id in repository.backups().await? {
         match Backup::open(repository, Some(&id)).await {
-            Ok(backup) => output::line(describe(&backup))?,
+            Ok(backup) if backup.disputed.is_empty() => output::line(describe(&backup))?,
+            Ok(backup) => {
+                output::line(format_args!("{}: {}", describe(&backup), dispute(&backup.disputed)))?
+            }
             Err(_) => output::line(format_args!("{id} (partial or damaged)"))?,
         }
     }
@@ -84,6 +100,16 @@ async fn list_backups(repository: &Repository) -> Result<()> {
 pub(crate) fn describe(backup: &Backup) -> String {
     let began = UNIX_EPOCH + Duration::from_micros(backup.began_unix_micros);
     format!("{} (begun {})", backup.id, humantime::format_rfc3339_seconds(began))
+}
+
+/// What is wrong with a backup that has these groups.
+pub(crate) fn dispute(groups: &[DisputedGroup]) -> String {
+    let named: Vec<_> = groups.iter().take(MAX_NAMED_GROUPS).map(|it| it.group).collect();
+    let more = match groups.len() - named.len() {
+        0 => String::new(),
+        more => format!(" and {more} more"),
+    };
+    format!("it may hold wrong values in groups {named:?}{more}, whose copies differed")
 }
 
 pub(crate) async fn check(backup: Backup) -> Result<(Verified, String)> {

@@ -1,8 +1,8 @@
 //! `quillmark restore`
 
-use crate::backup::{check, describe, follow};
+use crate::backup::{check, describe, dispute, follow};
 use crate::{output, target::Target};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
 
 #[derive(clap::Args)]
@@ -24,12 +24,29 @@ pub(crate) struct Arguments {
     /// Do not wait for the deadlines of the backup's last writes, as no client will resend them
     #[arg(long)]
     no_wait: bool,
+    // Gains the latest writes of every other group; there is nothing to measure. Off because values in
+    // the disputed groups may be wrong. Turn it on if no sound backup is recent enough, and check the
+    // accounts that it names: journal/bugs/224-backup-of-a-disputed-group.md.
+    /// Restore a backup that has disputed groups, and name the accounts whose values may be wrong
+    #[arg(long)]
+    accept_disputed: bool,
     #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { location, id, no_wait, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { location, id, no_wait, accept_disputed, target } = arguments;
     let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
+    ensure!(
+        accept_disputed || backup.disputed.is_empty(),
+        "backup {} was not restored, since {}. Name another with --id, or add --accept-disputed \
+         and check the accounts that it then names",
+        backup.id,
+        dispute(&backup.disputed)
+    );
+    for account in backup.disputed_accounts().await.context("nothing was written")? {
+        eprintln!("Check `{}`, whose values may be wrong.", account.escape_ascii());
+    }
     let (name, reader, tally) = (describe(&backup), target.reader().await?, Tally::default());
     if Bookmark::find(&reader, &backup.id).await?.is_resumed() {
         eprintln!("Going on with an unfinished restore of this backup.");

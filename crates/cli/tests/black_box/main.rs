@@ -5,6 +5,7 @@ mod absence;
 mod addresses;
 mod backup;
 mod backup_damage;
+mod backup_disputes;
 mod backup_faults;
 mod backup_recovery;
 mod backup_s3_faults;

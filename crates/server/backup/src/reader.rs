@@ -8,7 +8,6 @@ use quillmark_client::{Client, Committed, Error, Op};
 use quillmark_proto::{ReadGroupsRequest, WantedGroup, group_of};
 use std::{
     collections::BTreeMap,
-    ops::Range,
     time::{Duration, Instant},
 };
 use tonic::Status;
@@ -59,7 +58,10 @@ impl Reader {
     }
 
     /// Those of `groups` that were ever written to, each with the version that it has reached.
-    pub(crate) async fn barriers(&self, groups: Range<u64>) -> Result<Vec<WantedGroup>> {
+    pub(crate) async fn barriers(
+        &self,
+        groups: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<WantedGroup>> {
         let barriers = stream::iter(groups).map(|group| self.barrier(group));
         let barriers = barriers.buffered(BARRIERS_IN_FLIGHT);
         barriers.try_filter(|wanted| ready(wanted.min_version > 0)).try_collect().await

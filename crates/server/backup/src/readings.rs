@@ -1,79 +1,153 @@
-//! Which copy of each group a backup takes, since any one may be damaged.
+//! Reading each group from as many nodes as its [`Evidence`] calls for.
 //!
-//! What only one node has read is compared with another's copy by the next backup. If a copy differs
-//! from an earlier reading of the same history, either may be the damaged one, so a third decides.
+//! What only one node has read is compared with another's copy: at once in a backup that refers to no
+//! other, since those before it may then be deleted, and otherwise by the next backup.
 
 use crate::{
     Reader, Repository,
     copies::is_same_history,
+    evidence::Evidence,
     walk::{Step, Walk},
 };
-use anyhow::Result;
-use quillmark_proto::{Extent, ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
+use anyhow::{Context, Result};
+use quillmark_proto::{Extent, HashRange, ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
 use std::{collections::BTreeMap, mem};
 
-/// What a node has made of one group.
+/// What the latest earlier backup holds of one group.
+pub(crate) struct Earlier {
+    pub(crate) range: HashRange,
+    /// If not, it only serves for comparison.
+    pub(crate) is_reusable: bool,
+}
+
+/// What the backup is to hold of one group.
 pub(crate) struct Reading {
     pub(crate) revision: Revision,
-    /// `None` if it has the contents that were known.
-    pub(crate) extents: Option<Vec<Extent>>,
+    pub(crate) extents: Vec<Extent>,
+    /// Whether those are the earlier backup's.
+    pub(crate) is_reused: bool,
+    pub(crate) suspects: Vec<u32>,
 }
 
-/// Reads `groups` for the backup of that `id`.
-pub(crate) async fn take(
-    reader: &Reader,
-    repository: &Repository,
-    id: &str,
-    mut groups: Vec<WantedGroup>,
-) -> Result<BTreeMap<u64, Reading>> {
-    let walk = |groups| {
-        let destination = Some(repository.destination(id));
-        let request = ReadGroupsRequest { groups, destination, ..<_>::default() };
-        Walk::new(reader, request, Some(repository.clone()))
-    };
-    let unconfirmed = groups.iter().filter_map(|&WantedGroup { group, min_version, known }| {
-        let known = known.filter(|it| it.second_origin == 0 && it.version == min_version)?;
-        Some((group, vec![known.node]))
-    });
-    let unconfirmed = BTreeMap::from_iter(unconfirmed);
-    let mut readings = collect(walk(groups.clone()).avoiding(unconfirmed.clone())).await?;
-
-    let disputed = groups.iter().filter_map(|&WantedGroup { group, known, .. }| {
-        let (known, found) = (known?, readings[&group].revision);
-        let differs = is_same_history(known, found) && known.checksum != found.checksum;
-        differs.then_some((group, [known.node, found.node]))
-    });
-    let disputed = BTreeMap::from_iter(disputed);
-    groups.retain(|it| disputed.contains_key(&it.group));
-    readings.extend(collect(walk(groups).settling(&disputed)).await?);
-
-    // A restart gives a copy a new origin but keeps its damage, so no node confirms its own reading.
-    // Older backups name no node.
-    for (group, nodes) in unconfirmed {
-        let found = &mut readings.get_mut(&group).expect("every group was read").revision;
-        let may_be_own = nodes.contains(&found.node) || nodes.contains(&0);
-        if may_be_own && reader.client.map().nodes_of(group).len() > 1 {
-            found.second_origin = 0;
-        }
-    }
-    Ok(readings)
+/// The readings of some groups for one backup.
+pub(crate) struct Readings<'a> {
+    reader: &'a Reader,
+    repository: &'a Repository,
+    backup: &'a str,
+    groups: BTreeMap<u64, Group>,
 }
 
-async fn collect(mut walk: Walk<'_>) -> Result<BTreeMap<u64, Reading>> {
-    let (mut readings, mut extents) = (BTreeMap::new(), Vec::new());
-    while let Some(step) = walk.next().await? {
-        match step {
-            Step::Piece(_, Kind::Extent(extent)) => extents.push(extent),
-            Step::Piece(group, Kind::End(revision)) => {
-                let extents = Some(mem::take(&mut extents));
-                readings.insert(group, Reading { revision, extents });
-            }
-            Step::Piece(group, Kind::Unchanged(revision)) => {
-                readings.insert(group, Reading { revision, extents: None });
-            }
-            Step::Piece(_, Kind::Block(_)) => unreachable!("the walk stores every block"),
-            Step::Restart(_) => extents.clear(),
-        }
+struct Group {
+    min_version: u64,
+    evidence: Evidence,
+    /// The contents that are in the repository, oldest first, so that no node need send them again.
+    stored: Vec<Reading>,
+    /// Which of them the last reading has.
+    chosen: usize,
+}
+
+impl Group {
+    /// The place in `stored` of what the next node is to compare its copy with.
+    fn known(&self) -> Option<usize> {
+        let last = self.evidence.readings.last().copied();
+        self.stored.iter().position(|it| last.is_none_or(|last| is_same_history(it.revision, last)))
     }
-    Ok(readings)
+}
+
+impl<'a> Readings<'a> {
+    pub(crate) fn new(reader: &'a Reader, repository: &'a Repository, backup: &'a str) -> Self {
+        Readings { reader, repository, backup, groups: BTreeMap::new() }
+    }
+
+    pub(crate) fn want(&mut self, wanted: WantedGroup, earlier: Option<Earlier>) {
+        let is_alone = self.reader.client.map().nodes_of(wanted.group).len() == 1;
+        let (mut evidence, mut stored) = (Evidence { is_alone, ..<_>::default() }, Vec::new());
+        if let Some(Earlier { range, is_reusable }) = earlier {
+            let HashRange { revision, extents, suspects, .. } = range;
+            (evidence.earlier, evidence.earlier_suspects) = (revision, suspects);
+            if let Some(revision) = revision.filter(|_| is_reusable) {
+                stored.push(Reading { revision, extents, is_reused: true, suspects: Vec::new() });
+            }
+        }
+        let group = Group { min_version: wanted.min_version, evidence, stored, chosen: 0 };
+        self.groups.insert(wanted.group, group);
+    }
+
+    pub(crate) async fn take(mut self, compares_all: bool) -> Result<BTreeMap<u64, Reading>> {
+        let all = self.select(|it| Some(it.evidence.avoided_at_first(it.min_version)));
+        self.collect(self.walk(&all).avoiding(all)).await?;
+        if compares_all {
+            self.compare().await?;
+        }
+        loop {
+            let open = self.select(|it| it.evidence.needs_arbiter().then(|| it.evidence.avoided()));
+            if open.is_empty() {
+                break;
+            }
+            self.collect(self.walk(&open).settling(open)).await?;
+        }
+        let conclude = |(number, Group { evidence, mut stored, chosen, .. })| {
+            let (revision, suspects) = (evidence.conclusion(), evidence.suspects());
+            (number, Reading { revision, suspects, ..stored.swap_remove(chosen) })
+        };
+        Ok(self.groups.into_iter().map(conclude).collect())
+    }
+
+    /// Asks a second node for each group that nothing speaks for or against. One that has changed
+    /// since it was read cannot be compared, and would only be stored twice.
+    async fn compare(&mut self) -> Result<()> {
+        let lone = self.select(|Group { evidence, .. }| {
+            (evidence.is_uncompared() && !evidence.needs_arbiter()).then(|| evidence.avoided())
+        });
+        let now = self.reader.barriers(lone.keys().copied().collect::<Vec<_>>()).await?;
+        let mut still = BTreeMap::new();
+        for WantedGroup { group, min_version, .. } in now {
+            let it = self.groups.get_mut(&group).expect("it was asked for");
+            if min_version == it.evidence.last().version {
+                it.min_version = min_version;
+                still.insert(group, lone[&group].clone());
+            }
+        }
+        self.collect(self.walk(&still).avoiding(still)).await
+    }
+
+    /// The groups for which `avoided` gives the nodes to avoid.
+    fn select(&self, avoided: impl Fn(&Group) -> Option<Vec<u32>>) -> BTreeMap<u64, Vec<u32>> {
+        self.groups.iter().filter_map(|(&number, it)| Some((number, avoided(it)?))).collect()
+    }
+
+    fn walk(&self, selected: &BTreeMap<u64, Vec<u32>>) -> Walk<'a> {
+        let groups = selected.keys().map(|&group| {
+            let it = &self.groups[&group];
+            let known = it.known().map(|place| it.stored[place].revision);
+            WantedGroup { group, min_version: it.min_version, known }
+        });
+        let destination = Some(self.repository.destination(self.backup));
+        let request = ReadGroupsRequest { groups: groups.collect(), destination, ..<_>::default() };
+        Walk::new(self.reader, request, Some(self.repository.clone()))
+    }
+
+    async fn collect(&mut self, mut walk: Walk<'_>) -> Result<()> {
+        let mut extents = Vec::new();
+        while let Some(step) = walk.next().await? {
+            match step {
+                Step::Piece(_, Kind::Extent(extent)) => extents.push(extent),
+                Step::Piece(group, Kind::End(revision)) => {
+                    let group = self.groups.get_mut(&group).expect("it was asked for");
+                    let (extents, suspects) = (mem::take(&mut extents), Vec::new());
+                    group.chosen = group.stored.len();
+                    group.stored.push(Reading { revision, extents, is_reused: false, suspects });
+                    group.evidence.readings.push(revision);
+                }
+                Step::Piece(group, Kind::Unchanged(revision)) => {
+                    let group = self.groups.get_mut(&group).expect("it was asked for");
+                    group.chosen = group.known().context("a node skipped a group")?;
+                    group.evidence.readings.push(revision);
+                }
+                Step::Piece(_, Kind::Block(_)) => unreachable!("the walk stores every block"),
+                Step::Restart(_) => extents.clear(),
+            }
+        }
+        Ok(())
+    }
 }

@@ -1,7 +1,8 @@
 //! Making a backup: a plan, then each slice's parts and index, and last the manifest.
 
 use crate::{
-    Reader, Repository, Tally, bookmark, readings,
+    Reader, Repository, Tally, bookmark,
+    readings::{Earlier, Reading, Readings},
     repository::{index_name, manifest_name, plan_name},
     series::Place,
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
@@ -11,7 +12,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use prost::Message;
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, HashRange, unix_micros,
+    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, DisputedGroup, HashRange,
+    unix_micros,
 };
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tonic::Code;
@@ -35,13 +37,21 @@ pub enum Mode {
     Resume,
 }
 
-/// Backs up the cluster, and returns the backup's id once all of it is durable.
+/// A backup of which all is durable.
+pub struct Saved {
+    /// Its name within its repository.
+    pub id: String,
+    /// The groups whose copies differ, so that it may hold wrong values for them.
+    pub disputed: Vec<DisputedGroup>,
+}
+
+/// Backs up the cluster, and returns once all of it is durable.
 pub async fn back_up(
     reader: &Reader,
     repository: &Repository,
     mode: Mode,
     tally: &Tally,
-) -> Result<String> {
+) -> Result<Saved> {
     let cluster = announce(reader, repository).await?;
     // In this order, since a restore makes its bookmark before it writes any account.
     let was_empty = bookmark::other_account(reader).await?.is_none();
@@ -60,9 +70,9 @@ pub async fn back_up(
     bookmark::ensure_no_restore(reader).await?;
     ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
-    finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
+    let disputed = finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
     ensure_not_overtaken(repository, &place.id, &cluster).await?;
-    Ok(place.id.clone())
+    Ok(Saved { id: place.id.clone(), disputed })
 }
 
 fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> BackupPlan {
@@ -121,8 +131,8 @@ impl Saver<'_> {
     }
 
     /// Writes the manifest, if all that it vouches for is still there. A backup takes hours, in which
-    /// a mount may go away, or folders be deleted.
-    async fn finish(&self, index_checksums: Vec<u64>) -> Result<()> {
+    /// a mount may go away, or folders be deleted. Returns the disputed groups, whichever command found them.
+    async fn finish(&self, index_checksums: Vec<u64>) -> Result<Vec<DisputedGroup>> {
         let Saver { repository, place: Place { id, plan, plan_checksum, .. }, .. } = *self;
         let check = async |(&first_hash, &checksum)| {
             let index: BackupIndex = self.read_back(&index_name(id, first_hash), checksum).await?;
@@ -131,17 +141,25 @@ impl Saver<'_> {
                 ensure!(self.place.may_refer_to(extent), "{part} is from before a full backup");
                 repository.check_part(extent).await?;
             }
-            Ok(())
+            let disputed = index.ranges.iter().filter(|range| !range.suspects.is_empty());
+            let name = |&HashRange { first, last, .. }| DisputedGroup {
+                group: self.reader.group_at(first),
+                first,
+                last,
+            };
+            Ok(disputed.map(name).collect::<Vec<_>>())
         };
         let slices = stream::iter(plan.slices.iter().zip(&index_checksums));
-        slices.map(Ok).try_for_each_concurrent(CHECKS_AT_ONCE, check).await?;
+        let mut disputed = slices.map(check).buffer_unordered(CHECKS_AT_ONCE).try_concat().await?;
+        disputed.sort_by_key(|it| it.first);
         repository.sync(&format!("{id}/index")).await?;
-        let manifest = BackupManifest { plan_checksum: *plan_checksum, index_checksums };
+        let manifest = BackupManifest { plan_checksum: *plan_checksum, index_checksums, disputed };
         let checksum = repository.write_once(&manifest_name(id), &manifest).await?;
         repository.sync(id).await?;
         let written: BackupManifest = self.read_back(&manifest_name(id), checksum).await?;
         ensure!(written == manifest, "another command has given it another manifest");
-        self.read_back::<BackupPlan>(&plan_name(id), *plan_checksum).await.map(drop)
+        self.read_back::<BackupPlan>(&plan_name(id), *plan_checksum).await?;
+        Ok(manifest.disputed)
     }
 
     async fn read_back<M: Message + Default>(&self, name: &str, checksum: u64) -> Result<M> {
@@ -160,22 +178,21 @@ impl Saver<'_> {
         {
             return Ok(checksum);
         }
-        let mut known = self.reusable(first_hash).await;
-        let mut groups = reader.barriers(groups).await?;
-        for wanted in &mut groups {
-            wanted.known = known.get(&self.hashes_of(wanted.group)).and_then(|it| it.revision);
+        let (mut earlier, has_base) = self.earlier(first_hash).await;
+        let mut readings = Readings::new(reader, repository, &self.place.id);
+        for wanted in reader.barriers(groups).await? {
+            readings.want(wanted, earlier.remove(&self.hashes_of(wanted.group)));
         }
         let mut ranges = Vec::new();
-        for (group, reading) in readings::take(reader, repository, &self.place.id, groups).await? {
-            let ((first, last), revision) = (self.hashes_of(group), Some(reading.revision));
-            if let Some(extents) = reading.extents {
-                extents.iter().for_each(|extent| tally.add_extent(extent));
-                ranges.push(HashRange { first, last, revision, extents });
-            } else {
-                let range = known.remove(&(first, last)).context("a node skipped a group")?;
-                ranges.push(HashRange { revision, ..range });
+        for (group, reading) in readings.take(!has_base).await? {
+            let Reading { revision, extents, is_reused, suspects } = reading;
+            if is_reused {
                 tally.update(|counts| counts.unchanged_groups += 1);
+            } else {
+                extents.iter().for_each(|extent| tally.add_extent(extent));
             }
+            let (first, last) = self.hashes_of(group);
+            ranges.push(HashRange { first, last, revision: Some(revision), extents, suspects });
         }
         ensure!(
             !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),
@@ -190,22 +207,26 @@ impl Saver<'_> {
         (first, self.reader.first_hash(group + 1).map_or(u64::MAX, |it| it - 1))
     }
 
-    /// What the latest earlier index of a slice holds, but for what has lost a part, or may soon.
-    async fn reusable(&self, first_hash: u64) -> BTreeMap<(u64, u64), HashRange> {
+    /// What the latest earlier index of a slice holds, and whether this backup builds on that one. What
+    /// has lost a part, or may soon, is not reusable.
+    async fn earlier(&self, first_hash: u64) -> (BTreeMap<(u64, u64), Earlier>, bool) {
         for base in &self.place.bases {
             let index = self.repository.read(&index_name(base, first_hash)).await;
-            let Ok(Some((BackupIndex { mut ranges }, _))) = index else { continue };
-            ranges.retain(|range| range.extents.iter().all(|it| self.place.may_refer_to(it)));
-            let mut is_present = BTreeMap::new();
+            let Ok(Some((BackupIndex { ranges }, _))) = index else { continue };
+            let (is_base, mut is_usable) = (self.place.may_build_on(base), BTreeMap::new());
             for extent in ranges.iter().flat_map(|range| &range.extents) {
-                if !is_present.contains_key(&extent.part) {
-                    let checked = self.repository.check_part(extent).await;
-                    is_present.insert(extent.part.clone(), checked.is_ok());
+                if !is_usable.contains_key(&extent.part) {
+                    let is_sound = self.place.may_refer_to(extent)
+                        && self.repository.check_part(extent).await.is_ok();
+                    is_usable.insert(extent.part.clone(), is_sound);
                 }
             }
-            ranges.retain(|range| range.extents.iter().all(|extent| is_present[&extent.part]));
-            return ranges.into_iter().map(|range| ((range.first, range.last), range)).collect();
+            let earlier = ranges.into_iter().map(|range| {
+                let is_reusable = is_base && range.extents.iter().all(|it| is_usable[&it.part]);
+                ((range.first, range.last), Earlier { range, is_reusable })
+            });
+            return (earlier.collect(), is_base);
         }
-        BTreeMap::new()
+        (BTreeMap::new(), false)
     }
 }

@@ -18,7 +18,7 @@ pub(crate) struct Place {
     pub(crate) id: String,
     pub(crate) plan: BackupPlan,
     pub(crate) plan_checksum: u64,
-    /// The backups whose indexes may save work, newest first.
+    /// The backups whose indexes may save work or serve for comparison, newest first.
     pub(crate) bases: Vec<String>,
     /// The latest full backup, which may be this one. Empty if there is none.
     floor: String,
@@ -73,7 +73,7 @@ impl Place {
         let floor =
             if place_of(&found) > place_of(&plan.floor) { found } else { plan.floor.clone() };
         let mut bases = Vec::new();
-        for base in earlier.iter().rev().take_while(|base| place_of(base) >= place_of(&floor)) {
+        for base in earlier.iter().rev() {
             bases.push(base.clone());
             if is_complete(repository, base).await {
                 break;
@@ -84,7 +84,11 @@ impl Place {
 
     /// Whether the extent's folder will be kept for as long as this backup's.
     pub(crate) fn may_refer_to(&self, extent: &Extent) -> bool {
-        let folder = extent.part.split('/').next().unwrap_or_default();
+        self.may_build_on(extent.part.split('/').next().unwrap_or_default())
+    }
+
+    /// The same for a whole folder.
+    pub(crate) fn may_build_on(&self, folder: &str) -> bool {
         place_of(folder) >= place_of(&self.floor)
     }
 }

@@ -8,9 +8,12 @@ use crate::{
     repository::{index_name, manifest_name, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use quillmark_proto::{BackupIndex, BackupManifest, BackupPlan, Extent, account_hash};
-use std::collections::BTreeMap;
+use quillmark_proto::{
+    BackupIndex, BackupManifest, BackupPlan, DisputedGroup, Extent, account_hash,
+};
+use std::collections::{BTreeMap, BTreeSet};
 
 const SLICES_AT_ONCE: usize = 8;
 
@@ -20,6 +23,8 @@ pub struct Backup {
     pub id: String,
     /// It holds every write that was acknowledged before this.
     pub began_unix_micros: u64,
+    /// The groups whose copies differed, so that it may hold wrong values for them.
+    pub disputed: Vec<DisputedGroup>,
     pub(crate) repository: Repository,
     /// Whether the command that made it saw to it that no restore was filling the cluster.
     is_whole: bool,
@@ -62,7 +67,14 @@ impl Backup {
         let is_whole = plan.was_empty.is_some();
         let slices = plan.slices.into_iter().zip(manifest.index_checksums).collect();
         let (began_unix_micros, repository) = (plan.began_unix_micros, repository.clone());
-        Ok(Backup { id, began_unix_micros, repository, is_whole, slices })
+        Ok(Backup {
+            id,
+            began_unix_micros,
+            disputed: manifest.disputed,
+            repository,
+            is_whole,
+            slices,
+        })
     }
 
     /// Reads all of it, including what it shares with earlier backups.
@@ -87,6 +99,27 @@ impl Backup {
         let sum = async |a: (Contents, u64), b: (Contents, u64)| Ok((a.0.and(b.0), a.1.max(b.1)));
         let (contents, resendable_until_unix_micros) = reads.try_fold(<_>::default(), sum).await?;
         Ok(Verified { contents, resendable_until_unix_micros, backup: self })
+    }
+
+    /// The accounts that it holds in its disputed groups.
+    pub async fn disputed_accounts(&self) -> Result<BTreeSet<Bytes>> {
+        let (mut accounts, tally) = (BTreeSet::new(), Tally::default());
+        let slice_of = |hash| self.slices.iter().rev().find(|slice| slice.0 <= hash);
+        let is_disputed = |hash| {
+            let next = self.disputed.get(self.disputed.partition_point(|it| it.last < hash));
+            next.is_some_and(|it| it.first <= hash)
+        };
+        for &slice in BTreeSet::from_iter(self.disputed.iter().filter_map(|it| slice_of(it.first)))
+        {
+            let take = async |records: Vec<Record>| {
+                let names = records.iter().map(|record| &record.account);
+                let names = names.filter(|name| is_disputed(account_hash(name)));
+                accounts.extend(names.map(|name| Bytes::copy_from_slice(name)));
+                Ok(())
+            };
+            self.read_slice(slice, &tally, take).await?;
+        }
+        Ok(accounts)
     }
 
     /// Checks each block of a slice, and passes its records to `take`. Returns the latest time at

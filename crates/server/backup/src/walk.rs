@@ -89,12 +89,11 @@ impl<'a> Walk<'a> {
         Walk { avoided, ..self }
     }
 
-    /// Asks a third node for each group, given that of the earlier reading and the one that differs.
+    /// Asks a third node for each group, given those that have been read, of which the last differs.
     /// The choice decides what is stored, so only a failure to send that very group counts against a node.
-    pub(crate) fn settling(self, disputes: &BTreeMap<u64, [u32; 2]>) -> Walk<'a> {
-        let avoided = disputes.iter().map(|(&group, nodes)| (group, nodes.to_vec())).collect();
-        let dissenters = disputes.iter().map(|(&group, &[_, node])| (group, node)).collect();
-        Walk { avoided, dissenters, ..self }
+    pub(crate) fn settling(self, avoided: BTreeMap<u64, Vec<u32>>) -> Walk<'a> {
+        let dissenters = avoided.iter().filter_map(|(&group, it)| Some((group, *it.last()?)));
+        Walk { dissenters: dissenters.collect(), avoided, ..self }
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<Step>> {

@@ -1,0 +1,144 @@
+//! What the readings of one group show, since any one copy may be damaged.
+//!
+//! A backup holds the last reading. Once two readings of the same history have differed, their nodes are
+//! *suspects*. The last reading then counts only if a second node has given the same, or if it comes from
+//! a node that is no suspect. Otherwise the group is disputed, and the next backup inherits the suspects.
+
+use crate::copies::is_same_history;
+use quillmark_proto::Revision;
+use std::collections::BTreeSet;
+
+/// Stands for the node that an older backup did not name, which may be any.
+const UNNAMED: u32 = 0;
+
+#[derive(Default)]
+pub(crate) struct Evidence {
+    /// What the latest earlier backup holds.
+    pub(crate) earlier: Option<Revision>,
+    /// Those that it left.
+    pub(crate) earlier_suspects: Vec<u32>,
+    /// This backup's, in order.
+    pub(crate) readings: Vec<Revision>,
+    /// Whether the group has one copy, so that its node can only confirm itself.
+    pub(crate) is_alone: bool,
+}
+
+impl Evidence {
+    /// The nodes to avoid for the first reading, each more than those before it.
+    pub(crate) fn avoided_at_first(&self, version: u64) -> Vec<u32> {
+        let unconfirmed = self.earlier.filter(|it| it.second_origin == 0 && it.version == version);
+        self.earlier_suspects.iter().copied().chain(unconfirmed.map(|it| it.node)).collect()
+    }
+
+    /// The same for a further one.
+    pub(crate) fn avoided(&self) -> Vec<u32> {
+        let peers = self.peers().map(|it| it.node);
+        self.suspects().into_iter().chain(peers).chain([self.last().node]).collect()
+    }
+
+    /// Whether the last reading is the only one, and nothing vouches for it.
+    pub(crate) fn is_uncompared(&self) -> bool {
+        self.readings.len() == 1 && !self.is_alone && self.witness().is_none()
+    }
+
+    /// Whether it is disputed, and asking again could change that. A node is asked twice only when
+    /// the others fail, so that ends the search.
+    pub(crate) fn needs_arbiter(&self) -> bool {
+        let (last, before) = self.readings.split_last().expect("it has been read");
+        let is_repeated = before.iter().chain(self.peers()).any(|it| it.node == last.node);
+        !self.suspects().is_empty() && (before.is_empty() || !is_repeated)
+    }
+
+    /// Empty unless the last reading is disputed.
+    pub(crate) fn suspects(&self) -> Vec<u32> {
+        let all = || self.earlier.iter().chain(&self.readings);
+        let is_contradicted = |one: &&Revision| {
+            all().any(|other| is_same_history(**one, *other) && one.checksum != other.checksum)
+        };
+        let mut suspects = BTreeSet::from_iter(all().filter(is_contradicted).map(|it| it.node));
+        suspects.extend(&self.earlier_suspects);
+        let is_suspect = suspects.contains(&self.last().node) || suspects.contains(&UNNAMED);
+        if is_suspect && self.witness().is_none() { Vec::from_iter(suspects) } else { Vec::new() }
+    }
+
+    /// The last reading, which names a second origin only if that vouches for it.
+    pub(crate) fn conclusion(&self) -> Revision {
+        let last = self.last();
+        let second_origin = match self.witness() {
+            None => 0,
+            Some(_) if last.second_origin != 0 => last.second_origin,
+            Some(witness) if witness.origin == last.origin => witness.second_origin,
+            Some(witness) => witness.origin,
+        };
+        Revision { second_origin, ..last }
+    }
+
+    pub(crate) fn last(&self) -> Revision {
+        *self.readings.last().expect("it has been read")
+    }
+
+    /// The other readings of the same history as the last.
+    fn peers(&self) -> impl Iterator<Item = &Revision> {
+        let before = self.earlier.iter().chain(&self.readings[..self.readings.len() - 1]);
+        before.filter(|it| is_same_history(**it, self.last()))
+    }
+
+    /// One that shows that another node has had the same contents. A restart gives a copy a new origin
+    /// but keeps its damage, so no node confirms its own reading.
+    fn witness(&self) -> Option<&Revision> {
+        let last = self.last();
+        self.peers().filter(|it| it.checksum == last.checksum).find(|it| {
+            let was_confirmed = self.earlier == Some(**it) && it.second_origin != 0;
+            was_confirmed || self.is_alone || ![last.node, UNNAMED].contains(&it.node)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each reading is a node, a version and a checksum. The first is the earlier backup's.
+    fn evidence(earlier_suspects: &[u32], all: &[(u32, u64, u64)]) -> Evidence {
+        let mut all = all.iter().map(|&(node, version, checksum)| Revision {
+            node,
+            version,
+            checksum,
+            origin: 100 + u64::from(node),
+            ..<_>::default()
+        });
+        let (earlier, earlier_suspects) = (all.next(), earlier_suspects.to_vec());
+        Evidence { earlier, earlier_suspects, readings: all.collect(), is_alone: false }
+    }
+
+    #[test]
+    fn two_copies_that_differ_are_disputed_until_a_third_agrees_with_one() {
+        assert!(evidence(&[], &[(1, 5, 7), (2, 5, 8)]).needs_arbiter());
+        for again in [(1, 5, 7), (2, 5, 8)] {
+            let found = evidence(&[], &[(1, 5, 7), (2, 5, 8), again]);
+            assert_eq!((found.suspects(), found.needs_arbiter()), (vec![1, 2], false));
+            assert_eq!(found.conclusion().second_origin, 0);
+        }
+        for (third, second_origin) in [((3, 5, 7), 101), ((3, 5, 8), 102), ((1, 5, 8), 102)] {
+            let found = evidence(&[], &[(1, 5, 7), (2, 5, 8), third]);
+            assert!(found.suspects().is_empty());
+            assert_eq!(found.conclusion().second_origin, second_origin);
+        }
+        assert_eq!(evidence(&[], &[(1, 5, 7), (2, 5, 8), (3, 5, 9)]).suspects(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn neither_a_repeated_reading_nor_a_write_ends_a_dispute() {
+        assert_eq!(evidence(&[1, 2], &[(1, 5, 7), (1, 5, 7)]).suspects(), [1, 2]);
+        assert_eq!(evidence(&[1, 2], &[(1, 5, 7), (1, 6, 3), (2, 7, 4)]).suspects(), [1, 2]);
+        assert_eq!(evidence(&[], &[(1, 5, 7), (2, 5, 8), (1, 6, 3)]).suspects(), [1, 2]);
+        assert!(evidence(&[1, 2], &[(1, 5, 7), (1, 6, 3), (2, 6, 3)]).suspects().is_empty());
+        assert!(evidence(&[1, 2], &[(1, 5, 7), (3, 6, 3)]).suspects().is_empty());
+    }
+
+    #[test]
+    fn a_node_that_an_older_backup_did_not_name_may_be_any() {
+        let found = evidence(&[], &[(0, 5, 7), (2, 5, 8), (1, 5, 7)]);
+        assert!(found.needs_arbiter() && !found.avoided().contains(&3));
+    }
+}
