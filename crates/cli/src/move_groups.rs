@@ -64,6 +64,7 @@ pub(crate) async fn run(Arguments { groups, from, to, move_id, target }: Argumen
             Err(error) if error.is::<Refused>() => return Err(moving.failure(error)),
             Err(error) => moving.report(&format!("; asking again ({error})")),
         }
+        client.suspect_stale_map();
         sleep(RETRY_PAUSE).await;
     }
     let seconds = moving.progress.seconds();

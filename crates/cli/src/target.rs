@@ -122,6 +122,9 @@ impl Target {
     ) -> Result<T> {
         let exchange = async { call(client.node(node).await?).await.map_err(explain) };
         let answer = tokio::time::timeout(self.timeout, exchange).await;
+        if !matches!(answer, Ok(Ok(_))) {
+            client.suspect_stale_map();
+        }
         Ok(answer.ok().with_context(|| format!("node {node} did not answer"))??.into_inner())
     }
 

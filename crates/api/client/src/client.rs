@@ -62,6 +62,12 @@ impl Client {
         Ok(connection.only_in(map.cluster()).only_to(id))
     }
 
+    /// Has the map fetched again soon, if there is a newer one. Call it when a call to one
+    /// [`node`](Client::node) has failed, since that node may have a new address.
+    pub fn suspect_stale_map(&self) {
+        self.map.suspect_stale();
+    }
+
     /// Runs `ops` on `account`: in order, atomically, and at most once.
     ///
     /// Dropping the future does not withdraw the request.

@@ -222,3 +222,28 @@ async fn a_command_for_one_node_is_not_answered_by_another_that_has_its_address(
         ask(line).await.fails_with("now belongs to node 4");
     }
 }
+
+#[tokio::test]
+async fn keep_copy_follows_two_nodes_that_swap_addresses_while_it_runs() {
+    let mut cluster = Cluster::start(3).await;
+    let group = cluster.group_led_by(1);
+    cluster.client.put(account_in(group, "a"), "k", "v").await.unwrap();
+    let path = cluster.path("said");
+    let (output, said) = (fs::File::create(&path).unwrap(), || fs::read_to_string(&path).unwrap());
+    let mut command = cluster.command(&format!("cluster keep-copy {group} --node 1"));
+    command.stdin(Stdio::piped()).stdout(output.try_clone().unwrap()).stderr(output);
+    let mut command = command.spawn().unwrap();
+    until("it asks", async || said().contains("Type yes")).await;
+
+    let mut file = cluster.nodes.file().clone();
+    (file.nodes[1].client, file.nodes[2].client) = (cluster.address(3), cluster.address(2));
+    for node in [2, 3] {
+        cluster.kill(node).await;
+    }
+    let _moved = [2, 3].map(|node| start(&file, node, &cluster.path("")));
+    cluster.shell("cluster wait").await.succeeds();
+
+    command.stdin.as_mut().unwrap().write_all(b"yes\n").await.unwrap();
+    until("it ends", async || command.try_wait().unwrap().is_some()).await;
+    assert!(said().contains("now equals the one on node 1"), "{}", said());
+}

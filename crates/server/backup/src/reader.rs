@@ -126,7 +126,10 @@ impl Reader {
         };
         let pieces = match tokio::time::timeout(timeout, call).await.unwrap_or(Err(silent())) {
             Ok(response) => response.into_inner(),
-            Err(status) => return stream::iter([Err(status)]).boxed(),
+            Err(status) => {
+                self.client.suspect_stale_map();
+                return stream::iter([Err(status)]).boxed();
+            }
         };
         let timed = stream::try_unfold(pieces, move |mut pieces| async move {
             let piece = tokio::time::timeout(timeout, pieces.message()).await;
