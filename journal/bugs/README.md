@@ -234,3 +234,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 234 | [Callers that left early did not have an unreachable leader hand over](234-caller-leaves-before-the-complaint.md) | fixed |
 | 235 | [An unreachable node that had listed accounts took its groups back now and then](235-lister-counts-as-a-caller.md) | fixed |
 | 236 | [A leader that reached no client port let a move delete the last witness](236-leader-overlooks-its-caveats.md) | fixed |
+| 229 | [`keep-copy` failed after two nodes had swapped addresses](229-command-keeps-a-stale-map.md) | fixed |
+| 230 | [`quillmark certs` took an empty or truncated certificate for done](230-certificate-cut-short.md) | fixed |

@@ -51,7 +51,9 @@ This is what became of each.
 | Four tests of backups once timed out on a crowded machine. | Not explained, and not seen again. The 47 tests of backups and restores ran five times at a load of 400 to 600 on 32 cores, and none timed out. In one run three that keep a command stopped found it killed by SIGHUP. The shell that had started the run in the background had just exited, and a stopped `sleep` dies in the same way. Start such a run with `setsid`. |
 | A node that is listed by hand under the id of one that is down looks like its new disk. | It does, and that is no bug: a replacement at a new address is started in just that way. It was staged on three and on five real nodes. The stranger's disk was provisional, and `status` said so. When the true node came back, it took its place again, and the stranger ended with a message. Thirty counters were added to at each stage, and were exact, also after another node was killed. |
 | `/healthz` still fails now and then during moves. | Real: [bug 135](../bugs/135-slow-look.md). |
-| `keep-copy` fails with "its address now belongs to node N" after two nodes have swapped addresses. | True if it starts before the map has the new addresses, since it retries for 10 s with the map that it fetched first. On three real nodes it failed so, and succeeded when it was run again, or after `cluster wait`. The wrong node refuses every call, so no wrong copy is read or condemned. |
+| `keep-copy` fails with "its address now belongs to node N" after two nodes have swapped addresses. | Real: [bug 229](../bugs/229-command-keeps-a-stale-map.md). |
+| `certs` takes an empty or truncated certificate for done. | Real: [bug 230](../bugs/230-certificate-cut-short.md). |
+| The check for room ignores inodes. | It does, and nothing is lost. On three real nodes under writes, two or all three disks were left 0 to 12 inodes, in four runs. Those nodes stopped with code 74, and refused to start, [as when something else takes the last of a disk](../../docs/operations.md#a-bad-disk). Once they had inodes again, all 3,073 acknowledged values were read back right. A node gives no `BUSY` first, so inodes are now listed under sizing. |
 | A huge `restore_epoch` that is written by hand blocks restores in silence. | Real: [bug 134](../bugs/134-epoch-by-hand.md). |
 | A full node that lagged did not surrender its copy within 55 s of the deletes. | Not settled. It was seen in one of the first 14 stagings in `surrender.rs`, on a crowded machine, with nothing in the logs. That build still [widened merges](../bugs/132-merge-frees-nothing.md) with almost no room left, which by reading can make every merge pass over its steps, and in time stop flushes and snapshots. That is now ruled out, but was not shown to be the cause. It did not recur in 30 more stagings of that build, nor in over 30 of the next. Twelve more stagings, at a load of about 200, took 16 to 31 s from the deletes. Most of that is the leader's three retries before it tries a snapshot, which begin again whenever the disk has room for a moment. So one or two tries that come to nothing on a starved machine would explain it, but that was not seen. |
 | A snapshot that does not fit is begun a second time. | Not settled. `a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_room` failed in 1 of 9 runs, at a load of about 200 on 32 cores, and in none of 8 with 0b2396f. The disk was full for 4.5 s, had room for 0.9 s, and was full again. |

@@ -12,6 +12,7 @@ use rcgen::{
 };
 use rustls::pki_types::CertificateDer;
 use std::{
+    fmt::Display,
     fs,
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
@@ -28,11 +29,24 @@ const CLOCK_SKEW: Duration = Duration::days(1);
 /// Whatever is already there is kept, so calling it again adds nodes to the same cluster.
 pub fn generate(directory: &Path, nodes: impl IntoIterator<Item = NodeId>) -> Result<(), Error> {
     let authority = Authority::open(directory)?;
-    [Role::Admin, Role::Client]
-        .into_iter()
-        .chain(nodes.into_iter().map(Role::Node))
-        .filter(|role| !certificate_path(directory, role).exists())
-        .try_for_each(|role| authority.issue(role))
+    for role in [Role::Admin, Role::Client].into_iter().chain(nodes.into_iter().map(Role::Node)) {
+        if !has_certificate(directory, role)? {
+            authority.issue(role)?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails for a file that holds none, as a crash or a full disk may leave it.
+fn has_certificate(directory: &Path, name: impl Display) -> Result<bool, Error> {
+    let path = certificate_path(directory, name);
+    if !path.exists() {
+        return Ok(false);
+    }
+    match read_pem::<CertificateDer>(&path) {
+        Err(Error::Pem { path, .. }) => Err(Error::Incomplete(path)),
+        found => found.map(|_| true),
+    }
 }
 
 /// Adds the certificate at `path` to the list in `directory`, and returns where that list is.
@@ -66,7 +80,7 @@ impl Authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
 
-        let key = if certificate_path(directory, AUTHORITY).exists() {
+        let key = if has_certificate(directory, AUTHORITY)? {
             KeyPair::from_pem(&read(&key_path(directory, AUTHORITY))?)?
         } else {
             fs::create_dir_all(directory).map_err(Error::file(directory))?;

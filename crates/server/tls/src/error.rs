@@ -27,6 +27,11 @@ pub enum Error {
          key only if the command that made it was interrupted, and it has signed nothing"
     )]
     KeyAlone(PathBuf),
+    #[error(
+        "{0} holds no whole certificate; copy it here from a machine that has it, or delete it and \
+         run this again"
+    )]
+    Incomplete(PathBuf),
     #[error("line {line} of {path} does not begin with a fingerprint")]
     Revocation { path: PathBuf, line: usize },
     #[error("cannot make a certificate: {0}")]

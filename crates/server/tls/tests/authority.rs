@@ -84,6 +84,22 @@ fn the_authoritys_key_is_never_replaced() {
 }
 
 #[test]
+fn a_certificate_that_was_cut_short_is_not_taken_for_whole() {
+    let home = cluster();
+    for name in [Role::Node(2).to_string(), "authority".into()] {
+        let path = home.path().join(format!("{name}.crt"));
+        let whole = fs::read(&path).unwrap();
+        for length in [0, whole.len() / 2] {
+            fs::write(&path, &whole[..length]).unwrap();
+            let error = generate(home.path(), 1..=3).unwrap_err().to_string();
+            assert!(error.contains(&format!("{name}.crt")), "{error}");
+        }
+        fs::write(&path, whole).unwrap();
+    }
+    generate(home.path(), 1..=3).unwrap();
+}
+
+#[test]
 fn refused_commands_neither_fill_the_audit_log_nor_hide_those_of_others() {
     let log = tempfile::NamedTempFile::new().unwrap();
     let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
