@@ -32,7 +32,7 @@ The first two fail with the program of 401f03b1: it confirms the disputed backup
 
 ## Cost
 
-A first or full backup reads a group twice, unless the earlier backup has the same contents. That reading used to fall to the next backup. A group that is written to just before its second reading is stored twice. Neither was measured.
+A first or full backup reads a group twice, unless the earlier backup has the same contents. That reading used to fall to the next backup. A group that is written to just before its second reading is stored twice. Neither was measured, so the rates in the documents are from before.
 A backup also fails if it holds the right values but cannot show that. If all three nodes are suspects, a group that never rests stays disputed.
 
 Indexes and manifests have one more field each. The format is still 1, and older backups are read as before. An older command ignores both fields, so it takes a disputed backup for sound.
