@@ -47,6 +47,6 @@ Two costs showed that are not named above.
 - If the kept node dies just after the suspensions and stays away, the others resume within seconds, but in half of the runs served only after 30 to 34 s. That is how long their doubts last.
   By reading, the leader still means to send the snapshot that its follower had asked for, and a doubt withholds it. Where both verdicts had been stored, the group waited for the kept node, as documented.
 - In the other one, all nodes were killed just after the suspension, and before the verdict was stored. The scrubber had also lost its newest record of which copies were independent, so it reported a dispute, and the damaged copy stayed in service.
-  A crash before the verdict's flush could always do that, but the fix makes that time longer.
+  A crash before the verdict's flush could always do that, but the fix makes that time longer. It became [bug 233](233-crash-forgets-agreed-copies.md).
 
 Verdicts during a move were not tried.

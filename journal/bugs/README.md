@@ -236,3 +236,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 236 | [A leader that reached no client port let a move delete the last witness](236-leader-overlooks-its-caveats.md) | fixed |
 | 229 | [`keep-copy` failed after two nodes had swapped addresses](229-command-keeps-a-stale-map.md) | fixed |
 | 230 | [`quillmark certs` took an empty or truncated certificate for done](230-certificate-cut-short.md) | fixed |
+| 233 | [A crash just after a verdict turned a repairable damage into a dispute](233-crash-forgets-agreed-copies.md) | fixed |

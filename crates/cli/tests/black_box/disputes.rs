@@ -1,9 +1,10 @@
 //! Neither moves nor `keep-copy` cost a group its last sound copy.
 
 use crate::{
-    harness::{Cluster, Filling, Move, account_in, until},
+    harness::{Cluster, Filling, Move, account_in, find, until},
     scrub::{Spread, alter, await_all_alike, cluster_with_flipped_bit, digests, holders, total},
 };
+use quillmark_model::ReplicaId;
 use quillmark_proto::{CondemnRequest, CopyName, ExamineCopyRequest, condemn_request::Step};
 use std::{process::Command, time::Duration};
 
@@ -185,4 +186,39 @@ async fn a_malformed_key_fails_the_reading_of_its_copy_and_stops_no_node() {
     assert_eq!(cluster.shell("export").await.succeeds(), sound);
     cluster.status(1, &[group]).await;
     filling.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_crash_just_after_a_verdict_was_given_forgets_nothing_that_it_rested_on() {
+    let flags = |period: &'static str| [period, "--allow-fault-injection"];
+    let mut cluster = Cluster::start_with(4, &flags("--scrub-every=1s")).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let group = cluster.group_led_by(1);
+    cluster.client.put(account_in(group, "outvoted"), "key", "value").await.unwrap();
+    Move::new(&[group], 2, 4).finish(&cluster).await;
+    // The copy on node 4 came as a snapshot, and has a vote only by this record.
+    let request = ExamineCopyRequest { group, index: None };
+    let has_record = async |cluster: &Cluster, node| {
+        let copy = cluster.connect(node).await.admin().examine_copy(request).await.unwrap();
+        let is_newcomer = |it: &CopyName| ReplicaId(it.replica).node() == 4;
+        (copy.get_ref().replica != 0).then(|| copy.get_ref().agreed.iter().any(is_newcomer))
+    };
+    let recorder = find("the copies are found equal", async || {
+        for node in [1, 3, 4] {
+            if has_record(&cluster, node).await == Some(true) {
+                return Some(node);
+            }
+        }
+        None
+    })
+    .await;
+
+    let damaged = if recorder == 3 { 1 } else { 3 };
+    alter(&cluster, damaged, group).await;
+    let is_suspended = async || cluster.inspect(damaged).await.counters["scrub_damaged_total"] > 0;
+    until("it is suspended", is_suspended).await;
+    cluster.nodes.set_node_arguments(flags("--scrub-every=0s").map(Into::into).into());
+    cluster.restart_all().await;
+    let is_kept = find("it answers", async || has_record(&cluster, recorder).await).await;
+    assert!(is_kept, "the same damage would now be a dispute");
 }

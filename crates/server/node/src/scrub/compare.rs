@@ -13,6 +13,7 @@ use quillmark_proto::{CondemnRequest, CopyName, Digest, ExamineCopyRequest, GetD
 use quillmark_wiring::snapshots::announce_commit;
 use std::{sync::Arc, time::Duration};
 use tokio::{
+    sync::oneshot,
     task::block_in_place,
     time::{Instant, sleep, timeout},
 };
@@ -21,6 +22,8 @@ const TRIES: u32 = 8;
 /// How long a verdict is repeated to a node that does not confirm it. This outlasts a reboot.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(600);
 const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
+/// A damaged copy is not left in service for the sake of a flush that takes longer.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The group's replicas, if it is not moving and is this node's to compare.
 pub(super) fn replicas_if_ours(node: &Node, group: GroupId) -> Option<Vec<ReplicaId>> {
@@ -76,6 +79,10 @@ async fn deliver(node: Arc<Node>, request: CondemnRequest) {
     let (group, replica) = (request.group, ReplicaId(request.replica));
     let holder = replica.node();
     tracing::error!(group, node = holder, "a copy is unreadable, or differs from the other two");
+    // The verdict may rest on this node's record of agreed copies, and a crash may call for it again.
+    let (flushed, is_flushed) = oneshot::channel();
+    node.state.after_flush(Duration::ZERO, || _ = flushed.send(()));
+    _ = timeout(FLUSH_PATIENCE, is_flushed).await;
     let until = Instant::now() + VERDICT_TIMEOUT;
     while Instant::now() < until && node.are_mapped(group, &[replica]) {
         let asked =

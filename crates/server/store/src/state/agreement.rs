@@ -2,6 +2,10 @@
 
 use super::{Key, State};
 use quillmark_model::{CopyId, GroupId, ReplicaId};
+use std::time::Duration;
+
+/// No log holds a record, and a quiet node may otherwise not flush for days.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl State {
     /// The copies of `group` that were last noted.
@@ -14,6 +18,7 @@ impl State {
         let has_snapshot = copies.iter().any(|&(_, copy)| copy != CopyId::BOOTSTRAP);
         if has_snapshot && self.agreed_copies(group) != copies {
             self.set(Key::Agreed(group), &copies);
+            self.after_flush(FLUSH_TIMEOUT, || ());
         }
     }
 }
