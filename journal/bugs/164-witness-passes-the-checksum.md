@@ -1,6 +1,6 @@
 # 164. A witness that has passed a caveat's checksum is shelved for good
 
-**Status:** open, though every cause that has been traced is mended. No data is lost, and no answer is wrong.
+**Status:** open. Seven causes are mended, but [the commonest two cannot be](#why-the-rest-stay). No data is lost, and no answer is wrong.
 
 **Found by:** a tester of bug 98's fix, on real processes.
 
@@ -51,6 +51,39 @@ It is now asked for each checksum in turn. Nothing has changed in when a shelved
 
 The option that lost was to tell a witness of no commit beyond the checksum until it has been compared. That needs no new message, but fills the witness's memory, and does nothing once the witness leads.
 
+### Under random faults
+
+[There](../checks/promises/seventh-check.md#not-settled), 19 runs of 44 ended with copies shelved. Six runs of that kind, of 70 or 80 s, were then traced. Three with no spool left 174 copies, and three with one left 7.
+A script sorted the 128 caveats that kept them, and a few of each kind were read.
+
+| Caveats | What became of the third member | In those that were read |
+|---|---|---|
+| 72 | It was shelved short of the checksum. | Neither follower's log reached an entry that had been committed. So the disk that had it had gone back in time, or been emptied. |
+| 45 | It was never shelved. | Its disk was emptied, or its replica was removed: written off after 4 s away, or by a move that was under way. |
+| 7 | The caveat had no checksum. | A leader had moved, and its successor had to send a snapshot before the move was over. |
+| 4 | It was shelved at the checksum. | It was equal, but was moved away before the others had heard. |
+
+None of those that were read had passed a checksum unread. Two things were changed:
+
+- **An equal witness whose replica has left tells the others,** by a new step of `Admin.Condemn`. They used to learn it only from a comparison with that replica's new copy. That mends the last row.
+- **A last witness that stands at no checksum is compared key by key** with its node's present copy (`scrub/redundant.rs`). It is deleted if that has every one of its values, for then it holds nothing that could be lost.
+  Its caveats stay, since the later writes are still unchecked. That mends the first form of `witness_reaches_no_checksum.py`. It frees only copies in which nothing has since been changed or deleted, so seldom one with a balance.
+
+## Why the rest stay
+
+A caveat's checksum is at a committed entry. So some other member's log reaches it, and that member can be brought there and compared. In the first two rows that very member has lost the entry, or has left.
+In a repair it is the damaged one. What remains is a copy from before entries that nobody has any more.
+
+Take a key whose value there differs from the present one. In one history the leader's copy was damaged. In another a client wrote that very value, in one of those entries.
+The copies and logs that remain are the same in both. An alarm would be false in the second, which is nearly every case, and deleting the copy would lose the right value in the first. So it stays, and the log warns.
+
+Each way round that needs something to be kept beforehand, and none was built:
+
+- **A version beside each value,** or a running checksum of the copy. Either changes every write, and the format of every copy.
+- **The entries themselves,** for a follower that has acknowledged them and may yet lose them. That has no bound.
+- **The copy of a witness that is removed.** It would have to apply its log, and be read, after its removal. Or a move would have to wait again at its end, and for a node that has been given up on.
+- **A checksum for a leader that moves,** which would mend the third row. Every such move would read its copy once more, and have the followers read too.
+
 ## What is left
 
 The twelve short pauses left no copy in ten runs, on a crowded machine, and twelve kills in their place left none in two. The build before left 114 in its one run there.
@@ -61,9 +94,7 @@ But the same pauses with 60 groups and the Rust tests' load left some in one run
 - The only second checksum is on a node that is away when the witness is shelved. Checksums travel only with snapshots.
 - A witness crashes between passing a landmark and storing its checksum, and was flushed meanwhile. Or its node still speaks protocol 6.
 
-[Under random faults](../checks/promises/seventh-check.md#not-settled), 19 runs of 44 ended with copies shelved, so it is not rare.
-
-In each of these cases the copy stays shelved, and the log says so after half a minute. No dispute is raised if it differs.
+In each of these cases, and in the table's first three, a copy whose values have since changed stays shelved, and the log says so after half a minute. No dispute is raised if it differs.
 
 ## Test
 
@@ -71,6 +102,9 @@ In each of these cases the copy stays shelved, and the log says so after half a 
 Of the store alone are `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment` and `not_even_the_start_is_read_of_entries_that_are_lost`. The fifth cause has no test of its own.
 `known-issues/plain/witness_passes_the_checksum.py` has the twelve short pauses. It depends on timing, and now seldom shows the bug.
 `witness_reaches_no_checksum.py`, beside it, depends on none: a damaged copy is repaired while the third member is away and has missed writes. It left a copy shelved in four runs of four, and none without the damage.
+That form now passes, and is `a_witness_that_reaches_no_checksum_goes_if_the_present_copy_has_all_its_values`. The script now also changes a balance that the third member has, and still fails.
+Beside that test in `black_box/shelf.rs` are `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` and `a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_others`.
+On the build before, the first of the three failed. The last depends on a race there, and failed in two runs of three.
 
 ## Cost
 
@@ -78,6 +112,9 @@ Of the store alone are `the_landmarks_of_many_groups_are_all_read_and_displace_n
 While a group bears a caveat with a checksum, most of its messages are preceded by a small one, and take a lock. A witness that catches up from the log is read once or twice more, at the pace of a backup, and each order and each checksum is a write to the log.
 A writer with over 24 MiB of its group unflushed at a landmark waits for the buffer to be frozen. None of this was measured.
 A follower that holds more than its leader knows could say so in answer to the probe that is no longer sent. It now gets a snapshot that it did not need.
+
+`CondemnRequest` has a new step and a field. An earlier release refuses the step, and the caller tries again later. Each such call is a line in the audit log.
+A last witness that stands at no checksum is read once in a boot, with the present copy, up to the first value that differs. One that is deleted no longer shows which keys it lacked, nor its outcomes.
 
 ## Review
 

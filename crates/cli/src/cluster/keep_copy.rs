@@ -249,8 +249,8 @@ impl Dispute<'_> {
 
     async fn condemn(&self, copy: &Digest, kept: CopyName, step: Step) -> Result<()> {
         let (group, replica, step) = (self.group, copy.replica, step.into());
-        let request =
-            CondemnRequest { group, replica, copy: Some(copy.copy), kept: Some(kept), step };
+        let (copy, kept) = (Some(copy.copy), Some(kept));
+        let request = CondemnRequest { group, replica, copy, kept, step, ..<_>::default() };
         // The verdict is stored by a flush, which may have to wait for another.
         let (node, patient) = (ReplicaId(replica).node(), self.target.with_timeout(STORE_TIMEOUT));
         patient

@@ -14,14 +14,14 @@ use tokio::time::{sleep, timeout};
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
 
 /// A group of nodes 1, 2 and 3, whose one key is right on the last two.
-struct Stage {
-    cluster: Cluster,
-    group: u64,
+pub(crate) struct Stage {
+    pub(crate) cluster: Cluster,
+    pub(crate) group: u64,
     account: String,
 }
 
 impl Stage {
-    async fn new(nodes: u32, is_damaged: bool) -> Stage {
+    pub(crate) async fn new(nodes: u32, is_damaged: bool) -> Stage {
         Stage::on(Cluster::start_with(nodes, &FLAGS).await, is_damaged).await
     }
 
@@ -54,7 +54,7 @@ impl Stage {
     }
 
     /// Writes while `node` is paused, until the others have dropped entries that it lacks.
-    async fn leave_behind(&mut self, node: u32) {
+    pub(crate) async fn leave_behind(&mut self, node: u32) {
         self.cluster.pause(node).await;
         self.await_absence(node).await;
         self.write().await;
@@ -71,7 +71,7 @@ impl Stage {
     }
 
     /// Node 2 is sent the copy of node 1 while node 3 is away, which then falls behind too.
-    async fn send_unchecked(&mut self) -> Filling {
+    pub(crate) async fn send_unchecked(&mut self) -> Filling {
         self.leave_behind(2).await;
         digests(&self.cluster, &[1, 3], self.group).await;
         self.cluster.pause(3).await;
@@ -83,7 +83,7 @@ impl Stage {
         self.write().await
     }
 
-    async fn await_snapshot(&self, node: u32) {
+    pub(crate) async fn await_snapshot(&self, node: u32) {
         let mut admin = self.cluster.connect(node).await.admin();
         let request = ExamineCopyRequest { group: self.group, index: None };
         let has_it = async || admin.examine_copy(request).await.unwrap().get_ref().copy != 0;
@@ -95,14 +95,14 @@ impl Stage {
         until("the damage is shown", async || disputes().await > 0).await;
     }
 
-    async fn assert_shelved_value_is_right(&self, node: u32) {
+    pub(crate) async fn assert_shelved_value_is_right(&self, node: u32) {
         let line = format!("export --group {} --node {node} --shelved", self.group);
         let exported = self.cluster.shell(&line).await.succeeds();
         let right = format!(r#"{{"account":"{}","key":"key","value":"value-0"}}"#, self.account);
         assert!(exported.lines().any(|it| it == right), "the right value is gone");
     }
 
-    async fn await_settled(&self, nodes: &[u32]) {
+    pub(crate) async fn await_settled(&self, nodes: &[u32]) {
         until("nothing is left to check", async || {
             let all = await_all_alike(&self.cluster, nodes, self.group).await;
             all.iter().all(|it| it.caveats.is_empty() && it.shelved == 0)

@@ -75,6 +75,7 @@ impl Busy {
             copy: Some(own.copy),
             kept: Some(CopyName { replica: kept.replica, copy: kept.copy }),
             step: step.into(),
+            ..CondemnRequest::default()
         };
         self.cluster.connect(node).await.admin().condemn(request).await.is_ok()
     }

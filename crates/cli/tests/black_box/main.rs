@@ -55,6 +55,7 @@ mod resumption;
 mod revival;
 mod scrub;
 mod security;
+mod shelf;
 mod shutdown;
 mod slow_names;
 mod spread;

@@ -8,7 +8,7 @@
 //! does [`reread`](super::reread) if nobody catches up.
 
 use super::{
-    caveats::{Testimony, hear, witnessed_by},
+    caveats::{Testimony, hear, strike, witnessed_by},
     compare,
     digest::{self, Pace},
     peers, settle,
@@ -70,7 +70,7 @@ pub(crate) fn condemn_metadata(node: &Arc<Node>) {
 }
 
 async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Status> {
-    let CondemnRequest { group, replica, copy, kept, step } = request;
+    let CondemnRequest { group, replica, copy, kept, step, caveat } = request;
     let step = Step::try_from(step).map_err(|_| Status::invalid_argument("no such step"))?;
     digest::check_group(&node, group)?;
     if step != Step::Reinstate && ReplicaId(replica).node() != node.settings.id {
@@ -89,6 +89,10 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     }
     let is_meant = |it: &Applied| it.replica.0 == replica && copy.is_none_or(|id| id == it.copy.0);
     let Some(applied) = applied.filter(is_meant) else { return Ok(()) };
+    if step == Step::Strike {
+        strike(&node, group, applied.copy, |it| it.id == caveat);
+        return Ok(());
+    }
 
     let doubt = node.scrubber.doubts.raise(group, applied.copy);
     // A copy that lags can neither lead nor, once the others are condemned, get a snapshot.

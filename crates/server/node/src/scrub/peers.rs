@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use quillmark_client::NodeConnection;
 use quillmark_coordinator::View;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
-use quillmark_proto::{Digest, ExamineCopyRequest};
+use quillmark_proto::{CondemnRequest, Digest, ExamineCopyRequest, condemn_request::Step};
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -95,6 +95,14 @@ pub(super) async fn describe(node: &Node, group: GroupId, replica: ReplicaId) ->
         }
     }
     None
+}
+
+/// Has `replica` strike a caveat from its copy, and returns whether it has said so.
+pub(super) async fn strike(node: &Node, group: GroupId, replica: ReplicaId, caveat: u64) -> bool {
+    let step = Step::Strike.into();
+    let request = CondemnRequest { group, replica: replica.0, step, caveat, ..<_>::default() };
+    let asked = ask(node, replica, |it| async move { it.admin().condemn(request).await });
+    matches!(timeout(DESCRIPTION_TIMEOUT, asked).await, Ok(Some(_)))
 }
 
 async fn connect(node: &Node, id: NodeId) -> Option<NodeConnection> {

@@ -3,8 +3,9 @@
 
 use super::{
     caveats::{Testimony, hear, index_of, is_witness, strike},
-    landmarks::{recall, strike_cleared},
+    landmarks::{is_being_read, recall, strike_cleared},
     peers::{self, is_written_off},
+    redundant::discard_if_redundant,
     spread::{Likeness, liken, raise},
 };
 use crate::Node;
@@ -25,6 +26,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LAST_PAUSE: Duration = Duration::from_secs(6 * 3600);
 /// What each open case adds to the time between two rounds, which bounds their cost.
 const PAUSE_PER_CASE: Duration = Duration::from_micros(50);
+/// Most cases are settled by then, with no comparison key by key.
+const SHORT_PAUSE: Duration = Duration::from_secs(4);
 /// A case that is still open by then will hardly settle itself.
 const LONG_PAUSE: Duration = Duration::from_secs(30);
 const GROUPS_AT_ONCE: usize = 8;
@@ -37,6 +40,8 @@ struct Case {
     looked_at: Option<Instant>,
     /// Of its shelved copies, each of which is read once in a boot.
     testimonies: FxHashMap<CopyId, Testimony>,
+    /// Those that were found to hold a value which the present copy lacks.
+    irreplaceable: Vec<CopyId>,
 }
 
 #[derive(Default, PartialEq)]
@@ -102,7 +107,9 @@ impl Case {
 }
 
 async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case) {
+    let has_no_more_to_say = case.pause >= SHORT_PAUSE && !is_being_read(&node, group);
     let own = block_in_place(|| node.state.applied(group));
+    let has_left = own.is_none();
     own.iter().for_each(|own| strike_cleared(&node, group, own.copy));
     for Shelved { applied, caveats } in node.state.shelved(group) {
         if !case.testimonies.contains_key(&applied.copy)
@@ -144,8 +151,17 @@ async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case
             seek_witness(&node, group, &own, &others, case.circumstances.is_moving).await;
         }
         for shelved in shelved {
-            let testimony = case.testimonies.get(&shelved.applied.copy);
-            if review(&node, group, shelved, testimony, &others) && case.pause >= LONG_PAUSE {
+            let copy = shelved.applied.copy;
+            let testimony = case.testimonies.get(&copy);
+            if has_left && let Some(Testimony::Equal(ids)) = testimony {
+                tell_bearers(&node, group, &shelved, ids, &others).await;
+            }
+            let is_last_witness = review(&node, group, shelved, testimony, &others);
+            let is_mute = testimony == Some(&Testimony::None) && has_no_more_to_say;
+            let is_discarded = is_last_witness
+                && is_mute
+                && discard_if_redundant(&node, group, copy, &mut case.irreplaceable).await;
+            if is_last_witness && !is_discarded && case.pause >= LONG_PAUSE {
                 tracing::warn!(
                     group,
                     "a shelved copy is kept, as it may be the last independent one"
@@ -206,6 +222,31 @@ async fn seek_witness(
         let voters = own.membership.members().filter(|&id| own.membership.votes(id));
         raise(node, group, &Vec::from_iter(voters), &digests).await;
     }
+}
+
+/// Has the replicas strike the caveats that a `shelved` copy has `cleared`. They would have learnt it
+/// from a comparison with the copy that replaced it, but that has been moved away.
+async fn tell_bearers(
+    node: &Node,
+    group: GroupId,
+    shelved: &Shelved,
+    cleared: &[u64],
+    others: &Others,
+) {
+    // A caveat's sender is no witness to it.
+    let is_cleared = |it: &&Caveat| cleared.contains(&it.id) && it.from != shelved.applied.replica;
+    let tell = async |(replica, digest): &(ReplicaId, Option<Digest>)| {
+        let is_borne = |it: &&Caveat| digest.iter().any(|copy| copy.caveats.contains(&it.id));
+        let ids = Vec::from_iter(
+            shelved.caveats.iter().filter(is_cleared).filter(is_borne).map(|it| it.id),
+        );
+        for id in ids {
+            if !peers::strike(node, group, *replica, id).await {
+                break;
+            }
+        }
+    };
+    join_all(others.iter().map(tell)).await;
 }
 
 /// Discards a shelved copy if no replica bears its caveats, or room is short and it is not the last witness

@@ -1,0 +1,69 @@
+//! A shelved copy goes once it has nothing more to show, though no replica can be compared with it.
+
+use crate::{
+    caveats::Stage,
+    harness::{Move, until},
+    scrub::{digests, total},
+};
+use quillmark_model::ReplicaId;
+use quillmark_proto::{CondemnRequest, ExamineCopyRequest};
+
+/// Node 2 is sent the copy of node 1 while node 3 is away, whose log ends before that snapshot.
+async fn repair_beside_a_laggard(is_damaged: bool) -> Stage {
+    let mut stage = Stage::new(3, is_damaged).await;
+    stage.leave_behind(3).await;
+    let (cluster, group) = (&stage.cluster, stage.group);
+    let replica = digests(cluster, &[1, 2], group).await[1].replica;
+    let request = CondemnRequest { group, replica, ..CondemnRequest::default() };
+    let mut admin = cluster.connect(2).await.admin();
+    until("it is condemned", async || admin.condemn(request).await.is_ok()).await;
+    stage.await_snapshot(2).await;
+    stage.cluster.nodes.resume(3).unwrap();
+    stage.await_snapshot(3).await;
+    stage
+}
+
+async fn await_empty_shelves(stage: &Stage) {
+    let is_empty = async || total(&stage.cluster, "state_shelved_copies").await == 0;
+    until("no copy is shelved", is_empty).await;
+    assert_eq!(total(&stage.cluster, "scrub_disputed_total").await, 0, "a false alarm");
+}
+
+#[tokio::test]
+async fn a_witness_that_reaches_no_checksum_goes_if_the_present_copy_has_all_its_values() {
+    let stage = repair_beside_a_laggard(false).await;
+    let copy = digests(&stage.cluster, &[3], stage.group).await.remove(0);
+    assert!(!copy.caveats.is_empty(), "the repair was checked");
+    await_empty_shelves(&stage).await;
+}
+
+#[tokio::test]
+async fn a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value() {
+    let stage = repair_beside_a_laggard(true).await;
+    let is_compared = async || stage.cluster.nodes.log_tail(3).contains("the present one lacks");
+    until("it is compared key by key", is_compared).await;
+    stage.assert_shelved_value_is_right(3).await;
+}
+
+#[tokio::test]
+async fn a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_others() {
+    let mut stage = Stage::new(4, false).await;
+    stage.send_unchecked().await;
+    let (leader, group) = (stage.cluster.connect(1).await, stage.group);
+    stage.cluster.nodes.resume(3).unwrap();
+    stage.await_snapshot(3).await;
+    let moving = tokio::spawn(Move::new(&[group], 3, 4).insist(leader.clone()));
+    stage.await_snapshot(4).await;
+    // The others have had little time to compare their copies with its new one, and get no more.
+    stage.cluster.pause(3).await;
+    until("it is voted out", async || {
+        let request = ExamineCopyRequest { group, index: None };
+        let voters = leader.admin().examine_copy(request).await.unwrap().into_inner().voters;
+        voters.len() == 3 && voters.iter().all(|&id| ReplicaId(id).node() != 3)
+    })
+    .await;
+    stage.cluster.nodes.resume(3).unwrap();
+    moving.await.unwrap();
+    stage.await_settled(&[1, 2, 4]).await;
+    await_empty_shelves(&stage).await;
+}
