@@ -199,7 +199,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 194 | [A move off a full disk could delete a group's last independent copy uncompared](194-move-deletes-the-last-witness.md) | fixed |
 | 195 | [Under a long gRPC timeout, a write without a deadline could wait for over a minute and still run](195-limit-on-a-long-timeout.md) | fixed |
 | 196 | [`get` exited as for a missing key if it had no file descriptors](196-get-without-descriptors.md) | fixed |
-| 197 | [A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader](197-reports-reach-only-the-leader.md) | fixed, but open for chains of over eight links |
+| 197 | [A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader](197-reports-reach-only-the-leader.md) | fixed |
 | 198 | [A node whose client port nobody could reach went on leading](198-leader-without-a-client-port.md) | fixed |
 | 199 | [The manual's steps after failed mounts destroyed the only disks that held acknowledged writes](199-manual-destroys-interim-disks.md) | fixed |
 | 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed |

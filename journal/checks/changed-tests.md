@@ -1033,3 +1033,9 @@ The new test shows that such a command is not accepted within 4 s. It stages no 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The first write of the expected failure `witness_reaches_no_checksum.py` also sets the balance that later ones change. | No. Its old form [now passes](../bugs/164-witness-passes-the-checksum.md#under-random-faults), and has a counterpart in `black_box/shelf.rs`. | Stricter. It shows what is left. |
+
+## With the rest of bug 197
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` is no longer expected to fail. | No. | Its staging, seeds and limits are the same. |

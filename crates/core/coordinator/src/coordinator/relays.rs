@@ -7,6 +7,7 @@ use super::Coordinator;
 use crate::{
     codec,
     message::{Body, Note, Relayed},
+    metadata::detours::way_back,
 };
 use quillmark_model::NodeId;
 
@@ -19,8 +20,8 @@ impl Coordinator {
                     self.next_step(&relayed.passed)
                 }
                 Some((_, Body::MetadataRequest(..) | Body::Verdict(..), ..)) => {
-                    let way_back: Vec<_> = relayed.passed.iter().rev().copied().collect();
-                    return self.read_note(relayed.passed[0], &way_back, &relayed.note);
+                    let way = way_back(&relayed.passed);
+                    return self.read_note(relayed.passed[0], &way, &relayed.note);
                 }
                 _ => None,
             }

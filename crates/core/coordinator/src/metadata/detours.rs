@@ -3,6 +3,9 @@
 //! A request that meets silence is also sent on a few walks, each of which ends at the leader or dies
 //! out. The verdict returns by the same nodes, and later requests take that way at once. Flooding would
 //! cost a note on every link whenever there is no leader.
+//!
+//! A walk backs out of dead ends, and has no fixed bound. Its chance to take `n` links falls only as `1 / n`,
+//! so any way is found in time, while the mean length grows only with the logarithm of the cluster's size.
 
 use crate::{message::Body, metadata::pending_requests::members_to_ask, outbox::Actions};
 use quillmark_liveness::Monitor;
@@ -11,8 +14,8 @@ use quillmark_placement::Map;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The most links that a walk takes.
-const MAX_LINKS: usize = 8;
+/// No walk is given up before it has taken this many links.
+const SURE_LINKS: usize = 8;
 /// The least time between searches, however many requests wait. One verdict shows the way for all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 /// A search begins walks at this many members of the metadata group, and as many other neighbours.
@@ -71,16 +74,31 @@ impl Detours {
         leader: NodeId,
         (map, monitor): (&Map, &Monitor),
     ) -> Option<NodeId> {
-        if passed.len() >= MAX_LINKS {
-            return None;
-        }
         let [members, others] = self.steps(passed, map, monitor);
         if members.contains(&leader) {
             return Some(leader);
         }
-        let strays = members.is_empty() || !others.is_empty() && self.draw(STRAY) == 0;
-        let nodes = if strays { others } else { members };
+        // Nothing is known of the link to an unwatched member, so the walk may be lost on it.
+        let (linked, unwatched): (Vec<_>, _) =
+            members.into_iter().partition(|&it| monitor.watches(it));
+        let may_end = self.draw(passed.len() + 1) == 0;
+        let nodes = if may_end && !unwatched.is_empty() {
+            unwatched
+        } else if may_end && passed.len() >= SURE_LINKS {
+            return None;
+        } else if linked.is_empty() && others.is_empty() {
+            self.step_back(passed).map_or(unwatched, |node| vec![node])
+        } else if linked.is_empty() || !others.is_empty() && self.draw(STRAY) == 0 {
+            others
+        } else {
+            linked
+        };
         (!nodes.is_empty()).then(|| nodes[self.draw(nodes.len())])
+    }
+
+    /// The node from which the walk first came here, unless that is its author.
+    fn step_back(&self, passed: &[NodeId]) -> Option<NodeId> {
+        passed.iter().skip(1).take_while(|&&node| node != self.node).last().copied()
     }
 
     /// The members that may be within reach, and the other neighbours that are.
@@ -99,4 +117,14 @@ impl Detours {
         self.draws = self.draws.wrapping_add(1);
         (xxh3_64(&self.draws.to_le_bytes()) % bound as u64) as usize
     }
+}
+
+/// The way back over the nodes that a note has `passed`, without the dead ends.
+pub(crate) fn way_back(passed: &[NodeId]) -> Vec<NodeId> {
+    let mut way = Vec::new();
+    for &node in passed.iter().rev() {
+        way.truncate(way.iter().position(|&it| it == node).unwrap_or(way.len()));
+        way.push(node);
+    }
+    way
 }

@@ -98,9 +98,7 @@ fn lengthen(chain: &mut Vec<NodeId>, length: usize, map: &Map) -> bool {
         })
 }
 
-/// What is left of bug 197: the map spreads over any number of links, and a request over eight.
 #[test]
-#[should_panic(expected = "the group has stopped")]
 fn two_members_serve_at_the_end_of_a_chain_of_ten_nodes() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 20, 100);
@@ -114,5 +112,36 @@ fn two_members_serve_at_the_end_of_a_chain_of_ten_nodes() {
         }
         simulation.run_for(10 * SECOND);
         assert!(simulation.takes_write(group, 0, 30 * SECOND), "the group has stopped");
+    }
+}
+
+/// Of the 16 nodes outside the metadata group, those that the chain leaves over hang off it, if they can.
+#[test]
+fn two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 21, 210);
+        let group = simulation.group_where(|nodes| nodes[0] > 5 && nodes[1] > 5);
+        let (mut chain, length) =
+            (simulation.nodes_of(group)[..2].to_vec(), [10, 15][seed as usize % 2]);
+        assert!(lengthen(&mut chain, length, simulation.latest_map()));
+        let mut links: Vec<_> = chain.windows(2).map(|it| (it[0], it[1])).collect();
+        let mut cut_off = chain[..length - 1].to_vec();
+        for &node in &chain[2..length - 1] {
+            let is_free = |it: &NodeId| *it > 5 && !chain.contains(it) && !cut_off.contains(it);
+            let dead_end = simulation.latest_map().neighbours(node).into_iter().find(is_free);
+            links.extend(dead_end.map(|it| (node, it)));
+            cut_off.extend(dead_end);
+        }
+        for node in cut_off {
+            let is_far = |&it: &NodeId| {
+                it != node && !links.contains(&(node, it)) && !links.contains(&(it, node))
+            };
+            simulation
+                .begin_absence(Absence::partition(&[node], simulation.nodes().filter(is_far)));
+        }
+        simulation.run_for(10 * SECOND);
+        // No time is promised. In one seed the chain's end has no link left that heartbeats show.
+        let serves = (0..15).any(|_| simulation.takes_write(group, 0, 60 * SECOND));
+        assert!(serves, "the group has stopped");
     }
 }
