@@ -29,6 +29,6 @@ At a node that cannot reach that leader, a command times out with an unknown out
 A tester who did not write the fix read it, and ran the staging that showed the bug on six real nodes: four times with a brief cut, and four with a paused relay. The tester ran none of the tests.
 No move was refused. Each timed out at its caller after 3 s, and five took effect later, which an unknown outcome allows. A staging with `cluster retire` showed nothing, since the drain that it needs was refused.
 
-**A twin is still open.** It needs no detour, and 670c927 has it too. A node was cut off from the leader, which was paused, and the next leader refused that node's move.
+**A twin was still open.** It needs no detour, and 670c927 has it too. A node was cut off from the leader, which was paused, and the next leader refused that node's move.
 The opposite move was acknowledged. The new leader was then paused for 0.7 s, the first led again, and the link returned. In 3 of 13 tries the refused move was made, and in none of 8 without the cut.
-It is among [the suspects](../checks/suspects.md), and has no test yet.
+It is [bug 225](225-refusal-leaves-no-trace.md).

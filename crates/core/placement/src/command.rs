@@ -190,6 +190,7 @@ pub enum Refused {
 
 impl Refused {
     /// Whether the same command may succeed later, with nobody doing anything about it.
+    /// Such a refusal is not final: a copy of the command that is still on its way may be obeyed.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Refused::AlreadyMoving(_) | Refused::TooManyCommands)
     }

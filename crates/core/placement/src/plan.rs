@@ -1,7 +1,10 @@
 //! From commands to the next delta.
 
-use crate::{Change, Command, Conditions, Delta, Map, Outcome, Refused, draft::Draft};
+use crate::{Attempt, Change, Command, Conditions, Delta, Map, Outcome, Refused, draft::Draft};
 use quillmark_model::Disk;
+
+/// A late copy of a command that was refused may get none.
+pub type Answer = Option<Result<Outcome, Refused>>;
 
 /// Turns `commands` into at most one delta, and one answer each. Each command sees the effects of
 /// those before it, so every answer, even a refusal, holds only once the delta is committed.
@@ -10,14 +13,18 @@ pub fn plan(
     commands: &[Command],
     conditions: &Conditions,
 ) -> (Option<Delta>, Vec<Result<Outcome, Refused>>) {
+    let (delta, answers) = plan_attempts(map, commands.iter().map(|it| (it, None)), conditions);
+    (delta, answers.into_iter().flatten().collect())
+}
+
+/// The same, but the refusal of a command that comes with an [`Attempt`] is final, unless it is retryable.
+pub fn plan_attempts<'a>(
+    map: &Map,
+    commands: impl Iterator<Item = (&'a Command, Option<Attempt>)>,
+    conditions: &Conditions,
+) -> (Option<Delta>, Vec<Answer>) {
     let mut draft = Draft::new(map, conditions);
-    let mut attempt = |command| {
-        let mut attempt = draft.clone();
-        let outcome = attempt.obey(command)?;
-        draft = attempt;
-        Ok(outcome)
-    };
-    let answers = commands.iter().map(&mut attempt).collect();
+    let answers = commands.map(|(command, attempt)| draft.judge(command, attempt)).collect();
     // Two provisional disks may have kept each other from their shares, and one no longer does.
     let provisional = map.provisional_nodes();
     draft.map.rebalancer.has_work |=
@@ -28,7 +35,7 @@ pub fn plan(
 }
 
 impl Draft<'_> {
-    fn obey(&mut self, command: &Command) -> Result<Outcome, Refused> {
+    pub(crate) fn obey(&mut self, command: &Command) -> Result<Outcome, Refused> {
         if !matches!(command, Command::Move { to: 0, .. }) {
             self.tallies = None;
         }

@@ -1,13 +1,18 @@
 //! Work that may visit every span, and so must not run where it would hold up a heartbeat.
 
 use crate::{
-    codec::Recovered,
+    codec::{self, Recovered},
     map::records,
+    message::PendingId,
     metadata::layout::{self, Damaged},
 };
-use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused, plan, rebalance};
+use quillmark_model::NodeId;
+use quillmark_placement::{
+    Answer, Attempt, Command, Conditions, Delta, Map, plan_attempts, rebalance,
+};
 use quillmark_proto::Op;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_PER_ROUND: usize = 512;
 /// Every node applies an edit on the thread that sends its heartbeats. On the most fragmented map
@@ -28,6 +33,16 @@ pub(super) fn round_size<'a>(requests: impl Iterator<Item = Option<&'a Command>>
     requests.take(MAX_PER_ROUND).enumerate().take_while(fits).count()
 }
 
+/// What a copy of an operator's command belongs to. A node's own command needs no final refusal.
+pub(super) fn attempt_at(command: &Command, from: NodeId, id: PendingId) -> Option<Attempt> {
+    matches!(command, Command::Move { .. } | Command::Change { .. } | Command::Reserve(..)).then(
+        || Attempt {
+            series: xxh3_64(&codec::encode(&(from, id.boot, command))),
+            number: id.number,
+        },
+    )
+}
+
 /// A computation without side effects. The placement driver awaits one at a time.
 #[derive(Debug, Clone)]
 pub struct Job {
@@ -38,7 +53,12 @@ pub struct Job {
 #[derive(Debug, Clone)]
 pub(crate) enum Work {
     /// Plans the rebalancer's next step if `rebalances` and there is one, and otherwise `commands`.
-    Plan { map: Arc<Map>, conditions: Conditions, rebalances: bool, commands: Vec<Command> },
+    Plan {
+        map: Arc<Map>,
+        conditions: Conditions,
+        rebalances: bool,
+        commands: Vec<(Command, Option<Attempt>)>,
+    },
     /// Puts together the map that the metadata group's records hold.
     Restore(Recovered),
 }
@@ -56,7 +76,7 @@ pub(crate) enum Output {
         /// The delta, and the operations that commit it.
         edit: Option<(Arc<Delta>, Vec<Op>)>,
         /// One for each command, unless the rebalancer had a step to take.
-        results: Option<Vec<Result<Outcome, Refused>>>,
+        results: Option<Vec<Answer>>,
         /// Whether the rebalancer was asked.
         rebalanced: bool,
     },
@@ -74,7 +94,9 @@ impl Job {
                     Some(delta) => (Some(delta), None),
                     None if commands.is_empty() => (None, Some(Vec::new())),
                     None => {
-                        let (delta, results) = plan(&map, &commands, &conditions);
+                        let commands =
+                            commands.iter().map(|(command, attempt)| (command, *attempt));
+                        let (delta, results) = plan_attempts(&map, commands, &conditions);
                         (delta, Some(results))
                     }
                 };

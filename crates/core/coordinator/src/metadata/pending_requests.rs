@@ -162,7 +162,7 @@ impl PendingRequests {
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
-            // A refusal leaves no trace in the map, so a copy that came after it could still run.
+            // A leader of an earlier release forgets its refusals, and could obey a later copy.
             if !matches!(pending_request.purpose, Purpose::Operator(_)) {
                 if pending_request.asked.is_some() || pending_request.redirections == 0 {
                     self.detours.follow(request, outbox);

@@ -9,13 +9,13 @@ use crate::{
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
     metadata::absences::{Absences, Findings, REPORT_LIFE},
-    metadata::job::{Output, Work, round_size},
+    metadata::job::{Output, Work, attempt_at, round_size},
     metadata::layout::{self, Damaged, Found, Reading, Rewrite},
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId};
-use quillmark_placement::{Command, Conditions, Delta, Map, Outcome, Refused};
+use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, refusal::Reason, reply};
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
@@ -74,7 +74,7 @@ enum Step {
     Round {
         delta: Option<Arc<Delta>>,
         version: MapVersion,
-        results: Vec<Result<Outcome, Refused>>,
+        results: Vec<Answer>,
     },
     /// The version's record is written anew, since it was plain or damaged.
     Upgrade,
@@ -279,8 +279,13 @@ impl PlacementDriver {
         let joins = batch
             .iter()
             .any(|it| matches!(it.command, Some(Command::Join { .. } | Command::Unfence(_))));
-        let findings = self.findings.commands.iter().filter(|_| !joins).cloned();
-        let commands = batch.iter().filter_map(|it| it.command.clone()).chain(findings).collect();
+        let findings =
+            self.findings.commands.iter().filter(|_| !joins).map(|it| (it.clone(), None));
+        let asked = |it: &Waiting| {
+            let command = it.command.as_ref()?;
+            Some((command.clone(), attempt_at(command, it.from, it.pending_id)))
+        };
+        let commands = batch.iter().filter_map(asked).chain(findings).collect();
         Work::Plan { map, conditions, rebalances, commands }
     }
 
@@ -318,16 +323,12 @@ impl PlacementDriver {
     }
 
     /// What the `results` of the planned commands mean for the first `metadata_requests`.
-    fn verdicts(
-        &mut self,
-        metadata_requests: usize,
-        results: Vec<Result<Outcome, Refused>>,
-    ) -> Vec<Result<Outcome, Refused>> {
+    fn verdicts(&mut self, metadata_requests: usize, results: Vec<Answer>) -> Vec<Answer> {
         self.findings.commands.clear();
         let mut results = results.into_iter();
         let result = |waiting: &Waiting| match waiting.command {
             Some(_) => results.next().expect("each command has a result"),
-            None => Ok(Outcome::Recorded),
+            None => Some(Ok(Outcome::Recorded)),
         };
         self.waiting[..metadata_requests].iter().map(result).collect()
     }
@@ -380,6 +381,7 @@ impl PlacementDriver {
                     );
                 }
                 for (waiting, result) in self.waiting.drain(..results.len()).zip(results) {
+                    let Some(result) = result else { continue };
                     let verdict = result.map(|outcome| Committed { outcome, version });
                     desk.answer((waiting.from, &waiting.way), waiting.pending_id, verdict);
                 }

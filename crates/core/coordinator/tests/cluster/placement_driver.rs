@@ -46,6 +46,24 @@ fn a_late_copy_of_a_change_cannot_undo_a_later_one() {
 }
 
 #[test]
+fn a_change_that_was_refused_is_not_carried_out_by_a_late_copy() {
+    let mut cluster = Cluster::bootstrapped(8);
+    cluster.command(8, Change::Drain(7).into()).unwrap();
+    cluster.delays = (1..8).map(|to| ((8, to), 8 * SECOND)).collect();
+    let token = u64::MAX;
+    cluster.give(8, Event::Command { token, command: Change::Drain(6).into() });
+    cluster.run_for(SECOND / 100);
+    cluster.delays.clear();
+    cluster.run_until(3 * SECOND, |cluster| cluster.answers.contains_key(&token));
+    let answer = &cluster.answers[&token];
+    assert!(matches!(answer, Err(CommandError::Refused(_))), "{answer:?}");
+
+    cluster.command(2, Change::Resume(7).into()).unwrap();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.view(8).unwrap().map().node(6).unwrap().standing, NodeState::Active);
+}
+
+#[test]
 fn a_node_far_behind_catches_up_and_stored_deltas_stay_few() {
     let mut cluster = Cluster::bootstrapped(3);
     cluster.kill(1);

@@ -10,4 +10,5 @@ mod nodes;
 mod provisional;
 mod rebalancing;
 mod recall;
+mod refusals;
 mod seats;

@@ -38,6 +38,7 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
     };
     let recorded = node.control.command(command).await?;
     let committed = recorded.map_err(|refused| match refused {
+        _ if refused.is_retryable() => Status::unavailable(refused.to_string()),
         Refused::IdTaken(_) => Status::already_exists(refused.to_string()),
         _ => Status::failed_precondition(refused.to_string()),
     })?;
