@@ -39,4 +39,4 @@ By reading, and not reproduced: if a block of that last copy cannot be read from
 
 A tester ran the staging with a copy that is both condemned and garbled, and followed the advice. Every group was read and backed up.
 In another run the survivor was killed as soon as it showed the leap, three times over. The next `recover` made every group readable, and the cluster was rebuilt with every write.
-But if the record is damaged after `recover` has ended, the ledger is unreadable until a restart and another `recover`: [bug 222](222-revived-map-is-damaged.md).
+But if the record is damaged after `recover` has ended, the ledger was unreadable until a restart and another `recover`: [bug 222](222-revived-map-is-damaged.md).

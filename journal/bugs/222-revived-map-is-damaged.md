@@ -1,10 +1,10 @@
 # 222. `recover` finds nothing to do if the revived metadata group's only copy is damaged
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a tester, in the review of [bug 212](212-damaged-last-copy-of-the-map.md). It is older than that fix.
 
-## How it shows
+## How it showed
 
 Two of three nodes are destroyed, and `recover` revives every group on the third. Before the others are rebuilt, a bit is flipped in the metadata group's record of the map's version.
 From then on no group answers a read, and nodes on empty disks are not admitted. `recover` succeeds with "No group can be revived", and `status` gives no reason.
@@ -17,11 +17,17 @@ Nothing is lost, and no answer is wrong. After a restart of that node, `recover`
 A leader that cannot read the version asks for its copy to be condemned, which is refused, since there is no other. It writes over the record only if it has just made a leap.
 And `recover` orders none, since the group has a leader and the node's map is current.
 
-## What is left to try
+## Fix
 
-No fix has been tried. The node could tell `recover` that it doubts its copy, and a sole voter that does so could be made to leap again.
-To write over the record without a leap is not enough: by reading, the copy is then rejected for having an edit later than the version that was written.
+A node that is the metadata group's only voter, and has met a damaged record, answers `recover` as it would after a restart (`wiring/revival.rs`). The command then hears from every node, asks, and orders another leap,
+with which the copy is written over. No format or protocol has changed.
+
+To write over the record without a leap would not be enough: by reading, the copy is then rejected for having an edit later than the version that was written.
 
 ## Test
 
-`known-issues/plain/revived_map_is_damaged.py` is expected to fail. It passes with the damage left out.
+`the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_after_its_revival`, on real nodes, fails without the fix. It replaces the expected failure, which passed with the fix.
+
+## Cost
+
+None was found. The operator must still run `recover` again, and only the node's log names the damage.

@@ -110,6 +110,34 @@ async fn a_damaged_version_in_the_last_copy_of_the_metadata_group_is_written_ove
 }
 
 #[tokio::test]
+async fn the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_after_its_revival() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    populate(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let expected = export(&cluster).await;
+    destroy(&mut cluster, &[1, 2]).await;
+    declare_destroyed(&cluster, &[1, 2]).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    assert!(export(&cluster).await == expected);
+    let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
+    cluster.connect(3).await.admin().inject_fault(fault).await.unwrap();
+
+    until("`recover` finds something to do", async || {
+        cluster.shell("cluster recover --yes").await.succeeds().contains("They are revived")
+    })
+    .await;
+    assert!(export(&cluster).await == expected);
+    for node in [1, 2] {
+        cluster.restart(node).await;
+    }
+    cluster.shell("cluster wait").await.succeeds();
+    await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
+    assert!(export(&cluster).await == expected);
+    populate(&cluster).await;
+}
+
+#[tokio::test]
 async fn a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup() {
     let mut cluster = Cluster::start_with(3, &["--scrub-every=0s"]).await;
     populate(&cluster).await;

@@ -27,12 +27,14 @@ pub(crate) struct Facts {
     pub(crate) enforced: MapVersion,
     pub(crate) ready: bool,
     pub(crate) is_editing: bool,
+    pub(crate) has_met_damage: bool,
 }
 
 impl PartialEq for Facts {
     fn eq(&self, other: &Facts) -> bool {
         Arc::ptr_eq(&self.verdict, &other.verdict)
             && self.is_editing == other.is_editing
+            && self.has_met_damage == other.has_met_damage
             && (self.map.version(), self.enforced, self.ready, &self.liveness_snapshot)
                 == (other.map.version(), other.enforced, other.ready, &other.liveness_snapshot)
     }
@@ -123,6 +125,11 @@ impl View {
     /// Whether this node may yet come by an edit of the map that a destroyed disk helped to make.
     pub fn is_editing(&self) -> bool {
         self.facts.is_editing
+    }
+
+    /// Whether this node, when it last led the metadata group, could not go on for a damaged record.
+    pub fn has_met_damage(&self) -> bool {
+        self.facts.has_met_damage
     }
 
     /// Whether this disk is fenced, and so can do nothing until the metadata group lets it in again.

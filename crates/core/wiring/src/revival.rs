@@ -44,7 +44,9 @@ pub fn survivors(
     let mut found = groups.chain([METADATA_GROUP]).filter_map(|group| {
         let (own, log) = own_log(view, group, &log_of)?;
         let is_wanted = asked.contains(&group) || is_in_doubt(view, group, log.as_ref());
-        is_wanted.then(|| describe(view, group, own, log))
+        let mut survivor = is_wanted.then(|| describe(view, group, own, log))?;
+        survivor.is_pending |= group == METADATA_GROUP && needs_writing_over(view, &log_of);
+        Some(survivor)
     });
     let is_gone = |it: &Assignment| count_destroyed(view, it) == it.replicas().count();
     let gone = map.spans().filter(|span| is_gone(&span.assignment)).map(|span| span.count());
@@ -57,7 +59,7 @@ pub fn survivors(
         disk: Some(name(view.disk())),
         boot: io.boot().0,
         disks: known_disks(view),
-        is_map_current: view.is_map_current(),
+        is_map_current: view.is_map_current() && !needs_writing_over(view, &log_of),
         is_editing: view.is_editing(),
     })
 }
@@ -94,12 +96,24 @@ pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Op
 /// Whether nothing on this node says that the metadata group can go on as it is.
 fn has_lost_metadata(view: &View, log_of: impl Fn(GroupId) -> Option<Log>) -> bool {
     let (group, metadata) = (METADATA_GROUP, view.map().metadata());
-    let Some((own, Some(log))) = own_log(view, group, log_of) else {
+    let Some((own, Some(log))) = own_log(view, group, &log_of) else {
         return count_destroyed(view, metadata) >= 2;
     };
     is_in_doubt(view, group, Some(&log))
         && (log.committed.has_sole_voter() && !view.is_map_current()
+            || needs_writing_over(view, &log_of)
             || is_stuck(view, group, own, &log, |id| is_living(view, group, id)))
+}
+
+/// Whether this node is the metadata group's only voter, and has found its copy damaged. It then
+/// needs another leap, just as after a restart, and so is reported in the same way.
+fn needs_writing_over(view: &View, log_of: impl Fn(GroupId) -> Option<Log>) -> bool {
+    view.has_met_damage() && keeps_metadata_alone(view, log_of)
+}
+
+fn keeps_metadata_alone(view: &View, log_of: impl Fn(GroupId) -> Option<Log>) -> bool {
+    let Some((own, Some(log))) = own_log(view, METADATA_GROUP, log_of) else { return false };
+    [&log.committed, &log.latest].iter().all(|it| it.has_sole_voter() && it.votes(own))
 }
 
 /// Whether the replica can neither be elected, nor be sure that another can.

@@ -131,8 +131,9 @@ impl Coordinator {
             // A leader that handed over to a silent replica would wait for it in vain.
             self.monitor.unsettle();
         }
+        let has_met_damage = self.placement_driver.has_met_damage();
         self.publisher.update(
-            (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way()),
+            (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way(), has_met_damage),
             self.now,
             &mut self.outbox,
         );

@@ -35,6 +35,8 @@ pub(crate) struct PlacementDriver {
     leads: bool,
     /// The version of a leap that this boot has made, until the metadata group is found to have it.
     leap: Option<MapVersion>,
+    /// Whether a record was found damaged, with no leap and no successful round since.
+    has_met_damage: bool,
     /// The member that it found leading instead, or 0.
     other_leader: NodeId,
     waiting: Vec<Waiting>,
@@ -215,11 +217,15 @@ impl PlacementDriver {
     }
 
     pub(crate) fn note_leap(&mut self, to: MapVersion) {
-        self.leap = Some(to);
+        (self.leap, self.has_met_damage) = (Some(to), false);
     }
 
     pub(crate) fn leads(&self) -> bool {
         self.leads
+    }
+
+    pub(crate) fn has_met_damage(&self) -> bool {
+        self.has_met_damage
     }
 
     pub(crate) fn other_leader(&self) -> NodeId {
@@ -370,7 +376,7 @@ impl PlacementDriver {
     fn complete(&mut self, step: Step, done: &Done, desk: &mut Desk) {
         match step {
             Step::Round { delta, version, results } => {
-                (self.leads, self.leap) = (true, None);
+                (self.leads, self.leap, self.has_met_damage) = (true, None, false);
                 if let Some(delta) = delta {
                     let version = delta.version();
                     desk.map_store.extend(delta);
@@ -413,6 +419,7 @@ impl PlacementDriver {
 
     /// Takes nothing from a damaged copy. Another member's, or a neighbour's map, will have the edit.
     fn reject_copy(&mut self, desk: &mut Desk) {
+        self.has_met_damage = true;
         desk.outbox.push(Action::CondemnMetadata);
         self.step_down(desk.node, desk.outbox);
         self.next_round = desk.now + ROUTINE_INTERVAL;

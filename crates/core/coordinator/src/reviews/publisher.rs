@@ -65,10 +65,11 @@ impl Publisher {
     /// Publishes a view if anything has changed, and then sends the reviews that are due.
     pub(crate) fn update(
         &mut self,
-        (map, liveness_snapshot, verdict, is_editing): (
+        (map, liveness_snapshot, verdict, is_editing, has_met_damage): (
             Arc<Map>,
             LivenessSnapshot,
             Arc<Verdict>,
+            bool,
             bool,
         ),
         now: Moment,
@@ -84,7 +85,8 @@ impl Publisher {
         }
         let ready = now >= *warm_at;
         let enforced = self.enforced_version(&map);
-        let facts = Facts { map, liveness_snapshot, verdict, enforced, ready, is_editing };
+        let facts =
+            Facts { map, liveness_snapshot, verdict, enforced, ready, is_editing, has_met_damage };
         if self.view().is_none_or(|view| view.facts != facts) {
             self.publish(View::new(self.disk, facts), outbox);
         }
