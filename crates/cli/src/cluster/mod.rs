@@ -59,6 +59,12 @@ enum Action {
         /// Do not ask first
         #[arg(long)]
         yes: bool,
+        // Gains a ledger that can be read and backed up; there is nothing to measure. Off because the
+        // cluster can never be repaired afterwards. Turn it on once reinstating that copy has not
+        // helped: journal/bugs/231-last-map-is-unreadable.md.
+        /// If the metadata group's last copy is condemned, go on without that group for good
+        #[arg(long)]
+        without_metadata: bool,
     },
     /// Settle a dispute between a group's copies: replace the others by the one on this node
     KeepCopy(keep_copy::Arguments),
@@ -88,7 +94,9 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
         Action::ResumeRebalancer => (Some(Change::PauseRebalancer(false)), None),
         Action::Destroyed(arguments) => return destroyed::run(arguments, &target).await,
-        Action::Recover { yes } => return recover::run(yes, &target).await,
+        Action::Recover { yes, without_metadata } => {
+            return recover::run(yes, without_metadata, &target).await;
+        }
         Action::KeepCopy(arguments) => return keep_copy::run(arguments, &target).await,
         Action::DiscardShelved { node, yes } => return discard_shelved(node, yes, &target).await,
         Action::Wait => (None, Some(Goal::Settled)),

@@ -30,9 +30,9 @@ const WITHOUT_METADATA: &str = "The metadata group has no copy left, so nothing 
                                 groups serve only reads. The ledger must go to a new cluster. Keep these \
                                 nodes until it has: they hold writes that earlier backups lack.";
 
-pub(crate) async fn run(yes: bool, target: &Target) -> Result<()> {
+pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> Result<()> {
     let client = target.connect().await?;
-    let (mut recovery, mut has_acted) = (Recovery::default(), false);
+    let (mut recovery, mut has_acted) = (Recovery::new(without_metadata), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
     let (beyond_help, condemned, is_map_gone) = loop {
@@ -109,7 +109,9 @@ fn advice_on_condemned(group: u64, node: u32) -> String {
         METADATA_GROUP => format!(
             "The newest copy of the metadata group was judged damaged, and no revived group can be read \
              without it. It holds no account, and an earlier backup lacks the latest writes. Keep these \
-             nodes. Run {reinstate}, restart that node, and give this command again."
+             nodes. Run {reinstate}, restart that node, and give this command again. If the copy is \
+             then condemned anew, add --without-metadata: the ledger can then be read and backed up, but \
+             must go to a new cluster."
         ),
         _ => format!(
             "The newest copy of group {group} was judged damaged, and does not serve. Restore a backup, \

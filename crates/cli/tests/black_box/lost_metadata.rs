@@ -2,13 +2,16 @@
 
 use crate::backup::{export, populate};
 use crate::backup_recovery::{declare_destroyed, destroy};
-use crate::harness::{Cluster, Move, find, run, until};
-use crate::scrub::await_all_alike;
+use crate::harness::{Cluster, Move, account_in, find, run, until};
+use crate::scrub::{alter, await_all_alike};
+use futures::future::join_all;
+use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
-    CondemnRequest, InjectFaultRequest, condemn_request::Step, replica_status::Role,
+    ChangeRequest, CondemnRequest, InjectFaultRequest, change_request::Change,
+    condemn_request::Step, replica_status::Role,
 };
-use std::process::Stdio;
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio};
 
 const ADVICE: &str = "back this cluster up now";
 
@@ -162,4 +165,64 @@ async fn a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup() {
     cluster.restart(last).await;
     cluster.shell("cluster recover --yes").await.succeeds();
     assert!(export(&cluster).await == expected);
+}
+
+/// Where the tables of node 3 hold the key of the map's version. Their own properties come later.
+fn places_of_the_version(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
+    let files = fs::read_dir(cluster.path("node-3/state")).unwrap().flatten();
+    let tables = files.map(|it| it.path()).filter(|it| it.extension() == Some("sst".as_ref()));
+    Vec::from_iter(tables.filter_map(|table| {
+        let bytes = fs::read(&table).ok()?;
+        let first = |text: &[u8]| bytes.windows(text.len()).position(|it| it == text);
+        let (place, properties) = (first(b"version")?, first(b"rocksdb.")?);
+        (place < properties).then_some((table, place as u64))
+    }))
+}
+
+#[tokio::test]
+async fn the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a_bad_block() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    // These edits and a large value surround the version, so that its block holds nothing else that is needed.
+    let (admin, change) = (cluster.connect(3).await.admin(), Some(Change::PauseRebalancer(true)));
+    for _ in 0..20 {
+        let request = || ChangeRequest { change: change.clone(), ..<_>::default() };
+        let edit = || until("it is done", async || admin.clone().change(request()).await.is_ok());
+        join_all((0..30).map(|_| edit())).await;
+    }
+    let account = account_in(1, "shop");
+    cluster.client.execute(account_in(0, "filler"), [Op::put("a", vec![0; 60_000])]).await.unwrap();
+    cluster.client.execute(account.clone(), [Op::put("entry", "kept")]).await.unwrap();
+    for group in [0, 1, METADATA_GROUP] {
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+    }
+    destroy(&mut cluster, &[1, 2]).await;
+    until("the version is in a table that outlasts a restart", async || {
+        // For the flush that it brings.
+        until("the version is in a table", async || {
+            alter(&cluster, 3, 0).await;
+            !places_of_the_version(&cluster).is_empty()
+        })
+        .await;
+        cluster.kill(3).await;
+        cluster.restart(3).await;
+        !places_of_the_version(&cluster).is_empty()
+    })
+    .await;
+    cluster.kill(3).await;
+    for (table, place) in places_of_the_version(&cluster) {
+        fs::File::options().write(true).open(table).unwrap().write_all_at(b"V", place).unwrap();
+    }
+    cluster.restart(3).await;
+    declare_destroyed(&cluster, &[1, 2]).await;
+
+    let recover = async || cluster.shell("cluster recover --yes").await;
+    until("the copy has failed a read", async || !recover().await.is_success()).await;
+    recover().await.fails_with("add --without-metadata");
+    let line = "cluster recover --without-metadata";
+    run(cluster.command(line).stdin(Stdio::null())).await.fails_with("nothing was changed");
+    cluster.shell(&format!("{line} --yes")).await.fails_with(ADVICE);
+    let read = format!("get {account} entry");
+    until("it is read", async || cluster.shell(&read).await.is_success()).await;
+    assert_eq!(cluster.shell(&read).await.succeeds(), "kept\n");
 }

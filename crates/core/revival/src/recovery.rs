@@ -30,6 +30,10 @@ pub struct Recovery {
     agreed: BTreeSet<GroupId>,
     /// Whether the operator has been asked at all.
     has_asked: bool,
+    /// Whether a revived metadata group whose only copy is condemned counts as having none.
+    may_give_up_metadata: bool,
+    /// Whether it has been found so.
+    gives_up_metadata: bool,
     /// The boots that answered in the last round.
     boots: BTreeSet<(Disk, u64)>,
     /// The survivors of each group that seemed lost in the last round.
@@ -58,6 +62,11 @@ pub enum Step {
 }
 
 impl Recovery {
+    /// A run that may go on without the metadata group for good, if its only copy is condemned.
+    pub fn new(may_give_up_metadata: bool) -> Recovery {
+        Recovery { may_give_up_metadata, ..Recovery::default() }
+    }
+
     /// What to ask every node in the next round.
     pub fn question(&self) -> ListSurvivorsRequest {
         ListSurvivorsRequest { start: 0, groups: self.asked.iter().copied().collect() }
@@ -72,6 +81,7 @@ impl Recovery {
         let boots = survey.answers.iter().map(|(&disk, answer)| (disk, answer.boot)).collect();
         let earlier_boots = mem::replace(&mut self.boots, boots);
         let newest = survey.newest.map_version;
+        let given_up = self.copy_to_give_up(survey);
         let has_leapt = self.leap_from.is_some_and(|from| newest >= from + LEAP);
         // A node that was away may bring a later map, and another run of this command may make a leap.
         if !self.boots.is_subset(&earlier_boots) || newest >= self.barrier + LEAP {
@@ -80,10 +90,11 @@ impl Recovery {
         survey.require(|disk| disk.listed)?;
         survey.require_informed(self.barrier)?;
 
-        let metadata = fate_of(survey, METADATA_GROUP, false);
+        let metadata =
+            given_up.map_or_else(|| fate_of(survey, METADATA_GROUP, false), |_| Fate::BeyondHelp);
         let keeper = match metadata {
             Fate::Lost(best) | Fate::Pending(best) => holder(survey, METADATA_GROUP, best),
-            _ => None,
+            _ => given_up.and_then(|last| holder(survey, METADATA_GROUP, last)),
         };
         let is_map_lost = match metadata {
             Fate::Lost(_) | Fate::BeyondHelp => true,
@@ -155,10 +166,9 @@ impl Recovery {
             let first = survey.answers.keys().next().expect("a node has answered");
             let leaper = keeper.map_or(*first, |(disk, _)| disk);
             self.leap_from = Some(newest);
-            return Ok(Step::Order(
-                vec![order(leaper, ReviveRequest { leap: true, ..blank() })],
-                left,
-            ));
+            let leap =
+                ReviveRequest { leap: true, without_metadata: given_up.is_some(), ..blank() };
+            return Ok(Step::Order(vec![order(leaper, leap)], left));
         }
 
         // Only a boot that had begun before this round knows that it has missed nothing since.
@@ -183,6 +193,16 @@ impl Recovery {
             orders.extend(survivors.chunks(GROUPS_PER_ORDER).map(|part| order(disk, revive(part))));
         }
         Ok(Step::Order(orders, left))
+    }
+
+    /// The metadata group's only voter, if it is to be given up. That takes a question and a leap of its own.
+    fn copy_to_give_up(&mut self, survey: &Survey) -> Option<u64> {
+        let held = survey.groups.get(&METADATA_GROUP).filter(|_| self.may_give_up_metadata)?;
+        let last = condemned_last(&Vec::from_iter(held.iter().map(|it| it.1)))?;
+        if !mem::replace(&mut self.gives_up_metadata, true) {
+            (self.leap_from, self.has_asked) = (None, false);
+        }
+        Some(last)
     }
 
     /// Those of the `lost` groups whose logs were the same in the last round. Nodes answer at different

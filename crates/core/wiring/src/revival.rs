@@ -73,7 +73,9 @@ pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Op
     if order.confirm {
         io.tell(Event::Newest(order.map_version));
     }
-    if order.leap && has_lost_metadata(view, &log_of) {
+    if order.leap && order.without_metadata && keeps_metadata_alone(view, &log_of) {
+        io.tell(Event::Leap { from: order.map_version, is_last: true });
+    } else if order.leap && has_lost_metadata(view, &log_of) {
         // If any node has a copy of the metadata group, the order goes to the one with the best.
         let is_last = own_log(view, METADATA_GROUP, &log_of).is_none_or(|(_, log)| log.is_none());
         io.tell(Event::Leap { from: order.map_version, is_last });

@@ -1,7 +1,7 @@
 //! A node's part in `quillmark cluster recover`.
 
 use crate::Node;
-use quillmark_model::GroupId;
+use quillmark_model::{GroupId, METADATA_GROUP};
 use quillmark_proto::{ListSurvivorsRequest, ReviveRequest, Survivors};
 use quillmark_replica::Revival;
 use quillmark_wiring::revival::{self, Log};
@@ -17,10 +17,11 @@ pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Su
     Some(page)
 }
 
-pub(crate) fn revive(node: &Node, order: ReviveRequest) -> Result<(), Status> {
+pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status> {
     if order.survivors.iter().any(|survivor| survivor.term > Revival::MAX_TERM) {
         return Err(Status::invalid_argument("a term may be at most 2^60"));
     }
+    order.without_metadata &= node.state.holds_condemned(METADATA_GROUP);
     if node.loaded.load(Relaxed) {
         revival::revive(node, order, |group| log_of(node, group));
     }
