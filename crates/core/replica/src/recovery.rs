@@ -45,14 +45,18 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
     };
 
     let untouched = tail.is_none();
+    let from_data = || {
+        let (term, vote) = (applied.position.term, Some(applied.replica));
+        (HardState { term, vote, ..HardState::default() }, Vec::new())
+    };
     let (hard_state, entries) = match tail {
+        None if applied.position.term > Position::BOOTSTRAP.term => from_data(),
         None => (HardState { term: Position::BOOTSTRAP.term, ..HardState::default() }, Vec::new()),
         // The log has forgotten writes that the data has not. What is left of it is superseded.
         Some(tail)
             if tail.replica == applied.replica && tail.hard_state.term < applied.position.term =>
         {
-            let (term, vote) = (applied.position.term, Some(applied.replica));
-            (HardState { term, vote, ..HardState::default() }, Vec::new())
+            from_data()
         }
         Some(mut tail) => {
             assert_eq!(

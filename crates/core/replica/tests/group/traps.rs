@@ -417,6 +417,21 @@ fn a_log_that_ends_in_an_earlier_term_than_the_data_is_superseded() {
 }
 
 #[test]
+fn a_log_that_has_forgotten_all_of_a_group_is_superseded_too() {
+    let mut group = written_once();
+    group.receive(envelope(1, 2, 1, Body::TimeoutNow));
+    group.deliver_all();
+    group.write(2);
+    group.deliver_all();
+    let before = group.status(2);
+    assert!(before.term > 1);
+    group.node(2).record = None;
+    group.restart(2);
+    group.turn(2, None);
+    assert_eq!((group.status(2).term, group.status(2).applied), (before.term, before.applied));
+}
+
+#[test]
 fn a_notice_commits_nothing_on_a_disk_that_holds_another_terms_entry_in_its_place() {
     let mut group = written_once();
     let applied = group.status(2).applied;
