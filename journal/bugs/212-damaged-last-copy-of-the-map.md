@@ -33,7 +33,7 @@ The copy keeps its last few edits from before the leap, which take a little room
 
 ## Suspects
 
-By reading, and not reproduced: if a block of that last copy cannot be read from the disk at all, the metadata group may still never serve.
+If a block of that last copy cannot be read from the disk at all, the metadata group may still never serve. That proved true: [bug 231](231-last-map-is-unreadable.md).
 
 ## Review
 

@@ -239,4 +239,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 229 | [`keep-copy` failed after two nodes had swapped addresses](229-command-keeps-a-stale-map.md) | fixed |
 | 230 | [`quillmark certs` took an empty or truncated certificate for done](230-certificate-cut-short.md) | fixed |
 | 233 | [A crash just after a verdict turned a repairable damage into a dispute](233-crash-forgets-agreed-copies.md) | fixed |
+| 231 | [A bad block in the metadata group's last copy left a whole ledger unreadable](231-last-map-is-unreadable.md) | fixed |
 | 232 | [A node could not start if its log had forgotten all of a group that its data had not](232-log-forgets-a-whole-group.md) | fixed |

@@ -71,3 +71,5 @@ This is what became of each.
 | `export` piped into `finish_transfers.py` exits 0 if the export fails. | True of the shell's pipes. Its commands are guarded, so none does harm, but a lone leg could be missed. [The document](../../docs/backup.md) now exports to a file first. |
 | With 75,000 groups, service returns only after minutes, and with 640,000, large moves time out. | Not settled. [Both were seen](promises/seventh-check.md#not-settled) only at a load of 500 to 700 on 32 cores. |
 | A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | Real: [bug 225](../bugs/225-refusal-leaves-no-trace.md). |
+| The metadata group never serves if a block of its last copy cannot be read. | Real: [bug 231](../bugs/231-last-map-is-unreadable.md). |
+| A record of the metadata group that is damaged just before its only copy goes to new members may leave all of them damaged. | Not staged. By reading, `recover` would then find nothing to do, since [bug 222's fix](../bugs/222-revived-map-is-damaged.md) is for a sole voter. |

@@ -4,12 +4,10 @@ use crate::backup::{export, populate};
 use crate::backup_recovery::{declare_destroyed, destroy};
 use crate::harness::{Cluster, Move, account_in, find, run, until};
 use crate::scrub::{alter, await_all_alike};
-use futures::future::join_all;
 use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
-    ChangeRequest, CondemnRequest, InjectFaultRequest, change_request::Change,
-    condemn_request::Step, replica_status::Role,
+    CondemnRequest, InjectFaultRequest, condemn_request::Step, replica_status::Role,
 };
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio};
 
@@ -183,20 +181,11 @@ fn places_of_the_version(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
 async fn the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a_bad_block() {
     let flags = ["--scrub-every=0s", "--allow-fault-injection"];
     let mut cluster = Cluster::start_with(3, &flags).await;
-    // These edits and a large value surround the version, so that its block holds nothing else that is needed.
-    let (admin, change) = (cluster.connect(3).await.admin(), Some(Change::PauseRebalancer(true)));
-    for _ in 0..20 {
-        let request = || ChangeRequest { change: change.clone(), ..<_>::default() };
-        let edit = || until("it is done", async || admin.clone().change(request()).await.is_ok());
-        join_all((0..30).map(|_| edit())).await;
-    }
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    // Numbers have tables of their own, so it shares no block with the version.
     let account = account_in(1, "shop");
-    cluster.client.execute(account_in(0, "filler"), [Op::put("a", vec![0; 60_000])]).await.unwrap();
-    cluster.client.execute(account.clone(), [Op::put("entry", "kept")]).await.unwrap();
-    for group in [0, 1, METADATA_GROUP] {
-        await_all_alike(&cluster, &[1, 2, 3], group).await;
-    }
-    destroy(&mut cluster, &[1, 2]).await;
+    cluster.client.execute(account.clone(), [Op::add("balance", 7, None)]).await.unwrap();
+    await_all_alike(&cluster, &[1, 2, 3], 1).await;
     until("the version is in a table that outlasts a restart", async || {
         // For the flush that it brings.
         until("the version is in a table", async || {
@@ -204,11 +193,12 @@ async fn the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a
             !places_of_the_version(&cluster).is_empty()
         })
         .await;
-        cluster.kill(3).await;
         cluster.restart(3).await;
         !places_of_the_version(&cluster).is_empty()
     })
     .await;
+    cluster.shell("cluster wait").await.succeeds();
+    destroy(&mut cluster, &[1, 2]).await;
     cluster.kill(3).await;
     for (table, place) in places_of_the_version(&cluster) {
         fs::File::options().write(true).open(table).unwrap().write_all_at(b"V", place).unwrap();
@@ -222,7 +212,7 @@ async fn the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a
     let line = "cluster recover --without-metadata";
     run(cluster.command(line).stdin(Stdio::null())).await.fails_with("nothing was changed");
     cluster.shell(&format!("{line} --yes")).await.fails_with(ADVICE);
-    let read = format!("get {account} entry");
+    let read = format!("get {account} balance");
     until("it is read", async || cluster.shell(&read).await.is_success()).await;
-    assert_eq!(cluster.shell(&read).await.succeeds(), "kept\n");
+    assert_eq!(cluster.shell(&read).await.succeeds(), "7\n");
 }
