@@ -227,8 +227,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | fixed |
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
 | 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | fixed |
-| 225 | [An operator's command that was refused can take effect later](225-refusal-leaves-no-trace.md) | open |
-| 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | open |
 | 225 | [An operator's command that was refused could take effect later](225-refusal-leaves-no-trace.md) | fixed |
 | 226 | [The launcher could empty `cluster.toml` just as a node read it](226-launcher-rewrites-the-file.md) | fixed |
 | 227 | [After a fork, the asynchronous Python client gave the parent the child's answers](227-forked-async-client.md) | fixed |
