@@ -12,6 +12,8 @@ pub struct SnapshotOrder {
     pub term: u64,
     /// Whether the group can commit nothing until it arrives. An order that becomes so is repeated.
     pub is_urgent: bool,
+    /// Whether it is for a learner, and so part of a move.
+    pub is_move: bool,
     /// The last entry that the sender has from earlier leaders, if it has yet to commit that, and else 0.
     pub inherited: u64,
 }

@@ -36,13 +36,16 @@ pub fn check_sender(
     order: SnapshotOrder,
     applied: &Applied,
 ) -> Result<(), &'static str> {
-    if io.view().and_then(|view| view.presence(order.to)).is_none() {
-        return Err("the receiver is away");
-    }
+    check_receiver(io, order)?;
     if applied.replica != order.from {
         return Err("the sender has been replaced");
     }
     custody::check(io, data, group, applied, Recipient::Member).map_err(Withheld::reason)
+}
+
+/// The part of [`check_sender`] that needs no copy.
+pub fn check_receiver(io: &impl Io, order: SnapshotOrder) -> Result<(), &'static str> {
+    io.view().and_then(|view| view.presence(order.to)).map(drop).ok_or("the receiver is away")
 }
 
 /// Tells the replica that its order is over: at once if it failed, and else [`INSTALL_ALLOWANCE`]

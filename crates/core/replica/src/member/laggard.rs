@@ -342,7 +342,8 @@ impl Laggard {
         }
         let (from, to, term) = (consensus.id(), self.id, consensus.term());
         let is_urgent = self.blocks_group(consensus, turn);
-        let order = SnapshotOrder { from, to, term, is_urgent, inherited: consensus.inherited() };
+        let (is_move, inherited) = (!consensus.membership().votes(to), consensus.inherited());
+        let order = SnapshotOrder { from, to, term, is_urgent, is_move, inherited };
         turn.hand_to_applier(Task::SendSnapshot(order));
         self.wait = Wait::Snapshot { is_urgent };
     }

@@ -56,9 +56,9 @@ impl<T> Member<T> {
                 return self.consensus.rewind(from, *last);
             }
             Body::Behind { last: 0 } if self.seeks_vote_of(from, turn) => {
-                let (to, term) = (from, SnapshotOrder::NO_TERM);
+                let (from, to, term) = (self.id(), from, SnapshotOrder::NO_TERM);
                 let order =
-                    SnapshotOrder { from: self.id(), to, term, is_urgent: true, inherited: 0 };
+                    SnapshotOrder { from, to, term, is_urgent: true, is_move: false, inherited: 0 };
                 return turn.hand_to_applier(Task::SendSnapshot(order));
             }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.

@@ -2,7 +2,7 @@
 
 use quillmark_model::{GroupId, ReplicaId};
 use quillmark_replica::{EntriesOrder, SnapshotOrder};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
 /// Streams to one peer, so that one very large group does not hold up all the others. Urgent
@@ -44,56 +44,88 @@ impl Order {
             Order::Entries(order) => order.is_urgent,
         }
     }
+
+    fn rank(self) -> Rank {
+        match self {
+            _ if self.is_urgent() => Rank::Urgent,
+            Order::Snapshot(order) if order.is_move => Rank::Move,
+            _ => Rank::Ordinary,
+        }
+    }
+}
+
+/// Which queue an order waits in. The last two share their lanes, since more comparisons at once
+/// would displace each other's appointments, and their snapshots would then go unchecked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rank {
+    Urgent,
+    Ordinary,
+    /// A move's comparison waits in its lane for a voter that lags, so that voter's own snapshot must
+    /// not wait for the moves.
+    Move,
 }
 
 /// For each follower, one order at most waits and one is under way, which bounds it.
 #[derive(Default)]
 pub(super) struct Outbox {
     waiting: FxHashMap<Key, Order>,
-    under_way: FxHashSet<Key>,
+    under_way: FxHashMap<Key, Rank>,
+    /// By rank, each key with the number of its arrival. One whose order has since moved to another
+    /// queue is skipped.
+    queues: [VecDeque<(u64, Key)>; 3],
+    arrivals: u64,
     /// By whether they are urgent.
-    queues: [Queue; 2],
-}
-
-#[derive(Default)]
-struct Queue {
-    /// One whose order has since moved to the other queue is skipped.
-    keys: VecDeque<Key>,
-    lanes: usize,
+    lanes: [usize; 2],
 }
 
 impl Outbox {
     /// Replaces any order that still waits for the same follower. Returns whether the caller must
     /// start a lane, which then calls [`Outbox::next`] until that has nothing.
     pub(super) fn push(&mut self, group: GroupId, order: Order) -> bool {
-        let (key, is_urgent) = ((group, order.to()), order.is_urgent());
+        let (key, rank) = ((group, order.to()), order.rank());
         let replaced = self.waiting.insert(key, order);
-        if self.under_way.contains(&key) {
+        if self.under_way.contains_key(&key) {
             return false;
         }
-        let queue = &mut self.queues[usize::from(is_urgent)];
-        if replaced.is_none_or(|old| old.is_urgent() != is_urgent) {
-            queue.keys.push_back(key);
+        if replaced.is_none_or(|old| old.rank() != rank) {
+            self.arrivals += 1;
+            self.queues[rank as usize].push_back((self.arrivals, key));
         }
-        let needs_lane = queue.lanes < LANES;
-        queue.lanes += usize::from(needs_lane);
+        let lanes = &mut self.lanes[usize::from(order.is_urgent())];
+        let needs_lane = *lanes < LANES;
+        *lanes += usize::from(needs_lane);
         needs_lane
     }
 
     /// The caller must [`Outbox::finish`] it.
     pub(super) fn next(&mut self, is_urgent: bool) -> Option<(GroupId, Order)> {
-        let queue = &mut self.queues[usize::from(is_urgent)];
-        while let Some(key) = queue.keys.pop_front() {
-            if self.waiting.get(&key).is_some_and(|order| order.is_urgent() == is_urgent)
-                && self.under_way.insert(key)
+        while let rank = self.next_rank(is_urgent)
+            && let Some((_, key)) = self.queues[rank as usize].pop_front()
+        {
+            if self.waiting.get(&key).is_some_and(|order| order.rank() == rank)
+                && !self.under_way.contains_key(&key)
             {
+                self.under_way.insert(key, rank);
                 return self.waiting.remove(&key).map(|order| (key.0, order));
             }
         }
-        queue.lanes -= 1;
-        queue.keys.shrink_to_fit();
+        self.lanes[usize::from(is_urgent)] -= 1;
+        self.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.waiting.shrink_to_fit();
         None
+    }
+
+    /// Other orders overtake moves in all lanes but one, so that even those that fail again and again
+    /// cannot stop them. A move overtakes nothing.
+    fn next_rank(&self, is_urgent: bool) -> Rank {
+        let first = |rank: Rank| self.queues[rank as usize].front().map(|it| it.0);
+        let is_moving = || self.under_way.values().any(|&it| it == Rank::Move);
+        match (first(Rank::Ordinary), first(Rank::Move)) {
+            _ if is_urgent => Rank::Urgent,
+            (Some(other), Some(a_move)) if a_move < other && !is_moving() => Rank::Move,
+            (Some(_), _) => Rank::Ordinary,
+            (None, _) => Rank::Move,
+        }
     }
 
     /// Whether the follower's transfer has become urgent since it began.
@@ -114,7 +146,14 @@ mod tests {
 
     fn order(is_urgent: bool) -> Order {
         let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-        Order::Snapshot(SnapshotOrder { from, to, term: 1, is_urgent, inherited: 0 })
+        Order::Snapshot(SnapshotOrder {
+            from,
+            to,
+            term: 1,
+            is_urgent,
+            is_move: false,
+            inherited: 0,
+        })
     }
 
     #[test]

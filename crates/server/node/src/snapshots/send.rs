@@ -15,7 +15,7 @@ use quillmark_store::SnapshotReader;
 use quillmark_wiring::{
     Io,
     custody::{self, Recipient},
-    snapshots::{Header, check_sender},
+    snapshots::{Header, check_receiver, check_sender},
 };
 use std::{io, iter, sync::Arc, thread, time::Duration};
 use tokio::{runtime::Handle, sync::mpsc, task::block_in_place, time::Instant};
@@ -77,6 +77,8 @@ async fn check_and_freeze(
     group: GroupId,
     order: SnapshotOrder,
 ) -> io::Result<SnapshotReader> {
+    // It may have gone while the order waited, and a comparison can hold the lane for seconds.
+    check_receiver(&**node, order).map_err(io::Error::other)?;
     let began = Instant::now();
     let check = scrub::spread::check(node, group, order).await.map_err(io::Error::other)?;
     tracing::debug!(group, ?check, millis = began.elapsed().as_millis(), "a snapshot may go");
