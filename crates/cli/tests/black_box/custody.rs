@@ -14,14 +14,14 @@ use tonic::{Status, Streaming};
 
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", UNTHROTTLED];
 
-async fn condemn(cluster: &Cluster, node: u32, group: u64) {
+pub(crate) async fn condemn(cluster: &Cluster, node: u32, group: u64) {
     let replica = cluster.status(node, &[group]).await.described[0].replica;
     let request = CondemnRequest { group, replica, ..CondemnRequest::default() };
     let mut admin = cluster.connect(node).await.admin();
     until("it is condemned", async || admin.condemn(request).await.is_ok()).await;
 }
 
-async fn await_new_copy(cluster: &Cluster, node: u32, group: u64) {
+pub(crate) async fn await_new_copy(cluster: &Cluster, node: u32, group: u64) {
     let (mut admin, request) =
         (cluster.connect(node).await.admin(), GetDigestRequest { group, index: 0 });
     until("the copy is replaced", async || {

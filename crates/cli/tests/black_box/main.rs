@@ -35,6 +35,7 @@ mod init;
 mod interim_disks;
 mod keep_copy_room;
 mod kept_copy;
+mod lanes;
 mod ledger;
 mod listing;
 mod lost_metadata;

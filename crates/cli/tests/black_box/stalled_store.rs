@@ -1,17 +1,27 @@
 //! A state store stops flushing, while the log beside it goes on.
 
 use crate::harness::{Cluster, Filling, Load, UNTHROTTLED, scratch, until};
-use std::{fs, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/hold_syncs.c");
+
+/// Builds `hold_syncs.c` in `directory`.
+pub(crate) fn build_shim(directory: &Path) -> PathBuf {
+    let shim = directory.join("hold_syncs.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", SHIM, "-ldl", "-o"]).arg(&shim);
+    assert!(compiler.status().unwrap().success());
+    shim
+}
 
 #[tokio::test]
 async fn a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so() {
     let directory = scratch();
-    let shim = directory.path().join("hold_syncs.so");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", SHIM, "-ldl", "-o"]).arg(&shim);
-    assert!(compiler.status().unwrap().success());
+    let shim = build_shim(directory.path());
     let cluster = Cluster::launch(3, |options| {
         options.node_arguments = vec![UNTHROTTLED.into(), "--memory=512MiB".into()];
         options.node_environment = vec![("LD_PRELOAD".into(), shim.into())];

@@ -404,6 +404,14 @@ fn a_snapshot_is_urgent_once_the_group_has_no_majority_without_it() {
 }
 
 #[test]
+fn a_learners_snapshot_is_part_of_a_move() {
+    let mut group = written_once();
+    group.move_away(3);
+    group.deliver_all();
+    assert_eq!(Vec::from_iter(group.orders.iter().map(|it| it.is_move)), [true]);
+}
+
+#[test]
 fn a_log_that_ends_in_an_earlier_term_than_the_data_is_superseded() {
     let mut group = written_once();
     let Some(LogRecord::Tail(tail)) = &mut group.node(2).record else {

@@ -167,6 +167,36 @@ mod tests {
         assert_eq!([drain(true), drain(false)], [vec![3], vec![0, 1, 2, 4]]);
     }
 
+    fn a_move() -> Order {
+        let Order::Snapshot(order) = order(false) else { unreachable!() };
+        Order::Snapshot(SnapshotOrder { is_move: true, ..order })
+    }
+
+    /// The groups of the next `count` orders, which stay under way.
+    fn take(outbox: &mut Outbox, count: usize) -> Vec<GroupId> {
+        (0..count).map(|_| outbox.next(false).unwrap().0).collect()
+    }
+
+    #[test]
+    fn voters_overtake_moves_in_all_lanes_but_one_and_get_no_more_lanes() {
+        let (mut outbox, to) = (Outbox::default(), a_move().to());
+        assert_eq!((0..4).filter(|&group| outbox.push(group, a_move())).count(), LANES);
+        assert!((10..14).all(|group| !outbox.push(group, order(false))));
+        assert_eq!(take(&mut outbox, LANES), [0, 10, 11]);
+        for (ended, next) in [(10, 12), (0, 1), (11, 13), (12, 2), (13, 3)] {
+            outbox.finish(ended, to);
+            assert_eq!(take(&mut outbox, 1), [next]);
+        }
+    }
+
+    #[test]
+    fn a_move_overtakes_no_voter() {
+        let mut outbox = Outbox::default();
+        (10..13).for_each(|group| _ = outbox.push(group, order(false)));
+        outbox.push(0, a_move());
+        assert_eq!(take(&mut outbox, LANES), [10, 11, 12]);
+    }
+
     #[test]
     fn a_follower_has_one_transfer_at_a_time() {
         let (mut outbox, to) = (Outbox::default(), order(true).to());

@@ -81,7 +81,8 @@ async fn check_and_freeze(
     check_receiver(&**node, order).map_err(io::Error::other)?;
     let began = Instant::now();
     let check = scrub::spread::check(node, group, order).await.map_err(io::Error::other)?;
-    tracing::debug!(group, ?check, millis = began.elapsed().as_millis(), "a snapshot may go");
+    let (peer, millis) = (order.to.node(), began.elapsed().as_millis());
+    tracing::debug!(group, peer, ?check, millis, "a snapshot may go");
     let mut reader = block_in_place(|| node.state.snapshot(group))
         .ok_or_else(|| io::Error::other("the sender has been removed"))?;
     let applied = &reader.applied().clone();
