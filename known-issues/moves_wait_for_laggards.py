@@ -1,7 +1,7 @@
 """After `two-failed-mounts`, moves end within the minute or so that `quillmark chaos` allows.
 
 It holds the run to three cores, and crowds them once the nodes are back. With six times the usual
-groups, more moves queue in front of the snapshots that they wait for.
+groups, there are more moves than those cores can compare in that time.
 """
 import contextlib
 import os

@@ -37,7 +37,7 @@ So those moves were slow and not stuck, and nothing here changes that.
 With the first form of the fix, seven such episodes passed at a load of 90 to 560. That run was not held to a few cores, so it is no comparison.
 
 With the fix, on d74bfbd6, the same seed failed alike after 1,314 s, with 142 groups moving. Those moves were slow and not stuck too. Staged again, moves crawled even on nodes that had CPU to spare,
-since each waited 5 s for a copy that lagged. That is [bug 221](221-moves-wait-for-laggards.md), which is open. Whether it caused the failure on 670c927 cannot be told without the logs.
+since each waited 5 s for a copy that lagged. That is [bug 221](221-moves-wait-for-laggards.md). Whether it caused the failure on 670c927 cannot be told without the logs.
 
 ## Cost
 

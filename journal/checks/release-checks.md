@@ -122,7 +122,7 @@ They shared one machine of 32 cores, whose load was up to 600. All but the seeds
 | Check | Result |
 |---|---|
 | `quillmark chaos --seed 60417 --duration 30m` | Passed, with 270 faults, 59 power cuts, 1,548,321 acknowledged writes and 3,963 removals. Seed 3301 ran beside it. |
-| `quillmark chaos --seed 3301 --duration 30m` | **Failed** after 1,314 s, at a load of about 550: a minute after `two-failed-mounts` and two power cuts, 142 groups were still moving. It had 186 faults and 1,137,746 acknowledged writes, of which none was lost, and no answer was wrong. The moves were slow and not stuck: none was left when the nodes were started again from their disks. Staging it again showed [bug 221](../bugs/221-moves-wait-for-laggards.md), which is open, and is the likely cause. |
+| `quillmark chaos --seed 3301 --duration 30m` | **Failed** after 1,314 s, at a load of about 550: a minute after `two-failed-mounts` and two power cuts, 142 groups were still moving. It had 186 faults and 1,137,746 acknowledged writes, of which none was lost, and no answer was wrong. The moves were slow and not stuck: none was left when the nodes were started again from their disks. Staging it again showed [bug 221](../bugs/221-moves-wait-for-laggards.md), which is the likely cause. |
 | [The test of 6 GiB on 8](../bugs/132-merge-frees-nothing.md#test) | Passed, for the first time. |
 | The simulator, seeds 20,000 to 54,999 | **Seed 43719 failed,** on a node's time: [bug 218](../bugs/218-time-from-before-a-step.md). The others passed, and the run was then stopped for want of cores. |
 
