@@ -35,7 +35,7 @@ None was found, by reading.
 ## Test
 
 `a_command_that_was_refused_is_not_carried_out_by_a_late_copy`, in the simulator, was an expected failure, and now passes. `a_change_that_was_refused_is_not_carried_out_by_a_late_copy` does the same with a drain,
-and `placement/tests/planning/refusals.rs` holds the rule.
+and fails without the fix. `placement/tests/planning/refusals.rs` holds the rule. On six real nodes, the staging that showed the bug gave the same refusal in each of 13 tries, and no refused move ran.
 
 ## Cost
 

@@ -18,8 +18,14 @@ It writes a draft, and renames that (`launcher/cluster.rs`). The test that faile
 
 ## Test
 
-`the_launcher_does_not_change_a_file_that_a_starting_node_has_open`. Nobody else has reviewed the fix.
+`the_launcher_does_not_change_a_file_that_a_starting_node_has_open`.
 
 ## Cost
 
 None was found.
+
+## Review
+
+A developer who did not write the fix read it, and ran its test, which passes with it and fails without: the open file then has the new addresses.
+Every file of a cluster that the launcher writes goes this way, and each has a draft of its own name. The draft is not synced, but neither was the file before.
+No twin was found. `cluster add` renames too, and the verifier writes its files before it starts the nodes that read them.

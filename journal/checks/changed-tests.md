@@ -1039,3 +1039,8 @@ The new test shows that such a command is not accepted within 4 s. It stages no 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` is no longer expected to fail. | No. | Its staging, seeds and limits are the same. |
+
+## With bugs 222 and 225
+
+Two expected failures have ended. `a_command_that_was_refused_is_not_carried_out_by_a_late_copy` has only lost its `should_panic`.
+`known-issues/plain/revived_map_is_damaged.py` passed with [its bug's fix](../bugs/222-revived-map-is-damaged.md), and gave way to a test with the same staging, which also rebuilds the cluster.
