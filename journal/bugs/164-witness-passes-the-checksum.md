@@ -69,6 +69,8 @@ None of those that were read had passed a checksum unread. Two things were chang
 - **A last witness that stands at no checksum is compared key by key** with its node's present copy (`scrub/redundant.rs`). It is deleted if that has every one of its values, for then it holds nothing that could be lost.
   Its caveats stay, since the later writes are still unchecked. That mends the first form of `witness_reaches_no_checksum.py`. It frees only copies in which nothing has since been changed or deleted, so seldom one with a balance.
 
+Two of the seeds with no spool were then run again. They left 79 and 14 copies, where they had left 54 and 25, and raised no dispute. A seed does not fix the timing, so that shows no gain.
+
 ## Why the rest stay
 
 A caveat's checksum is at a committed entry. So some other member's log reaches it, and that member can be brought there and compared. In the first two rows that very member has lost the entry, or has left.
