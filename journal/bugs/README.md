@@ -223,10 +223,8 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
 | 219 | [Under short deadlines, an unreachable leader kept a group whose other live member was drained](219-hasty-calls-beside-a-drained-member.md) | fixed |
 | 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
-| 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | open |
-| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | fixed |
 | 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | fixed in part |
-| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | open |
+| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | fixed |
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
 | 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | fixed |
 | 225 | [An operator's command that was refused could take effect later](225-refusal-leaves-no-trace.md) | fixed |
