@@ -239,3 +239,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 233 | [A crash just after a verdict turned a repairable damage into a dispute](233-crash-forgets-agreed-copies.md) | fixed |
 | 231 | [A bad block in the metadata group's last copy left a whole ledger unreadable](231-last-map-is-unreadable.md) | fixed |
 | 232 | [A node could not start if its log had forgotten all of a group that its data had not](232-log-forgets-a-whole-group.md) | fixed |
+| 240 | [A node listed another cluster's accounts](240-own-reader-joins-a-stranger.md) | fixed |

@@ -44,6 +44,7 @@ mod membership;
 mod monitoring;
 mod mounts;
 mod moves;
+mod own_reader;
 mod partitions;
 mod python;
 mod python_client;

@@ -10,7 +10,7 @@ use crate::{
     patience::Patience,
     repository::plan_name,
 };
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Clock, Options};
 use quillmark_proto::{
@@ -88,6 +88,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// The node's client address, and its credentials.
     fn own_port(&self) -> (Option<String>, Option<Credentials>);
+
+    /// The name of the node's cluster, or nothing while it has none.
+    fn cluster(&self) -> String {
+        String::new()
+    }
 
     /// How often those credentials have been reloaded.
     fn reloads(&self) -> u64 {
@@ -214,6 +219,9 @@ async fn connect(source: &impl Source) -> anyhow::Result<Reader> {
     let clock = Clock(Arc::new(source.clock()));
     let options = Options { timeout: LISTING_TIMEOUT, tls, clock, ..Options::default() };
     let client = Client::connect(address, options).await?;
+    // A client joins whichever cluster answers, and a host name can lead anywhere.
+    let is_own = client.map().cluster() == source.cluster();
+    ensure!(is_own, "another cluster answers at this node's address");
     Ok(spawn_blocking(|| Reader::new(client, LISTING_TIMEOUT)).await?)
 }
 

@@ -68,6 +68,10 @@ impl Source for Node {
         (self.client_address(self.settings.id), tls)
     }
 
+    fn cluster(&self) -> String {
+        self.cluster_name()
+    }
+
     fn reloads(&self) -> u64 {
         self.identity.as_ref().map_or(0, Identity::generation)
     }
