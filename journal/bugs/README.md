@@ -240,3 +240,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 231 | [A bad block in the metadata group's last copy left a whole ledger unreadable](231-last-map-is-unreadable.md) | fixed |
 | 232 | [A node could not start if its log had forgotten all of a group that its data had not](232-log-forgets-a-whole-group.md) | fixed |
 | 240 | [A node listed another cluster's accounts](240-own-reader-joins-a-stranger.md) | fixed |
+| 241 | [A revoked certificate got back in when the list was a link whose target was missing](241-link-to-a-missing-list.md) | fixed |
+| 243 | [A reload that failed on another file skipped new revocations](243-failed-reload-skips-revocations.md) | fixed |

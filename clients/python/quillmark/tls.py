@@ -71,6 +71,8 @@ def _read_revoked(path: Path) -> set[str]:
     try:
         lines = path.read_text().lower().split("\n")
     except FileNotFoundError:
+        if path.is_symlink():
+            raise
         return set()
     revoked = {line.split()[0] for line in lines if line.strip()}
     if not all(re.fullmatch("[0-9a-f]{64}", word) for word in revoked):

@@ -181,6 +181,21 @@ async fn both_clients_refuse_a_node_that_their_list_revokes() {
 }
 
 #[tokio::test]
+async fn the_python_client_does_not_take_a_link_to_a_missing_list_for_no_list() {
+    let directory = scratch();
+    let (certs, program) = (directory.path(), directory.path().join("load.py"));
+    quillmark_tls::generate(certs, [1]).unwrap();
+    let source = "import sys, quillmark\n\
+        try: quillmark.credentials(sys.argv[1]); print('loaded')\n\
+        except OSError: print('refused')";
+    fs::write(&program, source).unwrap();
+    let load = async || run(crate::python::python(program.to_str().unwrap()).arg(certs)).await;
+    assert_eq!(load().await.succeeds(), "loaded\n");
+    std::os::unix::fs::symlink("missing", certs.join("revoked")).unwrap();
+    assert_eq!(load().await.succeeds(), "refused\n");
+}
+
+#[tokio::test]
 async fn a_hangup_does_not_stop_a_node_without_tls() {
     let mut cluster = Cluster::start(3).await;
     hang_up(&cluster, 1);

@@ -54,7 +54,10 @@ pub fn revoke(directory: &Path, path: &Path) -> Result<PathBuf, Error> {
     let (_, certificate) = read_pem::<CertificateDer>(path)?;
     let list = directory.join(REVOKED);
     let append = || {
-        let mut file = fs::File::options().read(true).append(true).create(true).open(&list)?;
+        // A new list at a link's missing target would lack all that was revoked before.
+        let may_create = !list.is_symlink();
+        let mut file =
+            fs::File::options().read(true).append(true).create(may_create).open(&list)?;
         // Only the first word of a line counts, and an editor may have dropped the last newline.
         let earlier = io::read_to_string(&file)?;
         let gap = if earlier.is_empty() || earlier.ends_with('\n') { "" } else { "\n" };

@@ -17,6 +17,7 @@ use rustls::{
 use std::{
     collections::HashSet,
     fmt,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -58,11 +59,22 @@ impl Identity {
         Ok(Identity { role, directory: directory.to_owned(), files })
     }
 
-    /// Reads the directory again, for all later connections. After an error nothing has changed.
+    /// Reads the directory again, for all later connections. After an error only new
+    /// revocations have been taken up, if their list could be read.
     pub fn reload(&self) -> Result<(), Error> {
-        let files = Files::read(&self.directory, self.role, self.generation() + 1)?;
-        self.files.send_replace(files);
+        let files = Files::read(&self.directory, self.role, self.generation() + 1);
+        self.files.send_replace(files.inspect_err(|_| self.add_revocations())?);
         Ok(())
+    }
+
+    fn add_revocations(&self) {
+        let Ok(listed) = read_revoked(&self.directory.join(REVOKED)) else { return };
+        self.files.send_if_modified(|files| {
+            let has_news = !listed.is_subset(&files.revoked);
+            files.revoked.extend(listed);
+            files.generation += u64::from(has_news);
+            has_news
+        });
     }
 
     /// How many reloads there have been.
@@ -177,8 +189,11 @@ impl Files {
 
 /// Each line begins with a fingerprint. A list that cannot be read is never taken for an empty one.
 fn read_revoked(path: &Path) -> Result<HashSet<String>, Error> {
-    let text =
-        if path.try_exists().map_err(Error::file(path))? { read(path)? } else { String::new() };
+    // A link counts as a list even if its target is missing.
+    let text = match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        _ => read(path)?,
+    };
     let words = (1..)
         .zip(text.lines())
         .filter_map(|(line, it)| Some((line, it.split_whitespace().next()?)));

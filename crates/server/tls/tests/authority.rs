@@ -73,6 +73,25 @@ fn a_certificate_is_revoked_though_the_list_lacks_its_last_newline() {
 }
 
 #[test]
+fn a_link_to_a_missing_list_is_not_taken_for_no_list() {
+    let (home, share) = (cluster(), tempfile::tempdir().unwrap());
+    let (directory, list) = (home.path(), share.path().join("revoked"));
+    revoke_role(directory, Role::Client);
+    fs::rename(directory.join("revoked"), &list).unwrap();
+    std::os::unix::fs::symlink(&list, directory.join("revoked")).unwrap();
+    revoke_role(directory, Role::Node(2));
+    let node = Identity::load(directory, Role::Node(1)).unwrap();
+
+    fs::remove_file(&list).unwrap();
+    assert!(node.reload().is_err());
+    assert!(node.admit(Some(&[certificate(directory, Role::Client)])).is_err());
+    for role in [Role::Node(1), Role::Admin] {
+        assert!(Identity::load(directory, role).is_err());
+    }
+    assert!(revoke(directory, &directory.join("admin.crt")).is_err(), "it began a new list");
+}
+
+#[test]
 fn the_authoritys_key_is_never_replaced() {
     let (home, vault) = (cluster(), tempfile::tempdir().unwrap());
     let key = vault.path().join("authority.key");
@@ -116,4 +135,21 @@ fn refused_commands_neither_fill_the_audit_log_nor_hide_those_of_others() {
     let text = fs::read_to_string(log.path()).unwrap();
     let counts = ["flood", "attempt", "order"].map(|command| text.matches(command).count());
     assert!(matches!(counts, [100..=120, 1, 1_000]), "{counts:?}");
+}
+
+#[test]
+fn a_reload_that_fails_on_another_file_still_takes_up_new_revocations() {
+    for name in ["node-1.crt", "node-1.key", "authority.crt"] {
+        let home = cluster();
+        let directory = home.path();
+        revoke_role(directory, Role::Admin);
+        let node = Identity::load(directory, Role::Node(1)).unwrap();
+        let admits = |role| node.admit(Some(&[certificate(directory, role)])).is_ok();
+        fs::remove_file(directory.join(name)).unwrap();
+        fs::remove_file(directory.join("revoked")).unwrap();
+        revoke_role(directory, Role::Client);
+        assert!(node.reload().is_err());
+        assert_eq!([Role::Admin, Role::Client, Role::Node(2)].map(admits), [false, false, true]);
+        assert_eq!(node.generation(), 1, "channels to a revoked node must be dropped");
+    }
 }
