@@ -242,3 +242,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 240 | [A node listed another cluster's accounts](240-own-reader-joins-a-stranger.md) | fixed |
 | 241 | [A revoked certificate got back in when the list was a link whose target was missing](241-link-to-a-missing-list.md) | fixed |
 | 243 | [A reload that failed on another file skipped new revocations](243-failed-reload-skips-revocations.md) | fixed |
+| 242 | [Once anything was revoked, the Python client could not start through a load balancer](242-python-behind-a-balancer.md) | fixed |

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 
 import grpc
 
@@ -11,6 +12,8 @@ from .tls import SERVER_NAME, Unrevoked
 CLUSTER_HEADER = "quillmark-cluster"
 REFUSAL_TRAILER = "quillmark-refusal"
 RELAY_HEADER = "quillmark-relay"
+# Round n fetches n certificates, so these come to about 200.
+MAX_ROUNDS = 20
 
 
 class Node:
@@ -20,6 +23,7 @@ class Node:
         self.address = address
         self._metadata = ((CLUSTER_HEADER, cluster),) if cluster else ()
         self._credentials = credentials
+        self._certificates: set[str] = set()  # Those found in order here, if there is a list.
         self._channel: grpc.aio.Channel | None = None
         self._opening = asyncio.Lock()
         self._process = os.getpid()
@@ -45,11 +49,31 @@ class Node:
         if (credentials := self._credentials) is None:
             return grpc.aio.insecure_channel(self.address, options)
         if isinstance(credentials, Unrevoked):
-            credentials = await credentials.pinned_to(self.address)
+            if not self._certificates:
+                self._certificates.add(await credentials.certificate_at(self.address))
+            credentials = credentials.pinned_to(self._certificates)
         options.append(("grpc.ssl_target_name_override", SERVER_NAME))
         return grpc.aio.secure_channel(self.address, credentials, options)
 
     async def get_map(self, start: int, max_spans: int, timeout: float) -> wire.ClusterMap:
+        """A seed may be a load balancer, which can give the channel a node whose certificate has not
+        been judged. Each round fetches more than the last, so as not to keep step with its turns."""
+        end = time.monotonic() + timeout
+        for count in range(1, MAX_ROUNDS):
+            try:
+                return await self._get_map(start, max_spans, timeout)
+            except grpc.aio.AioRpcError as error:
+                may_go_on = "CERTIFICATE_VERIFY_FAILED" in str(error) and time.monotonic() < end
+                if not (may_go_on and isinstance(credentials := self._credentials, Unrevoked)):
+                    raise
+            await self.aclose()
+            self._channel = None
+            fetches = (credentials.certificate_at(self.address) for _ in range(count))
+            found = await asyncio.gather(*fetches, return_exceptions=True)
+            self._certificates.update(it for it in found if isinstance(it, str))
+        return await self._get_map(start, max_spans, timeout)
+
+    async def _get_map(self, start: int, max_spans: int, timeout: float) -> wire.ClusterMap:
         call = (await self._open()).unary_unary(
             "/quillmark.v1.Cluster/GetMap",
             wire.GetMapRequest.SerializeToString,

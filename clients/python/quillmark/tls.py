@@ -34,7 +34,7 @@ class Untrusted(grpc.RpcError):
 
 class Unrevoked(grpc.ChannelCredentials):
     """gRPC does not show a server's certificate. So that is fetched and judged beforehand, and the
-    channel then trusts it alone."""
+    channel then trusts only those that were."""
 
     def __init__(self, usual: grpc.ChannelCredentials, files: list[Path], revoked: set[str]):
         super().__init__(usual._credentials)
@@ -44,7 +44,13 @@ class Unrevoked(grpc.ChannelCredentials):
         self._context.load_verify_locations(authority)
         self._context.load_cert_chain(certificate, key)
 
-    async def pinned_to(self, address: str) -> grpc.ChannelCredentials:
+    def pinned_to(self, certificates: set[str]) -> grpc.ChannelCredentials:
+        """They must have come from `certificate_at`. With none, gRPC would trust public roots."""
+        assert certificates
+        return grpc.ssl_channel_credentials("".join(certificates).encode(), *self._pair)
+
+    async def certificate_at(self, address: str) -> str:
+        """What a new connection is shown, as PEM, if that is in order."""
         host, _, port = address.rpartition(":")
         try:
             async with asyncio.timeout(HANDSHAKE_SECONDS + lookup_seconds(address)):
@@ -62,8 +68,7 @@ class Unrevoked(grpc.ChannelCredentials):
             raise Untrusted(repr(error)) from None
         if is_revoked:
             raise Untrusted("its certificate is revoked")
-        root = ssl.DER_cert_to_PEM_cert(certificate).encode()
-        return grpc.ssl_channel_credentials(root, *self._pair)
+        return ssl.DER_cert_to_PEM_cert(certificate)
 
 
 def _read_revoked(path: Path) -> set[str]:

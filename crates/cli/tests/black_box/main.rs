@@ -11,6 +11,7 @@ mod backup_recovery;
 mod backup_s3_faults;
 mod backup_security;
 mod backup_series;
+mod balancer;
 mod called_off;
 mod caveats;
 mod changes;
