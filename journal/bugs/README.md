@@ -243,3 +243,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 241 | [A revoked certificate got back in when the list was a link whose target was missing](241-link-to-a-missing-list.md) | fixed |
 | 243 | [A reload that failed on another file skipped new revocations](243-failed-reload-skips-revocations.md) | fixed |
 | 242 | [Once anything was revoked, the Python client could not start through a load balancer](242-python-behind-a-balancer.md) | fixed |
+| 244 | [A forwarder with a wrong clock had writes run after their timeout](244-forwarder-with-a-wrong-clock.md) | fixed |

@@ -28,6 +28,8 @@ pub(crate) const FORWARDED_HEADER: &str = "quillmark-forwarded";
 /// The deadline of a forwarded request that names none, in Unix microseconds. Written into the
 /// request, it could make that too large, or lie too far ahead by the leader's clock.
 pub(crate) const DEADLINE_HEADER: &str = "quillmark-deadline";
+/// How many microseconds the forwarder still waits. It bounds that deadline if its clock is wrong.
+pub(crate) const TIME_LEFT_HEADER: &str = "quillmark-time-left";
 
 /// A node that has not been heard from for this long is probed before it gets a request.
 const FRESH: Duration = Duration::from_millis(50);
@@ -233,12 +235,13 @@ impl Peer {
     pub(crate) async fn forward(
         &self,
         request: Request,
-        deadline: u64,
+        (deadline, time_left): (u64, Duration),
         header: &'static str,
     ) -> Reply {
         let mut call = tonic::Request::new(request);
         call.metadata_mut().insert(header, MetadataValue::from_static("1"));
         call.metadata_mut().insert(DEADLINE_HEADER, deadline.into());
+        call.metadata_mut().insert(TIME_LEFT_HEADER, (time_left.as_micros() as u64).into());
         let result = LedgerClient::new(self.channel.clone()).execute(call).await;
         *self.heard.lock() = result.is_ok().then(Instant::now);
         result.map_or_else(|status| Refusal::from(status).into(), tonic::Response::into_inner)

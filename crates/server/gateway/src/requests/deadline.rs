@@ -1,6 +1,9 @@
 //! The deadline of a request that names none.
 
-use crate::{connection::caller::Caller, peers::DEADLINE_HEADER};
+use crate::{
+    connection::caller::Caller,
+    peers::{DEADLINE_HEADER, TIME_LEFT_HEADER},
+};
 use quillmark_proto::limits::{DEADLINE_AHEAD_MICROS, DEFAULT_DEADLINE_MICROS};
 use tonic::metadata::MetadataMap;
 
@@ -10,7 +13,7 @@ pub(crate) enum CallDeadline {
     None,
     /// Counted from the call's arrival, so it leaves out the time that the call spent on its way.
     Relative(u64),
-    /// Worked out by the node that forwarded the call.
+    /// Worked out by the node that forwarded the call, whose clock may be wrong.
     Absolute(u64),
 }
 
@@ -21,7 +24,9 @@ impl CallDeadline {
 
     fn new(metadata: &MetadataMap, arrived: u64) -> CallDeadline {
         let header = |name| metadata.get(name)?.to_str().ok();
-        let absolute = header(DEADLINE_HEADER).and_then(|value| value.parse().ok());
+        let number = |name| header(name)?.parse::<u64>().ok();
+        let latest = number(TIME_LEFT_HEADER).map_or(u64::MAX, |left| arrived.saturating_add(left));
+        let absolute = number(DEADLINE_HEADER).map(|deadline| deadline.min(latest));
         match (absolute, header("grpc-timeout").and_then(parse_micros)) {
             (Some(deadline), _) => CallDeadline::Absolute(deadline),
             (None, Some(timeout)) => CallDeadline::Relative(arrived.saturating_add(timeout)),

@@ -60,8 +60,8 @@ pub(crate) async fn run<B: Backend>(
         let message = "this connection's calls come faster than the node can take them".into();
         return Err(ledger.shared.refuse(Refusal { message, ..Refusal::busy(100_000) }));
     }
-    let is_exact =
-        outline.deadline_unix_micros != 0 || matches!(deadline, CallDeadline::Absolute(_));
+    // A forwarder's is not, since that node may be cut off from the clocks that would correct its own.
+    let is_exact = outline.deadline_unix_micros != 0;
     if outline.writes && !is_exact && timeout(allowed, caller.roll_call.take()).await.is_err() {
         return Err(ledger.shared.refuse(expired()));
     }
@@ -216,13 +216,12 @@ impl<B: Backend> Call<'_, B> {
             return Refusal::not_leader(0).into();
         };
         let time = self.time_left() + GRACE;
+        let deadline = (self.request.deadline_unix_micros, time);
         let time = patience.map_or(time, |patience| time.min(patience));
         self.ledger.shared.tally.forwarded.add(1);
         let deadline_unix_micros = self.outline.deadline_unix_micros;
         let as_it_came = Request { deadline_unix_micros, ..self.request.clone() };
-        let reply =
-            timeout(time, peer.forward(as_it_came, self.request.deadline_unix_micros, header))
-                .await;
+        let reply = timeout(time, peer.forward(as_it_came, deadline, header)).await;
         reply.unwrap_or_else(|_| unknown("the leader did not answer in time"))
     }
 

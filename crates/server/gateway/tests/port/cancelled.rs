@@ -1,12 +1,13 @@
 //! Calls that are cancelled or held up, sent frame by frame.
 
 use crate::{
-    execute::{execute, patient},
+    execute::{cluster, execute, patient, redirect},
     harness::*,
     wire::*,
 };
 use quillmark_proto::{
     RequestBatch,
+    ledger_client::LedgerClient,
     limits::{DEADLINE_AHEAD_MICROS, DEFAULT_DEADLINE_MICROS},
     unix_micros,
 };
@@ -149,4 +150,30 @@ async fn a_request_is_withdrawn_when_its_call_is_cancelled() {
     assert!(!ticket.is_withdrawn(), "it has only stopped sending");
     wire.send([cancel(1)]).await;
     until(|| ticket.is_withdrawn()).await;
+}
+
+#[tokio::test]
+async fn a_forwarder_whose_clock_is_ahead_does_not_lengthen_a_timeout() {
+    let [mut first, mut second, _] = cluster().await;
+    *first.node.clock_error_micros.lock() = 600_000_000;
+    let (mut call, channel) = (tonic::Request::new(write(1, "a")), first.channel());
+    call.set_timeout(Duration::from_secs(30));
+    tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
+    redirect(&mut first, 2).await;
+    assert!(second.take().await.0.deadline_unix_micros <= unix_micros() + 31_000_000);
+}
+
+#[tokio::test]
+async fn a_write_whose_deadline_is_by_the_forwarders_clock_waits_for_a_cancellation_too() {
+    let mut port = Port::open().await;
+    let mut wire = Wire::to(&port).await;
+    let call = open_with(1, "Ledger/Execute", ["quillmark-deadline", "9000000000000000"]);
+    wire.send([call, message(1, write(1, "late"))]).await;
+    tokio::select! {
+        answer = wire.ping(0) => wire.send([cancel(1), answer]).await,
+        _ = port.take() => panic!("it did not ask whether the forwarder still waits"),
+    }
+    wire.await_reading().await;
+    wire.send([open(3, "Ledger/Execute"), message(3, write(1, "later"))]).await;
+    assert_eq!(wire.served(&mut port).await.account, "later");
 }

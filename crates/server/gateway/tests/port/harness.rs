@@ -45,6 +45,8 @@ pub(crate) struct FakeNode {
     pub(crate) submit_time: Mutex<Duration>,
     /// How long the next census takes.
     pub(crate) census_time: Mutex<Duration>,
+    /// How far its clock is ahead.
+    pub(crate) clock_error_micros: Mutex<u64>,
 }
 
 impl Backend for FakeNode {
@@ -54,6 +56,10 @@ impl Backend for FakeNode {
             assert_eq!(group, group_of(&request.account, GROUPS));
             _ = self.submitted.send((request, ticket));
         }
+    }
+
+    fn unix_micros(&self) -> u64 {
+        quillmark_proto::unix_micros() + *self.clock_error_micros.lock()
     }
 
     fn note_unreached(&self, _: u32) {
@@ -169,6 +175,7 @@ impl Port {
             censuses: Mutex::default(),
             submit_time: Mutex::default(),
             census_time: Mutex::default(),
+            clock_error_micros: Mutex::default(),
             ready: true.into(),
             has_complained: false.into(),
         };
