@@ -20,6 +20,7 @@ Each round fetches one more than the last, so that it cannot keep step with a ro
 ## Test
 
 `a_python_client_with_a_list_starts_through_it_and_believes_no_revoked_node`, which fails without the fix. The tester's case now starts 10 of 10 with either balancer. Both have three nodes.
+With 60 stand-ins for nodes, each with its own certificate, 12 of 12 calls for the map succeeded, in 1.1 s at most.
 
 ## Cost
 

@@ -20,7 +20,7 @@ It starts such a write only when the forwarder has answered a PING, as it does f
 
 ## Test
 
-`a_forwarder_whose_clock_is_ahead_does_not_lengthen_a_timeout`, `a_write_whose_deadline_is_by_the_forwarders_clock_waits_for_a_cancellation_too`. Both fail without the fix.
+`a_forwarder_whose_clock_is_ahead_does_not_lengthen_a_timeout`, `a_write_whose_deadline_is_by_the_forwarders_clock_waits_for_a_cancellation_too`. Both fail without the fix. On real processes, neither of the two writes that were held then ran.
 
 ## Cost
 
