@@ -63,13 +63,17 @@ A script sorted the 128 caveats that kept them, and a few of each kind were read
 | 7 | The caveat had no checksum. | A leader had moved, and its successor had to send a snapshot before the move was over. |
 | 4 | It was shelved at the checksum. | It was equal, but was moved away before the others had heard. |
 
-None of those that were read had passed a checksum unread. Two things were changed:
+None of those that were read had passed a checksum unread.
 
-- **An equal witness whose replica has left tells the others,** by a new step of `Admin.Condemn`. They used to learn it only from a comparison with that replica's new copy. That mends the last row.
-- **A last witness that stands at no checksum is compared key by key** with its node's present copy (`scrub/redundant.rs`). It is deleted if that has every one of its values, for then it holds nothing that could be lost.
-  Its caveats stay, since the later writes are still unchecked. That mends the first form of `witness_reaches_no_checksum.py`. It frees only copies in which nothing has since been changed or deleted, so seldom one with a balance.
+**An equal witness whose replica has left now tells the others,** by a new step of `Admin.Condemn`. They used to learn it only from a comparison with that replica's new copy. That mends the last row.
 
-Two of the seeds with no spool were then run again. They left 79 and 14 copies, where they had left 54 and 25, and raised no dispute. A seed does not fix the timing, so that shows no gain.
+### An attempt that was undone
+
+In 3c3d4b8d, a last witness that stood at no checksum was also compared key by key with its node's present copy, and deleted if that had every one of its values.
+`witness_reaches_no_checksum.py` then passed, until it was made to change a balance too. Only copies in which nothing had since been changed or deleted were freed.
+
+It was undone before any release. It weakened the promise that such copies are kept. It lost the only record of which keys were absent, and so of a key that damage had added.
+And it showed no gain: with both changes, two of the seeds with no spool left 79 and 14 copies, where they had left 54 and 25. They raised no dispute. A seed does not fix the timing.
 
 ## Why the rest stay
 
@@ -96,7 +100,7 @@ But the same pauses with 60 groups and the Rust tests' load left some in one run
 - The only second checksum is on a node that is away when the witness is shelved. Checksums travel only with snapshots.
 - A witness crashes between passing a landmark and storing its checksum, and was flushed meanwhile. Or its node still speaks protocol 6.
 
-In each of these cases, and in the table's first three, a copy whose values have since changed stays shelved, and the log says so after half a minute. No dispute is raised if it differs.
+In each of these cases, and in the table's first three, the copy stays shelved, and the log says so after a minute. No dispute is raised if it differs.
 
 ## Test
 
@@ -104,9 +108,8 @@ In each of these cases, and in the table's first three, a copy whose values have
 Of the store alone are `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment` and `not_even_the_start_is_read_of_entries_that_are_lost`. The fifth cause has no test of its own.
 `known-issues/plain/witness_passes_the_checksum.py` has the twelve short pauses. It depends on timing, and now seldom shows the bug.
 `witness_reaches_no_checksum.py`, beside it, depends on none: a damaged copy is repaired while the third member is away and has missed writes. It left a copy shelved in four runs of four, and none without the damage.
-That form now passes, and is `a_witness_that_reaches_no_checksum_goes_if_the_present_copy_has_all_its_values`. The script now also changes a balance that the third member has, and still fails.
-Beside that test in `black_box/shelf.rs` are `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` and `a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_others`.
-On the build before, the first of the three failed. The last depends on a race there, and failed in two runs of three.
+In `black_box/shelf.rs`, `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` shows that such a copy is kept.
+`a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_others` depends on a race on the build before, and failed there in two runs of three.
 
 ## Cost
 
@@ -116,7 +119,6 @@ A writer with over 24 MiB of its group unflushed at a landmark waits for the buf
 A follower that holds more than its leader knows could say so in answer to the probe that is no longer sent. It now gets a snapshot that it did not need.
 
 `CondemnRequest` has a new step and a field. An earlier release refuses the step, and the caller tries again later. Each such call is a line in the audit log.
-A last witness that stands at no checksum is read once in a boot, with the present copy, up to the first value that differs. One that is deleted no longer shows which keys it lacked, nor its outcomes.
 
 ## Review
 

@@ -1028,11 +1028,20 @@ The new test shows that such a command is not accepted within 4 s. It stages no 
 | The three tests in `backup_damage.rs` first back up the empty cluster. | No, but a first backup [now compares two copies](../bugs/224-backup-of-a-disputed-group.md), so they would no longer have staged a reading that rests on one. | Yes. The same faults meet the same readings. |
 | `a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn` and `a_restarted_node_does_not_confirm_its_own_damaged_reading` expect the backup that is made with node 3 down to report a dispute. The first restores it with `--accept-disputed`. | Yes. They demanded the silence that was the bug. | Yes. Every restored value must still be right. |
 | `known-issues/plain/backup_of_a_disputed_group.py` is removed. | No. | `backup_disputes.rs` stages the same, and demands more. |
+
 ## With the last part of bug 164
 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
-| The first write of the expected failure `witness_reaches_no_checksum.py` also sets the balance that later ones change. | No. Its old form [now passes](../bugs/164-witness-passes-the-checksum.md#under-random-faults), and has a counterpart in `black_box/shelf.rs`. | Stricter. It shows what is left. |
+| The first write of the expected failure `witness_reaches_no_checksum.py` also sets the balance that later ones change. | No. Its old form passed, and had a counterpart in `black_box/shelf.rs`. | Stricter. It shows what is left. |
+
+That went with [an attempt that was undone](../bugs/164-witness-passes-the-checksum.md#an-attempt-that-was-undone), and so:
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `witness_reaches_no_checksum.py` is back as it was in 401f03b1. | No. | It is the same. |
+| `a_witness_that_reaches_no_checksum_goes_if_the_present_copy_has_all_its_values` is removed. | Yes. It demanded the deletion. | That script stages the same, as an expected failure. |
+| `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` waits for the warning that the copy is kept. It waited for the comparison key by key. | No, but that comparison is gone. | Yes. The warning comes later, and the right value must still be there. |
 
 ## With the rest of bug 197
 

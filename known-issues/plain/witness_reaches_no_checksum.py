@@ -1,4 +1,4 @@
-"""A copy is repaired while the third member is away, and has missed changes to a balance. Once that is back, no copy may stay shelved."""
+"""A copy is repaired while the third member is away, and has missed writes. Once that is back, no copy may stay shelved."""
 from harness import *
 
 
@@ -21,7 +21,7 @@ def run():
         account = c.account_in(group)
         copy_on = lambda node: call(c, node, "ExamineCopy", admin.ExamineCopyRequest(group=group), admin.Digest)
         is_level = lambda node: 0 < copy_on(1).index <= copy_on(node).index
-        staged(c.send([request(account, [put(b"key", b"value"), add(b"balance", 1)])])["done"], "the first write failed")
+        staged(c.send([request(account, [put(b"key", b"value")])])["done"], "the first write failed")
         until("node 3 has the first write", lambda: is_level(3))
 
         c.running[3].send_signal(signal.SIGSTOP)

@@ -1,16 +1,18 @@
-//! A shelved copy goes once it has nothing more to show, though no replica can be compared with it.
+//! What becomes of a shelved copy that no replica can be compared with.
 
 use crate::{
     caveats::Stage,
-    harness::{Move, until},
+    harness::{Move, TIMEOUT, until},
     scrub::{digests, total},
 };
 use quillmark_model::ReplicaId;
 use quillmark_proto::{CondemnRequest, ExamineCopyRequest};
+use std::{fs, time::Duration};
+use tokio::time::{sleep, timeout};
 
-/// Node 2 is sent the copy of node 1 while node 3 is away, whose log ends before that snapshot.
-async fn repair_beside_a_laggard(is_damaged: bool) -> Stage {
-    let mut stage = Stage::new(3, is_damaged).await;
+/// Node 2 is sent the damaged copy of node 1 while node 3 is away, whose log ends before that snapshot.
+async fn repair_beside_a_laggard() -> Stage {
+    let mut stage = Stage::new(3, true).await;
     stage.leave_behind(3).await;
     let (cluster, group) = (&stage.cluster, stage.group);
     let replica = digests(cluster, &[1, 2], group).await[1].replica;
@@ -30,18 +32,16 @@ async fn await_empty_shelves(stage: &Stage) {
 }
 
 #[tokio::test]
-async fn a_witness_that_reaches_no_checksum_goes_if_the_present_copy_has_all_its_values() {
-    let stage = repair_beside_a_laggard(false).await;
-    let copy = digests(&stage.cluster, &[3], stage.group).await.remove(0);
-    assert!(!copy.caveats.is_empty(), "the repair was checked");
-    await_empty_shelves(&stage).await;
-}
-
-#[tokio::test]
 async fn a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value() {
-    let stage = repair_beside_a_laggard(true).await;
-    let is_compared = async || stage.cluster.nodes.log_tail(3).contains("the present one lacks");
-    until("it is compared key by key", is_compared).await;
+    let stage = repair_beside_a_laggard().await;
+    let log = || fs::read_to_string(stage.cluster.nodes.log_path(3)).unwrap();
+    // The warning takes a minute, which begins anew whenever a member is missed.
+    let warning = async {
+        while !log().contains("a shelved copy is kept") {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(5 * TIMEOUT, warning).await.expect("no warning that it is kept");
     stage.assert_shelved_value_is_right(3).await;
 }
 

@@ -33,7 +33,7 @@ pub(super) const GRACE: Duration = Duration::from_secs(5);
 /// A reading that gets no further in this time has met a disk that hangs.
 const HANG: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(10);
-pub(super) const STEP_BYTES: usize = 256 << 10;
+const STEP_BYTES: usize = 256 << 10;
 
 /// How fast a copy is read.
 #[derive(Clone, Copy, PartialEq, Eq)]

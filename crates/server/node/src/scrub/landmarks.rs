@@ -91,13 +91,9 @@ pub(crate) fn start(node: &Arc<Node>) {
 /// For the sender of a snapshot, which would otherwise pass its caveats on without a later checksum.
 pub(super) async fn await_readings(node: &Node, group: GroupId) {
     let until = Instant::now() + PATIENCE;
-    while is_being_read(node, group) && Instant::now() < until {
+    while node.scrubber.unread.0.lock().contains(&group) && Instant::now() < until {
         sleep(POLL).await;
     }
-}
-
-pub(super) fn is_being_read(node: &Node, group: GroupId) -> bool {
-    node.scrubber.unread.0.lock().contains(&group)
 }
 
 async fn read(node: &Node, group: GroupId, passage: Passage, mut copy: SnapshotReader) {

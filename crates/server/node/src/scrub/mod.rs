@@ -6,7 +6,6 @@
 //! The node with the damaged copy is asked to `condemn` it. A snapshot may `spread` a leader's copy
 //! only if that cannot cost the group its last sound one. One that cannot be checked leaves `caveats`,
 //! which the nodes `settle` later, if need be by what a copy was at their `landmarks`.
-//! A shelved copy that nothing can be compared with goes only if it is `redundant`.
 //! A copy that failed a read, and that none can replace, gets a `reread`.
 
 pub(crate) mod caveats;
@@ -17,7 +16,6 @@ pub(crate) mod elsewhere;
 mod gather;
 pub(crate) mod landmarks;
 pub(crate) mod peers;
-mod redundant;
 pub(crate) mod reread;
 pub(crate) mod settle;
 pub(crate) mod spread;

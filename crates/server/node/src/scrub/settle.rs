@@ -3,9 +3,8 @@
 
 use super::{
     caveats::{Testimony, hear, index_of, is_witness, strike},
-    landmarks::{is_being_read, recall, strike_cleared},
+    landmarks::{recall, strike_cleared},
     peers::{self, is_written_off},
-    redundant::discard_if_redundant,
     spread::{Likeness, liken, raise},
 };
 use crate::Node;
@@ -26,8 +25,6 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LAST_PAUSE: Duration = Duration::from_secs(6 * 3600);
 /// What each open case adds to the time between two rounds, which bounds their cost.
 const PAUSE_PER_CASE: Duration = Duration::from_micros(50);
-/// Most cases are settled by then, with no comparison key by key.
-const SHORT_PAUSE: Duration = Duration::from_secs(4);
 /// A case that is still open by then will hardly settle itself.
 const LONG_PAUSE: Duration = Duration::from_secs(30);
 const GROUPS_AT_ONCE: usize = 8;
@@ -40,8 +37,6 @@ struct Case {
     looked_at: Option<Instant>,
     /// Of its shelved copies, each of which is read once in a boot.
     testimonies: FxHashMap<CopyId, Testimony>,
-    /// Those that were found to hold a value which the present copy lacks.
-    irreplaceable: Vec<CopyId>,
 }
 
 #[derive(Default, PartialEq)]
@@ -107,7 +102,6 @@ impl Case {
 }
 
 async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case) {
-    let has_no_more_to_say = case.pause >= SHORT_PAUSE && !is_being_read(&node, group);
     let own = block_in_place(|| node.state.applied(group));
     let has_left = own.is_none();
     own.iter().for_each(|own| strike_cleared(&node, group, own.copy));
@@ -151,17 +145,11 @@ async fn look(node: Arc<Node>, group: GroupId, mut case: Case) -> (GroupId, Case
             seek_witness(&node, group, &own, &others, case.circumstances.is_moving).await;
         }
         for shelved in shelved {
-            let copy = shelved.applied.copy;
-            let testimony = case.testimonies.get(&copy);
+            let testimony = case.testimonies.get(&shelved.applied.copy);
             if has_left && let Some(Testimony::Equal(ids)) = testimony {
                 tell_bearers(&node, group, &shelved, ids, &others).await;
             }
-            let is_last_witness = review(&node, group, shelved, testimony, &others);
-            let is_mute = testimony == Some(&Testimony::None) && has_no_more_to_say;
-            let is_discarded = is_last_witness
-                && is_mute
-                && discard_if_redundant(&node, group, copy, &mut case.irreplaceable).await;
-            if is_last_witness && !is_discarded && case.pause >= LONG_PAUSE {
+            if review(&node, group, shelved, testimony, &others) && case.pause >= LONG_PAUSE {
                 tracing::warn!(
                     group,
                     "a shelved copy is kept, as it may be the last independent one"
