@@ -244,3 +244,6 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 243 | [A reload that failed on another file skipped new revocations](243-failed-reload-skips-revocations.md) | fixed |
 | 242 | [Once anything was revoked, the Python client could not start through a load balancer](242-python-behind-a-balancer.md) | fixed |
 | 244 | [A forwarder with a wrong clock had writes run after their timeout](244-forwarder-with-a-wrong-clock.md) | fixed |
+| 237 | [Once a guard had met damage on the leader, the sound copies could be neither exported nor compared](237-sound-copies-count-as-behind.md) | fixed |
+| 238 | [Every second backup took a damaged follower's copy, with a debit that had been refused](238-backup-holds-a-refused-debit.md) | fixed |
+| 239 | [An aborted write let a follower's damaged copy into the next backup, uncompared](239-aborted-write-prevents-comparison.md) | fixed |

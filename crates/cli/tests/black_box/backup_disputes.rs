@@ -4,6 +4,7 @@ use crate::backup::{export, files, replace};
 use crate::backup_damage::back_up_nothing;
 use crate::harness::{Cluster, GROUPS, account_in, scratch};
 use crate::scrub::await_all_alike;
+use quillmark_client::{Error, Op};
 use quillmark_proto::InjectFaultRequest;
 use std::fs;
 
@@ -87,4 +88,76 @@ async fn a_backup_that_refers_to_no_other_does_not_rest_on_one_copy() {
         cluster.shell(&format!("restore --no-wait {location}")).await.succeeds();
         assert_eq!(export(&cluster).await, sound);
     }
+}
+
+/// Makes four backups, and checks that each restores `sound`.
+async fn back_up_four_times(mut cluster: Cluster, sound: &str) {
+    let directory = scratch();
+    let path = directory.path().display();
+    for _ in 0..4 {
+        cluster.shell(&format!("backup {path}")).await.succeeds();
+    }
+    let list = cluster.shell(&format!("backup {path} --list")).await.succeeds();
+    let ids: Vec<_> = list
+        .lines()
+        .filter(|it| it.starts_with("0000"))
+        .map(|it| it.split(' ').next().unwrap())
+        .collect();
+    assert_eq!(ids.len(), 4, "{list}");
+    for id in ids {
+        cluster = replace(cluster, 3, GROUPS).await;
+        cluster.shell(&format!("restore --no-wait {path} --id {id}")).await.succeeds();
+        assert_eq!(export(&cluster).await, sound, "{id}");
+    }
+}
+
+/// A balance of 100, which `node` has as 101, in a group that node 1 leads. Returns that and the export.
+async fn garble_balance(cluster: &Cluster, node: impl Fn(&[u32]) -> u32) -> (u64, String) {
+    let group = cluster.group_led_by(1);
+    cluster.client.put(account_in(group, "shop"), "balance", "100").await.unwrap();
+    await_all_alike(cluster, &[1, 2, 3], group).await;
+    let sound = export(cluster).await;
+    garble(cluster, node(cluster.client.map().nodes_of(group)), group).await;
+    (group, sound)
+}
+
+#[tokio::test]
+async fn sound_copies_are_read_though_a_guard_has_met_damage_on_the_leader() {
+    let cluster = start().await;
+    let (group, sound) = garble_balance(&cluster, |nodes| nodes[0]).await;
+    let guarded =
+        format!("execute {} expect balance 101 put checked yes", account_in(group, "shop"));
+    cluster.shell(&guarded).await.succeeds();
+    for node in [2, 3] {
+        let copy = cluster.shell(&format!("export --group {group} --node {node}")).await;
+        assert_eq!(copy.succeeds().trim(), sound.trim());
+    }
+    back_up_four_times(cluster, &sound).await;
+}
+
+#[tokio::test]
+async fn a_debit_that_ran_only_on_a_damaged_follower_is_in_no_backup() {
+    let cluster = start().await;
+    let (group, sound) = garble_balance(&cluster, |nodes| nodes[1]).await;
+    let debit = format!("execute {} add balance -101 floor 0", account_in(group, "shop"));
+    cluster.shell(&debit).await.fails_with("aborted");
+    back_up_four_times(cluster, &sound).await;
+}
+
+#[tokio::test]
+async fn an_aborted_write_does_not_keep_copies_from_being_compared() {
+    let (cluster, directory) = (start().await, scratch());
+    let path = directory.path().display();
+    // So that the next is incremental, and leaves the comparison to the one after it.
+    back_up_nothing(&cluster, directory.path()).await;
+    let (group, sound) = garble_balance(&cluster, |nodes| nodes[1]).await;
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    // By the client that made the last write, so that its deadline is the later.
+    let debit = vec![Op::add("balance", -500, Some(0))];
+    let outcome = cluster.client.execute(account_in(group, "shop"), debit).await;
+    assert!(matches!(outcome, Err(Error::Aborted { .. })), "{outcome:?}");
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
+    assert_eq!(export(&cluster).await, sound);
 }

@@ -1,7 +1,7 @@
 //! A node lists accounts as a client of its own address, at which another cluster may answer.
 
 use crate::harness::{Cluster, find};
-use quillmark_backup::{Server, Source};
+use quillmark_backup::{Leader, Server, Source};
 use quillmark_proto::{Credentials, ListAccountsRequest, unix_micros};
 use std::{io, sync::Arc};
 use tokio::runtime::Handle;
@@ -19,8 +19,16 @@ impl Source for Node {
         None
     }
 
-    async fn confirm_membership(&self, _: u64) -> bool {
-        false
+    async fn confirm_membership(&self, _: u64) -> Option<Leader> {
+        None
+    }
+
+    fn applied(&self, _: u64) -> Option<u64> {
+        None
+    }
+
+    fn index(_: &Self::Copy) -> u64 {
+        0
     }
 
     fn may_serve(&self, _: u64, (): &()) -> bool {

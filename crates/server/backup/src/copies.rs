@@ -1,9 +1,10 @@
 //! Sending a node's copy of one group, unless the caller has its contents already.
 
 use crate::{
-    Pieces, Source,
+    Leader, Pieces, Source,
     block::BlockBuilder,
     freezer::{Freezer, Frozen},
+    progress,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_ledger::{Cursor, Scanner, revision};
@@ -24,15 +25,22 @@ pub(crate) struct Call {
     pub(crate) process: u64,
     pub(crate) first_hash: u64,
     pub(crate) names_only: bool,
+    pub(crate) compares: bool,
 }
 
 pub(crate) async fn send_group<S: Source>(
     source: Arc<S>,
     freezer: Freezer,
     WantedGroup { group, min_version, known }: WantedGroup,
+    leader: Leader,
     call: Call,
 ) -> Result<Pieces, Status> {
     source.pace(SEEK_BYTES).await;
+    // Without a barrier, the caller takes the copy wherever it stands.
+    let goal = leader.progress.filter(|_| min_version > 0);
+    if let Some(goal) = goal {
+        progress::await_index(&*source, group, goal.index).await;
+    }
     let copy = freezer.freeze(source.clone(), group).await?;
     let copy = copy
         .filter(|copy| block_in_place(|| source.may_serve(group, copy)))
@@ -40,9 +48,18 @@ pub(crate) async fn send_group<S: Source>(
     // A repair replaces the copy, and a restart all of it that was in memory.
     let origin = xxh3_64_with_seed(&S::id(&copy).to_le_bytes(), call.process);
     let malformed = || Status::unavailable(format!("its summary of group {group} is malformed"));
-    let revision = Revision { origin, ..revision(S::summary(&copy)).ok_or_else(malformed)? };
-    if revision.version < min_version {
-        return Err(Status::unavailable(format!("its replica of group {group} is behind")));
+    let mut revision = Revision { origin, ..revision(S::summary(&copy)).ok_or_else(malformed)? };
+    let own = progress::of(S::index(&copy), revision);
+    if progress::is_behind(own, goal, min_version, call.compares) {
+        return Err(progress::behind(group));
+    }
+    if let Some(goal) = goal.filter(|_| call.compares) {
+        revision.out_of_step_with = match leader.is_here {
+            // Whichever leader gave the barrier, a copy that has got this far should have its version.
+            _ if own.version < min_version => goal.node,
+            true => 0,
+            false => progress::out_of_step_with(&*source, group, own, goal).await?,
+        };
     }
     let copy = Arc::new(copy);
     let read = || pieces(source.clone(), group, copy.clone(), revision, call);
@@ -51,7 +68,8 @@ pub(crate) async fn send_group<S: Source>(
     {
         // The same history has the same contents, unless one of the two copies is damaged.
         // A single reading may also have met damage in memory, which can go away unnoticed.
-        let mut found = known;
+        let Revision { origin: first, second_origin, checksum, node, .. } = known;
+        let mut found = Revision { origin: first, second_origin, checksum, node, ..revision };
         if known.second_origin == 0 || ![known.origin, known.second_origin].contains(&origin) {
             let second_origin = if known.origin == origin { 0 } else { known.origin };
             let mut pieces = read();
@@ -72,8 +90,7 @@ pub(crate) async fn send_group<S: Source>(
 
 /// Whether two copies should have the same contents.
 pub(crate) fn is_same_history(one: Revision, other: Revision) -> bool {
-    let history = |it| Revision { origin: 0, checksum: 0, second_origin: 0, node: 0, ..it };
-    history(one) == history(other)
+    (one.version, one.changed_unix_micros) == (other.version, other.changed_unix_micros)
 }
 
 pub(crate) fn absent(group: u64) -> Status {

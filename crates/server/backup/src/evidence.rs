@@ -1,8 +1,12 @@
 //! What the readings of one group show, since any one copy may be damaged.
 //!
-//! A backup holds the last reading. Once two readings of the same history have differed, their nodes are
-//! *suspects*. The last reading then counts only if a second node has given the same, or if it comes from
-//! a node that is no suspect. Otherwise the group is disputed, and the next backup inherits the suspects.
+//! The rule by which a backup believes a reading:
+//!
+//! 1. Two copies *conflict* if they give other contents for the same history, or if they are out of step:
+//!    the same entries have brought them to different histories. Both their nodes are then *suspects*.
+//! 2. The backup holds the last reading. That is believed if its node is no suspect, or if it has a
+//!    *witness*: another node that has given the same. Otherwise the group is disputed.
+//! 3. Only a witness clears a suspect. Until then every later backup inherits it, disputed or not.
 
 use crate::copies::is_same_history;
 use quillmark_proto::Revision;
@@ -15,7 +19,7 @@ const UNNAMED: u32 = 0;
 pub(crate) struct Evidence {
     /// What the latest earlier backup holds.
     pub(crate) earlier: Option<Revision>,
-    /// Those that it left.
+    /// Those that it left, whether or not it was disputed.
     pub(crate) earlier_suspects: Vec<u32>,
     /// This backup's, in order.
     pub(crate) readings: Vec<Revision>,
@@ -32,8 +36,19 @@ impl Evidence {
 
     /// The same for a further one.
     pub(crate) fn avoided(&self) -> Vec<u32> {
-        let peers = self.peers().map(|it| it.node);
-        self.suspects().into_iter().chain(peers).chain([self.last().node]).collect()
+        let suspects = self.all_suspects();
+        let earlier = self.earlier.iter().filter(|it| suspects.contains(&it.node));
+        let heard = earlier.chain(&self.readings).map(|it| it.node);
+        suspects.iter().copied().chain(heard).collect()
+    }
+
+    /// The same, if a write has overtaken the reading that was to confirm one of this `version`. That copy
+    /// was read only for comparison, and no client may ever have seen it, so the usual one is read instead.
+    pub(crate) fn avoided_if_overtaken(&self, version: u64) -> Option<Vec<u32>> {
+        let was_to_confirm = self.before().any(|it| it.second_origin == 0 && it.version == version);
+        let is_later = self.peers().next().is_none();
+        (was_to_confirm && is_later && !self.needs_arbiter())
+            .then(|| Vec::from_iter(self.all_suspects()))
     }
 
     /// Whether the last reading is the only one, and nothing vouches for it.
@@ -45,20 +60,50 @@ impl Evidence {
     /// the others fail, so that ends the search.
     pub(crate) fn needs_arbiter(&self) -> bool {
         let (last, before) = self.readings.split_last().expect("it has been read");
-        let is_repeated = before.iter().chain(self.peers()).any(|it| it.node == last.node);
+        let was_avoided = |it: &&Revision| before.iter().any(|read| is_same_history(*read, **it));
+        let is_repeated = before
+            .iter()
+            .chain(self.earlier.iter().filter(was_avoided))
+            .any(|it| it.node == last.node);
         !self.suspects().is_empty() && (before.is_empty() || !is_repeated)
     }
 
     /// Empty unless the last reading is disputed.
     pub(crate) fn suspects(&self) -> Vec<u32> {
+        let suspects = self.all_suspects();
+        let is_suspect = suspects.contains(&self.last().node) || suspects.contains(&UNNAMED);
+        if is_suspect && self.witness().is_none() { Vec::from_iter(suspects) } else { Vec::new() }
+    }
+
+    /// The suspects that are left if it is not.
+    pub(crate) fn distrusted(&self) -> Vec<u32> {
+        let mut left = self.all_suspects();
+        if let Some(witness) = self.witness() {
+            let latest = |node| self.readings.iter().rfind(|it| it.node == node);
+            let agrees = |node| latest(node).map_or(witness.node == node, |it| self.agrees(it));
+            left.retain(|&node| node != UNNAMED && !agrees(node));
+        }
+        if self.suspects().is_empty() { Vec::from_iter(left) } else { Vec::new() }
+    }
+
+    fn all_suspects(&self) -> BTreeSet<u32> {
         let all = || self.earlier.iter().chain(&self.readings);
         let is_contradicted = |one: &&Revision| {
             all().any(|other| is_same_history(**one, *other) && one.checksum != other.checksum)
         };
         let mut suspects = BTreeSet::from_iter(all().filter(is_contradicted).map(|it| it.node));
         suspects.extend(&self.earlier_suspects);
-        let is_suspect = suspects.contains(&self.last().node) || suspects.contains(&UNNAMED);
-        if is_suspect && self.witness().is_none() { Vec::from_iter(suspects) } else { Vec::new() }
+        let out_of_step = || self.readings.iter().filter(|it| it.out_of_step_with != 0);
+        for &Revision { node, out_of_step_with: leader, .. } in out_of_step() {
+            // A leader that was a suspect already, and that both its followers contradict, takes all the
+            // blame. Otherwise a group that never rests would be left with no node to believe.
+            let is_explained = self.earlier_suspects.contains(&leader)
+                && out_of_step()
+                    .any(|it| it.out_of_step_with == leader && ![node, leader].contains(&it.node));
+            suspects.insert(leader);
+            suspects.extend((!is_explained).then_some(node));
+        }
+        suspects
     }
 
     /// The last reading, which names a second origin only if that vouches for it.
@@ -77,22 +122,34 @@ impl Evidence {
         *self.readings.last().expect("it has been read")
     }
 
+    fn before(&self) -> impl Iterator<Item = &Revision> {
+        self.earlier.iter().chain(&self.readings[..self.readings.len() - 1])
+    }
+
     /// The other readings of the same history as the last.
     fn peers(&self) -> impl Iterator<Item = &Revision> {
-        let before = self.earlier.iter().chain(&self.readings[..self.readings.len() - 1]);
-        before.filter(|it| is_same_history(**it, self.last()))
+        self.before().filter(|it| is_same_history(**it, self.last()))
+    }
+
+    fn agrees(&self, other: &Revision) -> bool {
+        is_same_history(*other, self.last()) && other.checksum == self.last().checksum
     }
 
     /// One that shows that another node has had the same contents. A restart gives a copy a new origin
-    /// but keeps its damage, so no node confirms its own reading.
+    /// but keeps its damage, so no node confirms its own reading. And a copy that is out of step may equal
+    /// the earlier backup just because it has missed a write, so it needs a witness from this one.
     fn witness(&self) -> Option<&Revision> {
         let last = self.last();
-        self.peers().filter(|it| it.checksum == last.checksum).find(|it| {
+        let stale = usize::from(last.out_of_step_with != 0 && self.earlier.is_some());
+        self.before().skip(stale).filter(|it| self.agrees(it)).find(|it| {
             let was_confirmed = self.earlier == Some(**it) && it.second_origin != 0;
             was_confirmed || self.is_alone || ![last.node, UNNAMED].contains(&it.node)
         })
     }
 }
+
+#[cfg(test)]
+mod histories;
 
 #[cfg(test)]
 mod tests {

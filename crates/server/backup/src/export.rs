@@ -67,7 +67,8 @@ pub async fn export_copy(
     }
     let mut has_begun = false;
     loop {
-        let request = ReadGroupsRequest { groups: groups.clone(), shelved, ..<_>::default() };
+        let request =
+            ReadGroupsRequest { groups: groups.clone(), shelved, compares: true, ..<_>::default() };
         let mut pieces = reader.open(node, request).await;
         let failure = loop {
             match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {

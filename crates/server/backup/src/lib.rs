@@ -1,9 +1,10 @@
 //! Reading whole groups: listing, export, backup and restore.
 //!
 //! A group is read in two steps. First comes a *barrier*: an ordinary read, whose reply gives the
-//! group's version. Then any replica whose copy has reached that version sends it, frozen at one
-//! moment. So the copy holds every write acknowledged before the barrier, and neither step cares
-//! who leads the group or whether it is moving.
+//! group's version. Then any replica whose copy has got as far in the log as its leader's sends it,
+//! frozen at one moment (`progress`). So the copy holds every write acknowledged before the barrier, and
+//! the caller need not know who leads the group or whether it is moving. `evidence` says which
+//! reading a backup believes.
 //!
 //! ```text
 //! listing, export, save -> walk -> reader (barriers) -> any replica's server -> pack -> repository
@@ -28,6 +29,7 @@ mod listing;
 mod local;
 mod pack;
 mod patience;
+mod progress;
 mod reader;
 mod readings;
 mod repository;
@@ -45,6 +47,7 @@ pub use bookmark::Bookmark;
 pub use export::{export, export_copy};
 pub use freezer::Room;
 pub use listing::{list_accounts, list_accounts_until};
+pub use progress::Leader;
 pub use reader::Reader;
 pub use repository::Repository;
 pub use restore::{Restored, restore};

@@ -27,6 +27,13 @@ pub(crate) struct Reading {
     /// Whether those are the earlier backup's.
     pub(crate) is_reused: bool,
     pub(crate) suspects: Vec<u32>,
+    pub(crate) distrusted: Vec<u32>,
+}
+
+impl Reading {
+    fn new(revision: Revision, extents: Vec<Extent>, is_reused: bool) -> Reading {
+        Reading { revision, extents, is_reused, suspects: Vec::new(), distrusted: Vec::new() }
+    }
 }
 
 /// The readings of some groups for one backup.
@@ -63,10 +70,11 @@ impl<'a> Readings<'a> {
         let is_alone = self.reader.client.map().nodes_of(wanted.group).len() == 1;
         let (mut evidence, mut stored) = (Evidence { is_alone, ..<_>::default() }, Vec::new());
         if let Some(Earlier { range, is_reusable }) = earlier {
-            let HashRange { revision, extents, suspects, .. } = range;
-            (evidence.earlier, evidence.earlier_suspects) = (revision, suspects);
+            let HashRange { revision, extents, suspects, distrusted, .. } = range;
+            (evidence.earlier, evidence.earlier_suspects) =
+                (revision, [distrusted, suspects].concat());
             if let Some(revision) = revision.filter(|_| is_reusable) {
-                stored.push(Reading { revision, extents, is_reused: true, suspects: Vec::new() });
+                stored.push(Reading::new(revision, extents, true));
             }
         }
         let group = Group { min_version: wanted.min_version, evidence, stored, chosen: 0 };
@@ -79,6 +87,11 @@ impl<'a> Readings<'a> {
         if compares_all {
             self.compare().await?;
         }
+        let mut overtaken = self.select(|it| it.evidence.avoided_if_overtaken(it.min_version));
+        overtaken.retain(|group, avoided| {
+            self.reader.node_for(*group, avoided) != self.groups[group].evidence.last().node
+        });
+        self.collect(self.walk(&overtaken).avoiding(overtaken)).await?;
         loop {
             let open = self.select(|it| it.evidence.needs_arbiter().then(|| it.evidence.avoided()));
             if open.is_empty() {
@@ -88,7 +101,8 @@ impl<'a> Readings<'a> {
         }
         let conclude = |(number, Group { evidence, mut stored, chosen, .. })| {
             let (revision, suspects) = (evidence.conclusion(), evidence.suspects());
-            (number, Reading { revision, suspects, ..stored.swap_remove(chosen) })
+            let distrusted = evidence.distrusted();
+            (number, Reading { revision, suspects, distrusted, ..stored.swap_remove(chosen) })
         };
         Ok(self.groups.into_iter().map(conclude).collect())
     }
@@ -123,7 +137,12 @@ impl<'a> Readings<'a> {
             WantedGroup { group, min_version: it.min_version, known }
         });
         let destination = Some(self.repository.destination(self.backup));
-        let request = ReadGroupsRequest { groups: groups.collect(), destination, ..<_>::default() };
+        let request = ReadGroupsRequest {
+            groups: groups.collect(),
+            destination,
+            compares: true,
+            ..<_>::default()
+        };
         Walk::new(self.reader, request, Some(self.repository.clone()))
     }
 
@@ -134,9 +153,8 @@ impl<'a> Readings<'a> {
                 Step::Piece(_, Kind::Extent(extent)) => extents.push(extent),
                 Step::Piece(group, Kind::End(revision)) => {
                     let group = self.groups.get_mut(&group).expect("it was asked for");
-                    let (extents, suspects) = (mem::take(&mut extents), Vec::new());
                     group.chosen = group.stored.len();
-                    group.stored.push(Reading { revision, extents, is_reused: false, suspects });
+                    group.stored.push(Reading::new(revision, mem::take(&mut extents), false));
                     group.evidence.readings.push(revision);
                 }
                 Step::Piece(group, Kind::Unchanged(revision)) => {

@@ -185,14 +185,21 @@ impl Saver<'_> {
         }
         let mut ranges = Vec::new();
         for (group, reading) in readings.take(!has_base).await? {
-            let Reading { revision, extents, is_reused, suspects } = reading;
+            let Reading { revision, extents, is_reused, suspects, distrusted } = reading;
             if is_reused {
                 tally.update(|counts| counts.unchanged_groups += 1);
             } else {
                 extents.iter().for_each(|extent| tally.add_extent(extent));
             }
             let (first, last) = self.hashes_of(group);
-            ranges.push(HashRange { first, last, revision: Some(revision), extents, suspects });
+            ranges.push(HashRange {
+                first,
+                last,
+                revision: Some(revision),
+                extents,
+                suspects,
+                distrusted,
+            });
         }
         ensure!(
             !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),

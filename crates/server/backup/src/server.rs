@@ -1,7 +1,7 @@
 //! The node's side: sending its copies, and listing accounts for a caller.
 
 use crate::{
-    Pieces, Reader, Repository,
+    Leader, Pieces, Reader, Repository,
     bucket::Intake,
     copies::{Call, absent, send_group},
     freezer::{Freezer, Room, Turns},
@@ -55,8 +55,11 @@ pub trait Source: Send + Sync + 'static {
         None
     }
 
-    /// Whether the group, when asked now, counts this node's replica among its members.
-    fn confirm_membership(&self, group: u64) -> impl Future<Output = bool> + Send;
+    /// The group's leader, if when asked now it counts this node's replica among its members.
+    fn confirm_membership(&self, group: u64) -> impl Future<Output = Option<Leader>> + Send;
+
+    /// The index of the last entry that the node's copy has applied. May block.
+    fn applied(&self, group: u64) -> Option<u64>;
 
     /// Whether `copy` may leave the node now, which a removed or condemned one may not. May block.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;
@@ -68,6 +71,9 @@ pub trait Source: Send + Sync + 'static {
 
     /// Differs for each copy of a group that this node has had.
     fn id(copy: &Self::Copy) -> u64;
+
+    /// The index of the last entry that `copy` has applied.
+    fn index(copy: &Self::Copy) -> u64;
 
     /// The ledger's summary.
     fn summary(copy: &Self::Copy) -> &[u8];
@@ -151,9 +157,10 @@ impl Server {
         request: ReadGroupsRequest,
         room: Room,
     ) -> Result<Pieces, Status> {
-        let ReadGroupsRequest { groups, first_hash, names_only, destination, shelved } = request;
+        let ReadGroupsRequest { groups, first_hash, names_only, destination, shelved, compares } =
+            request;
         let freezer = Freezer { turns: self.turns.clone(), room, shelved };
-        let call = Call { process: self.process, first_hash, names_only };
+        let call = Call { process: self.process, first_hash, names_only, compares };
         let asker = source.clone();
         let confirm = move |wanted: WantedGroup| {
             let source = asker.clone();
@@ -164,9 +171,10 @@ impl Server {
             outcome
         };
         let groups = stream::iter(groups).map(confirm).buffered(CONFIRMATIONS_AHEAD);
-        let groups = groups.then(move |(it, is_member)| {
-            let sent = send_group(source.clone(), freezer.clone(), it, call);
-            async move { if is_member { sent.await } else { Err(absent(it.group)) } }
+        let groups = groups.then(move |(it, leader)| {
+            let sent =
+                leader.map(|leader| send_group(source.clone(), freezer.clone(), it, leader, call));
+            async move { sent.ok_or_else(|| absent(it.group))?.await }
         });
         let mut pieces = groups.try_flatten().boxed();
         if let Some(destination) = destination {

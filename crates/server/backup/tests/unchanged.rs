@@ -1,7 +1,7 @@
 //! When a node may tell a backup that a group is as an earlier backup has it.
 
 use futures::TryStreamExt;
-use quillmark_backup::{Server, Source};
+use quillmark_backup::{Leader, Server, Source};
 use quillmark_model::section::ENTRIES;
 use quillmark_proto::{
     Credentials, ReadGroupsRequest, Revision, WantedGroup, account_hash, piece::Kind,
@@ -23,8 +23,16 @@ impl Source for Node {
         Some(*self)
     }
 
-    async fn confirm_membership(&self, _: u64) -> bool {
-        true
+    async fn confirm_membership(&self, _: u64) -> Option<Leader> {
+        Some(Leader::default())
+    }
+
+    fn applied(&self, _: u64) -> Option<u64> {
+        Some(1)
+    }
+
+    fn index(_: &Node) -> u64 {
+        1
     }
 
     fn may_serve(&self, _: u64, _: &Node) -> bool {

@@ -218,9 +218,8 @@ impl<B: Backend> Admin for AdminService<B> {
         let is_admin = Caller::of(&call).is_admin();
         let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
         let _room = self.room_for_command()?;
-        let replicas = self.backend.read_membership(request.group).await;
-        let replicas = replicas.ok_or_else(|| Status::failed_precondition("it does not lead"))?;
-        Ok(Response::new(ReadMembershipReply { replicas }))
+        let reply = self.backend.read_membership(request.group).await;
+        reply.map(Response::new).ok_or_else(|| Status::failed_precondition("it does not lead"))
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

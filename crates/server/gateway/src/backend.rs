@@ -6,7 +6,7 @@ use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
     ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus, Piece,
-    ReadGroupsRequest, Removed, Request, ReviveRequest, Survivors,
+    ReadGroupsRequest, ReadMembershipReply, Removed, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -158,7 +158,10 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// The group's replicas, if this node leads it and a majority confirms that.
-    fn read_membership(&self, _group: u64) -> impl Future<Output = Option<Vec<u64>>> + Send {
+    fn read_membership(
+        &self,
+        _group: u64,
+    ) -> impl Future<Output = Option<ReadMembershipReply>> + Send {
         async { None }
     }
 

@@ -1,7 +1,7 @@
 //! The node as backups, exports and listings see it.
 
 use crate::Node;
-use quillmark_backup::Source;
+use quillmark_backup::{Leader, Source};
 use quillmark_model::Data;
 use quillmark_proto::Credentials;
 use quillmark_store::SnapshotReader;
@@ -21,8 +21,12 @@ impl Source for Node {
             .then(|| self.state.snapshot_shelved(group, shelved.applied.copy))?
     }
 
-    async fn confirm_membership(&self, group: u64) -> bool {
+    async fn confirm_membership(&self, group: u64) -> Option<Leader> {
         crate::membership::confirm(self, group).await
+    }
+
+    fn applied(&self, group: u64) -> Option<u64> {
+        self.state.applied(group).map(|it| it.position.index)
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
@@ -39,6 +43,10 @@ impl Source for Node {
 
     fn id(copy: &SnapshotReader) -> u64 {
         copy.applied().copy.0
+    }
+
+    fn index(copy: &SnapshotReader) -> u64 {
+        copy.applied().position.index
     }
 
     fn summary(copy: &SnapshotReader) -> &[u8] {

@@ -8,7 +8,7 @@ use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
     GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
     ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus,
-    ReadGroupsRequest, Request, ReviveRequest, Survivors,
+    ReadGroupsRequest, ReadMembershipReply, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -137,7 +137,7 @@ impl Backend for Front {
         crate::scrub::digest::examine(&self.0, request).await
     }
 
-    async fn read_membership(&self, group: u64) -> Option<Vec<u64>> {
+    async fn read_membership(&self, group: u64) -> Option<ReadMembershipReply> {
         crate::membership::read_here(&self.0, group).await
     }
 
