@@ -70,6 +70,7 @@ This is what became of each.
 | The planted bug `mark-ahead-of-queue` may no longer be caught. | It still was, but barely: by 1 of the first 3,500 seeds, number 2970, and by no staged test. So `SEEDS=2000` would have missed it. It takes a queue of hot writes just as a mark is written. `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` now stages that. It fails with the bug, and passes without. |
 | `export` piped into `finish_transfers.py` exits 0 if the export fails. | True of the shell's pipes. Its commands are guarded, so none does harm, but a lone leg could be missed. [The document](../../docs/backup.md) now exports to a file first. |
 | With 75,000 groups, service returns only after minutes, and with 640,000, large moves time out. | Not settled. [Both were seen](promises/seventh-check.md#not-settled) only at a load of 500 to 700 on 32 cores. |
+| With 240,000 replicas on each node, a restart beside a dead node takes 17 s to serve, and the node that returns is still catching up after 90 s. | Not settled. [It was seen once](promises/eighth-check.md#not-settled), at a load of about 200 on 32 cores. No answer was wrong. |
 | A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | Real: [bug 225](../bugs/225-refusal-leaves-no-trace.md). |
 | The metadata group never serves if a block of its last copy cannot be read. | Real: [bug 231](../bugs/231-last-map-is-unreadable.md). |
 | A record of the metadata group that is damaged just before its only copy goes to new members may leave all of them damaged. | Not staged. By reading, `recover` would then find nothing to do, since [bug 222's fix](../bugs/222-revived-map-is-damaged.md) is for a sole voter. |
