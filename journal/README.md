@@ -2,7 +2,7 @@
 
 Each numbered file is one decision, the most important first. It gives the status, the problem, the options with their
 numbers, the choice, and what went wrong on the way. Figures are as measured at the commits named, and are not kept
-up to date: [docs/benchmarks.md](../docs/benchmarks.md) has the current ones. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
+up to date: [docs/benchmarks.md](../docs/benchmarks.md) has those of version 0.2. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
 Older entries name files and flags as they were then, and `inf` in a table means that over 1% of the writes were refused or late.
 
 [Bugs](bugs/README.md) has a file for each bug that was found after version 0.2, and [one check](checks/cost-of-the-fixes.md) times their fixes together.

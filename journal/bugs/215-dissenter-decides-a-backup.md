@@ -24,7 +24,7 @@ In a dispute only a failure to send that very group counts (`backup/walk.rs`). T
 ## Cost
 
 If the third node hangs, each disputed group waits one timeout for it. No format changed.
-While only two copies that differ can be read, the backup has what the earlier reading's node says, and does not mention the difference.
+While only two copies that differ can be read, the backup has what the earlier reading's node says, and does not mention the difference. That became [bug 224](224-backup-of-a-disputed-group.md).
 
 ## Review
 

@@ -27,7 +27,7 @@ A reading stays unconfirmed if the same node repeats it, or if the earlier backu
 ## Cost
 
 Such a group is read once more. After the upgrade, the first two backups read every group, and only the second is sure to ask another node. No format changed.
-While only two copies that differ can be read, a backup still has what the earlier reading's node says, and does not mention the difference.
+While only two copies that differ can be read, a backup still has what the earlier reading's node says, and does not mention the difference. That became [bug 224](224-backup-of-a-disputed-group.md).
 
 ## Review
 

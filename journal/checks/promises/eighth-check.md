@@ -12,7 +12,7 @@ The other breaches are by the open bugs 80, 107, 133, 164, 197, 211, 219, 222, 2
 
 1. **[Bug 240](../../bugs/240-own-reader-joins-a-stranger.md).** A node listed another cluster's accounts (L14).
 2. **[Bug 241](../../bugs/241-link-to-a-missing-list.md).** A revoked certificate got back in when the list was a link whose target was missing (T3).
-3. **Bugs 237 to 239, in backups (K1).** Each needs one damaged copy, and all nodes were up. Once a guarded write had met the damage on the leader, the sound copies could not be exported, and no backup compared them.
+3. **Bugs [237](../../bugs/237-sound-copies-count-as-behind.md), [238](../../bugs/238-backup-holds-a-refused-debit.md) and [239](../../bugs/239-aborted-write-prevents-comparison.md), in backups (K1).** Each needs one damaged copy, and all nodes were up. Once a guarded write had met the damage on the leader, the sound copies could not be exported, and no backup compared them.
    Once one had met it on a follower, every second backup held a debit that was refused. And any aborted write let a follower's damaged copy into the next backup, uncompared.
 
 ## What was run
