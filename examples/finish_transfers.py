@@ -5,7 +5,8 @@
 
 It takes each leg to be one request that adds to `balance`, and puts a key under `transfer/` with the
 value {"from": ..., "to": ..., "amount": ...}, as clients/python/examples/transfer.py does. Running a
-command that it prints twice does no harm. It names whatever it cannot mend, and then exits 1.
+command that it prints twice does no harm, and the shell exits 1 if any of them has failed. It names
+whatever it cannot mend, and then exits 1.
 """
 
 import json
@@ -39,12 +40,19 @@ for line in sys.stdin.buffer:
             lone_old_legs[credit, str(payee)] = record
 problems += [(it, "it is a lone leg by version 0.2 of transfer.py") for it in lone_old_legs.values()]
 
+commands = []
 for (key, payer, payee, amount), leg in lone_legs.items():
     # No floor: the debit was allowed once, and the deposit that covered it may be missing too.
     account, delta = (payee, amount) if leg["account"] == payer else (payer, -amount)
     operations = ["expect-missing", key, "put", key, leg["value"], "add", "balance", str(delta)]
-    command = shlex.join(["quillmark", "execute", "--", account, *operations])
-    sys.stdout.buffer.write(command.encode() + b"\n")
+    commands.append(shlex.join(["quillmark", "execute", "--", account, *operations]))
+
+if commands:
+    # A shell goes on after a failure, and exits as its last command did.
+    lines = ["failed=0", *(f"{command} || failed=$((failed + 1))" for command in commands)]
+    complaint = f"$failed of {len(commands)} commands failed. Export again to see what is left."
+    lines.append(f'[ "$failed" = 0 ] || {{ echo "{complaint}" >&2; exit 1; }}')
+    sys.stdout.buffer.writelines(line.encode() + b"\n" for line in lines)
 
 for record, why in problems:
     print(f"Cannot mend {json.dumps(record)}: {why}", file=sys.stderr)

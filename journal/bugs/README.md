@@ -247,3 +247,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 237 | [Once a guard had met damage on the leader, the sound copies could be neither exported nor compared](237-sound-copies-count-as-behind.md) | fixed |
 | 238 | [Every second backup took a damaged follower's copy, with a debit that had been refused](238-backup-holds-a-refused-debit.md) | fixed |
 | 239 | [An aborted write let a follower's damaged copy into the next backup, uncompared](239-aborted-write-prevents-comparison.md) | fixed |
+| 245 | [A member that refused clients for lack of memory did not campaign for them](245-busy-member-does-not-campaign.md) | fixed |
+| 246 | [`cluster retire` dropped a shelved copy that had the last right value](246-retirement-drops-the-shelf.md) | fixed |
+| 247 | [`sh finish.sh` exited 0 though a missing leg had not been made](247-finish-hides-failures.md) | fixed |
+| 248 | [An application's certificate could not be renewed as the manual says](248-renewal-refused.md) | fixed |

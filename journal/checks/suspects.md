@@ -74,3 +74,6 @@ This is what became of each.
 | A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | Real: [bug 225](../bugs/225-refusal-leaves-no-trace.md). |
 | The metadata group never serves if a block of its last copy cannot be read. | Real: [bug 231](../bugs/231-last-map-is-unreadable.md). |
 | A record of the metadata group that is damaged just before its only copy goes to new members may leave all of them damaged. | Not staged. By reading, `recover` would then find nothing to do, since [bug 222's fix](../bugs/222-revived-map-is-damaged.md) is for a sole voter. |
+| `cluster retire` ignores shelved copies. | Real: [bug 246](../bugs/246-retirement-drops-the-shelf.md). |
+| `sh finish.sh` reports only its last command's failure. | Real: [bug 247](../bugs/247-finish-hides-failures.md). |
+| An application's certificate cannot be renewed by deleting its two files. | Real: [bug 248](../bugs/248-renewal-refused.md). |

@@ -7,6 +7,7 @@ mod keep_copy;
 mod reach;
 mod recover;
 mod second_copy;
+mod shelf;
 
 use crate::{confirm::confirm, target::Target};
 use anyhow::Result;
@@ -90,7 +91,10 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         }
         Action::Drain { node } => (Some(Change::Drain(node)), Some(Goal::Drained(node))),
         Action::Resume { node } => (Some(Change::Resume(node)), Some(Goal::Resumed(node))),
-        Action::Retire { node } => (Some(Change::Retire(node)), Some(Goal::Retired(node))),
+        Action::Retire { node } => {
+            shelf::await_empty(&target, node).await?;
+            (Some(Change::Retire(node)), Some(Goal::Retired(node)))
+        }
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
         Action::ResumeRebalancer => (Some(Change::PauseRebalancer(false)), None),
         Action::Destroyed(arguments) => return destroyed::run(arguments, &target).await,

@@ -67,3 +67,35 @@ async fn a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_
     stage.await_settled(&[1, 2, 4]).await;
     await_empty_shelves(&stage).await;
 }
+
+/// Node 3 of four is paused. When it returns, it shelves the only copy with the right value.
+async fn with_absent_witness() -> Stage {
+    let mut stage = Stage::new(4, true).await;
+    stage.send_unchecked().await;
+    stage
+}
+
+#[tokio::test]
+async fn a_node_that_keeps_a_shelved_copy_is_not_retired() {
+    let mut stage = with_absent_witness().await;
+    stage.cluster.restart(3).await;
+    stage.await_snapshot(3).await;
+    stage.cluster.shell("cluster retire 3 --no-wait").await.fails_with("discard-shelved 3");
+}
+
+#[tokio::test]
+async fn a_retirement_waits_for_a_copy_that_is_shelved_after_it_began() {
+    let mut stage = with_absent_witness().await;
+    stage.cluster.kill(3).await;
+    stage.cluster.shell("cluster retire 3 --no-wait").await.succeeds();
+    stage.cluster.restart(3).await;
+    stage.await_snapshot(3).await;
+    let (cluster, group) = (&stage.cluster, stage.group);
+    cluster.shell("cluster resume-rebalancer").await.succeeds();
+    let moving = Move::new(&[group], 3, 4).insist(cluster.connect(1).await);
+    // Ample time for a move that does not wait.
+    assert!(timeout(Duration::from_secs(15), moving).await.is_err(), "the right copy is gone");
+    stage.assert_shelved_value_is_right(3).await;
+    cluster.shell("cluster discard-shelved 3 --yes").await.succeeds();
+    cluster.shell("cluster retire 3").await.succeeds();
+}

@@ -101,3 +101,23 @@ async fn a_repeated_transfer_makes_the_credit_that_a_restore_has_lost() {
         assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
     }
 }
+
+#[tokio::test]
+async fn the_scripts_commands_fail_as_a_whole_if_any_leg_is_not_made() {
+    let cluster = Cluster::start(3).await;
+    let mut export = String::new();
+    for payee in ["bob", "carol"] {
+        let order = format!(r#"{{"from":"alice","to":"{payee}","amount":30}}"#);
+        export += &format!(r#"{{"account":"alice","key":"transfer/{payee}","value":{order:?}}}"#);
+        export.push('\n');
+    }
+    fs::write(cluster.path("export"), export).unwrap();
+    let export = fs::File::open(cluster.path("export")).unwrap();
+    let commands = run(python("examples/finish_transfers.py").stdin(export)).await.succeeds();
+    let script = format!("quillmark() {{ {QUILLMARK} \"$@\" ; }}\n{commands}");
+    set_balance(&cluster, "bob", "much").await;
+    let mut shell = Command::new("sh");
+    let ran = run(shell.args(["-c", &script]).env("QUILLMARK_ADDRESS", cluster.address(1))).await;
+    ran.fails_with("1 of 2 commands failed");
+    assert_eq!(balance(&cluster, "carol").await, 30);
+}

@@ -113,15 +113,21 @@ impl Authority {
     }
 
     /// Makes a certificate for one application or operator, in a folder that holds all that they
-    /// need, and returns that folder.
+    /// need, and returns that folder. It renews one that has been deleted from there.
     pub fn issue_to(&self, name: &str, role: Role, is_read_only: bool) -> Result<PathBuf, Error> {
         let (names, folder) = (Holder::dns_names(name, is_read_only)?, self.directory.join(name));
-        if folder.exists() {
+        let authority = read(&certificate_path(&self.directory, AUTHORITY))?;
+        let its_authority = certificate_path(&folder, AUTHORITY);
+        let holds = |role| certificate_path(&folder, role).exists();
+        if !folder.exists() {
+            fs::create_dir(&folder).map_err(Error::file(&folder))?;
+            write(&its_authority, &authority, 0o644)?;
+        } else if holds(Role::Client)
+            || holds(Role::Admin)
+            || !read(&its_authority).is_ok_and(|it| it == authority)
+        {
             return Err(Error::Taken(name.into()));
         }
-        fs::create_dir(&folder).map_err(Error::file(&folder))?;
-        let authority = read(&certificate_path(&self.directory, AUTHORITY))?;
-        write(&certificate_path(&folder, AUTHORITY), &authority, 0o644)?;
         self.sign(&folder, role, names, OffsetDateTime::now_utc() + LIFETIME)?;
         Ok(folder)
     }

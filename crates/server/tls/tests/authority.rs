@@ -153,3 +153,18 @@ fn a_reload_that_fails_on_another_file_still_takes_up_new_revocations() {
         assert_eq!(node.generation(), 1, "channels to a revoked node must be dropped");
     }
 }
+
+#[test]
+fn an_applications_certificate_is_renewed_once_its_two_files_are_deleted() {
+    let home = cluster();
+    let authority = Authority::open(home.path()).unwrap();
+    let folder = authority.issue_to("billing", Role::Client, false).unwrap();
+    for role in [Role::Client, Role::Admin] {
+        authority.issue_to("billing", role, false).unwrap_err();
+    }
+    fs::write(folder.join("revoked"), "").unwrap();
+    let pair = ["client.crt", "client.key"].map(|name| folder.join(name));
+    pair.iter().for_each(|path| fs::remove_file(path).unwrap());
+    authority.issue_to("billing", Role::Client, false).unwrap();
+    assert!(pair.iter().all(|path| path.exists()) && folder.join("revoked").exists());
+}

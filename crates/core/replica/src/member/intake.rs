@@ -25,6 +25,8 @@ impl<T> Member<T> {
                 || self.consensus.is_leader()
                     && self.lasting.pace.is_overbooked(&waiting.request, turn))
         {
+            // It may take this member's election to free that memory, so the client counts as waiting.
+            self.has_turned_away = !self.consensus.is_leader();
             return turn.refuse(waiting.ticket, Refusal::busy(100_000));
         }
         if waiting.adds_data()

@@ -43,6 +43,8 @@ pub(crate) struct Member<T> {
     requests: Requests<T>,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
+    /// Whether a client has been refused for lack of memory since this member last acted as a follower.
+    has_turned_away: bool,
     /// The time for a sweep that the applier has asked for. If this is lost, the next write asks again.
     pub(crate) backdate: Option<u64>,
     /// The move that has been reported as done since waking.
@@ -112,6 +114,7 @@ impl Parked {
             lasting,
             requests: Requests::default(),
             reviewing: false,
+            has_turned_away: false,
             backdate: None,
             reported: None,
         }

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{Turn, budget::BackgroundTask, recovery::next_reminder, writes::Writes};
 use quillmark_model::{Body, METADATA_GROUP, Moment, Position, ReplicaId, Urgency, Willingness};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
 /// the same. That voter cannot be fenced until then.
@@ -69,7 +69,8 @@ impl<T> Member<T> {
         self.lasting.move_at = None;
         self.lasting.sweep_at = None;
         let election = &mut self.lasting.election;
-        let demand = if self.requests.is_empty() { Demand::None } else { Demand::Waiting };
+        let is_asked = mem::take(&mut self.has_turned_away) || !self.requests.is_empty();
+        let demand = if is_asked { Demand::Waiting } else { Demand::None };
         let timer = election.tend(&mut self.consensus, demand, writes.are_only_barriers(), turn);
         if demand == Demand::Waiting {
             match election.redirect(&self.consensus, turn) {

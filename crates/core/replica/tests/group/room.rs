@@ -1,9 +1,9 @@
 //! What writes may store is counted before it enters a log, and is given back without a client's help.
 
 use crate::fixture::Group;
-use quillmark_model::{CopyId, NodeId};
+use quillmark_model::{Body, CopyId, NodeId};
 use quillmark_proto::{Op, Request, refusal::Reason};
-use quillmark_replica::{Input, Limits};
+use quillmark_replica::{Input, Limits, Role};
 use std::time::Duration;
 
 const MIB: usize = 1 << 20;
@@ -239,4 +239,32 @@ fn outcomes_from_a_clock_that_was_ahead_keep_no_idle_group_awake() {
         pass(&mut group, 200);
         assert_eq!(group.status(3).applied, applied, "it woke again");
     }
+}
+
+#[test]
+fn a_client_that_is_refused_for_lack_of_memory_still_brings_on_an_election() {
+    let limits = Limits { retained_bytes: 6 << 10, entry_bytes: 8 << 10, ..Limits::default() };
+    let mut group = Group::with_limits(limits);
+    // Only node 3 gets this entry, which fills its memory, and then the leader dies.
+    group.write_bytes(1, 32 << 10);
+    group.deliver(|it| it.to.node() == 3);
+    group.boots[1] = None;
+    // Node 2 asks for no vote of node 3, as when it has missed the move that brought that in.
+    let run = |group: &mut Group| {
+        for _ in 0..40 {
+            group.deliver(|it| {
+                let is_request = matches!(it.body, Body::RequestVote { pre_vote: true, .. });
+                it.to.node() != 1 && !(is_request && it.from.node() == 2)
+            });
+            group.wait(Duration::from_millis(50));
+        }
+    };
+    group.turn(3, Some(Input::Review));
+    group.write(3);
+    assert_eq!(count_busy(&group), 1);
+    run(&mut group);
+    let leader = [2, 3].into_iter().find(|&node| group.status(node).role == Role::Leader);
+    group.write_bytes(leader.expect("nobody was elected"), 1);
+    run(&mut group);
+    assert_eq!(group.versions().last(), Some(&Some(2)));
 }

@@ -17,6 +17,7 @@ mod gather;
 pub(crate) mod landmarks;
 pub(crate) mod peers;
 pub(crate) mod reread;
+mod retirement;
 pub(crate) mod settle;
 pub(crate) mod spread;
 pub(crate) mod vacate;

@@ -14,6 +14,7 @@ use super::{
     compare::{compare, conclude, read, report_dispute},
     digest::Pace,
     peers::{self, is_gone, is_written_off},
+    retirement::retires_shelved_copy,
     verdict::{CopyName, Verdict, agreed_in, is_independent, name_of},
 };
 use crate::Node;
@@ -77,6 +78,8 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     // An urgent one is for a group that has no other voter at hand.
     if order.is_urgent {
         return Ok(Check::Impossible);
+    } else if is_move && retires_shelved_copy(node, &view, group, applied.copy).await {
+        return Err("a node that is being retired keeps a shelved copy");
     } else if lost.is_empty() {
         return Ok(Check::Needless);
     }
