@@ -27,4 +27,4 @@ Two cases are left to the command's question alone: a copy of a group that has a
 
 ## Cost
 
-A retirement can now wait for an operator's `discard-shelved`, and its waiting groups count among the moves under way. Retiring a node that does not answer takes one more `--timeout`. No format changed.
+A retirement can now wait for an operator's `discard-shelved`, and its waiting groups count among the moves under way. That holds for [copies that cannot be compared](164-witness-passes-the-checksum.md) too, so `chaos` now gives that command if a retirement lasts half its limit. Retiring a node that does not answer takes one more `--timeout`. No format changed.

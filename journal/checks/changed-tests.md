@@ -1057,3 +1057,7 @@ Two expected failures have ended. `a_command_that_was_refused_is_not_carried_out
 ## With bugs 237 to 239
 
 The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reader.rs` follow the new methods of `Source`. No test there changed.
+
+## With bug 246
+
+A retirement now [waits for its node's shelved copies](../bugs/246-retirement-drops-the-shelf.md). So `quillmark chaos` runs `cluster discard-shelved` on that node, as an operator would, once half the time for a retirement has passed. The limit is the same.
