@@ -33,7 +33,7 @@ It now has no fixed bound, backs out of dead ends, and seldom risks such a link 
 
 `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` was expected to fail, and now passes. `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` has chains of 10 and 15 nodes.
 In five of its eight seeds the group served 10 s after the cuts, and in two about 20 s later. In the last, where the only way on was a link without heartbeats, it took over a minute more.
-That test first allowed 60 s, and now only demands that the wait ends. Chains were staged only in the simulator, of which 3,150 seeds also held.
+That test first allowed 60 s, and now only demands that the wait ends. Chains were first staged only in the simulator, of which 3,150 seeds also held.
 
 ## Cost
 
@@ -45,3 +45,16 @@ The longer walks changed no format. A node of the last release still ends a walk
 
 A tester ran the staging again on five real nodes, and it held. So it did with Y cut off from a second member too, and the last member in its reach killed and started again. That is one run each.
 With only the reports relayed, a node that was cut off from the leader and restarted beside a fenced one did not serve in 34 s, since its request to confirm the map did not arrive.
+
+Another tester staged the longer walks on 16 and 21 real nodes. Both tests of chains fail without them. No answer was wrong in any run that was checked to its end, which the last row's was not.
+
+| Chain | The group stopped for | After its far end was restarted |
+|---|---|---|
+| 10 nodes, the last release | over 65 s, until the links were mended | |
+| 10 nodes | 9 s | |
+| 10 nodes and 4 dead ends, two runs | 3 and 6 s | 5 and 2 s |
+| 12 nodes, whose only way on has no heartbeats, two runs | 166 s, and over 106 s | over 70 s |
+| 10 nodes and 4 dead ends, with the metadata group on the last release | 169 s | not measured |
+
+So the slow seed is no accident of the simulator. A walk seldom risks a link without heartbeats, and a way that needs one at its far end takes minutes to find, as the guarantees say.
+With no metadata leader and two restarted nodes, the 21 nodes used 0.44 cores, against 0.46 before any fault.

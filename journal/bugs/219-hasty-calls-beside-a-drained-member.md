@@ -26,3 +26,9 @@ The drained member then complains, and takes over. If it does reach the leader, 
 ## Cost
 
 For up to about a second after a node is back, calls that were for it still take one more hop. A write without an id is in doubt if its relay fails, where it would have been refused. No format changed.
+
+## Review
+
+A tester staged it on five real nodes, with a firewall. The last release served no call in 20 s, and the fix served one after 3.7 s.
+Five nodes then had client ports closed at random for 70 s, while they were killed, paused and stopped, and groups moved. Calls came to any node, with and without ids, and many were hasty or cancelled.
+The record had 14,779 answers, and none was wrong. None of the 860 writes that were only refused had run. That is one run each.

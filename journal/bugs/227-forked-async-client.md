@@ -26,3 +26,8 @@ Inherited tasks stop before they send a batch or begin a call (`node.py`).
 ## Cost
 
 A `getpid` for each call, copy and batch. No format changed.
+
+## Review
+
+A tester forked a client 93 times while 20 of its tasks wrote to three real nodes. Each child ran the loop for a while, and then exited or closed the client.
+All 12,151 answers in the parent were right, and no call failed or hung. With the last release's client, the same script counted 140 wrong answers of 2,430.

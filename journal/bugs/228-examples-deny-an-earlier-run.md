@@ -25,3 +25,8 @@ A refusal speaks only of its own request. Both took it for a statement about the
 ## Cost
 
 Two messages changed. The exit codes did not.
+
+## Review
+
+A tester posted an entry with `post_entry.py`, killed two of three real nodes, and ran it again. It said "outcome unknown", and "already posted" once they were back. So that run did not reach the new words.
+From the code, `transfer.py send` can still print "is still owed" of a credit that is aborted and then made by the same run's last attempt. It then exits with 0. That was not staged.

@@ -23,3 +23,8 @@ It complains as it is dropped (`gateway/peers.rs`). That cannot depose a node th
 ## Cost
 
 A call that is cancelled during a probe costs a note, and one more probe. Calls share both. No format changed.
+
+## Review
+
+A tester staged it apart from bug 219, on five real nodes: none was dead or drained, and calls that were given up after 200 ms came to a follower.
+The last release served none in 20 s, and the fix served one after 3.6 s. So it did in the staging of bug 219. The random faults of that bug's review included cancelled calls.

@@ -23,3 +23,8 @@ It keeps a client for listings, which asks a random node for its status every 30
 ## Cost
 
 If all that complained have restarted, an idle client no longer has the node take its groups back. No format changed.
+
+## Review
+
+A tester staged the cost, on five real nodes. The node handed over, all others were restarted in turn, and its port was opened. With no requests, it still led nothing 5 s later.
+`cluster wait` then succeeded in 3 s, and the node had its groups back. The listing itself was not staged again.

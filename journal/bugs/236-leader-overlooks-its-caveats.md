@@ -24,3 +24,9 @@ It also takes its own caveats from its store (`scrub/spread.rs`).
 ## Cost
 
 Such a move waits for the witness, as it does when the ports are open. No format changed.
+
+## Review
+
+A tester staged it on four real nodes, and also killed and restarted both remaining members while their ports were closed. The last release ended the move, and raised no dispute.
+With the fix the move waited, and the dispute was raised a second after the witness was started. With no damage the move ended 6 s after that start, with no false alarm.
+It also ended at once when the ports were open again and the witness was declared destroyed. That is one run each.

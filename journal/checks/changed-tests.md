@@ -1021,6 +1021,10 @@ The new test shows that such a command is not accepted within 4 s. It stages no 
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | The expected failure `hasty_calls_beside_a_drained_member.py` is removed. | No. The bug is fixed, and the script then held. | `such_a_leader_hands_over_to_a_drained_node_for_hasty_calls_outside_the_group` stages the same with proxies. It waits for the handover, and demands no answer within 200 ms. |
+
+**Second reading.** The staging is the same, and only hasty calls can bring the handover. But it is less strict in one respect: the script demanded that a hasty call be served, and the test's last call has a long deadline.
+On real nodes, a hasty call [was served](../bugs/219-hasty-calls-beside-a-drained-member.md#review).
+
 ## With bug 224
 
 | Change | Was it wrong? | As strict? |
@@ -1048,6 +1052,9 @@ That went with [an attempt that was undone](../bugs/164-witness-passes-the-check
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` is no longer expected to fail. | No. | Its staging, seeds and limits are the same. |
+
+**Second reading.** Agreed. The new test of longer chains had its limit raised from 60 s to 15 minutes, after it failed and before it was committed.
+It still fails without the fix, but it would not notice a search that had become several times slower. The wait that made it fail [is real](../bugs/197-reports-reach-only-the-leader.md#review).
 
 ## With bugs 222 and 225
 
