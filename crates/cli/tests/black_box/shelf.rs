@@ -97,5 +97,5 @@ async fn a_retirement_waits_for_a_copy_that_is_shelved_after_it_began() {
     assert!(timeout(Duration::from_secs(15), moving).await.is_err(), "the right copy is gone");
     stage.assert_shelved_value_is_right(3).await;
     cluster.shell("cluster discard-shelved 3 --yes").await.succeeds();
-    cluster.shell("cluster retire 3").await.succeeds();
+    assert!(stage.cluster.nodes.await_exit(3, TIMEOUT).await.unwrap().success());
 }
