@@ -141,3 +141,14 @@ Another tester tried what [the manual](../../docs/operations.md#a-rolling-restar
 - Both releases then refused a directory of format 8, and left its files in place. A node of 670c927 was not admitted to a cluster that this build had founded.
 
 Format 8 had no sample of whole directories, as each earlier one has. `disks-8` is one, with a witness's reading in it.
+
+### Of a witness that tells the others
+
+A tester who did not write it found no fault, in five runs on real processes. Twelve groups sent unchecked snapshots, four of them from a damaged copy, and each witness was moved away as soon as it was shelved.
+Every run ended with the sound groups free of caveats and shelved copies. The damaged ones kept their caveats, and the right value could be exported from the witness.
+
+- **Beside 401f03b1.** With the other three nodes on that release, two sound groups stayed unsettled for the 20 s that they were watched. With only the witness's node on it, five did.
+  They settled once those nodes were upgraded. That release answers the new step with "no such step", and no copy was replaced or condemned.
+- **Damage after the checksum,** passed on by a second unchecked snapshot. The witness stayed, with the right value. No dispute was raised, as it reached no checksum of that snapshot. In the other four runs, just the damaged groups were disputed.
+
+The same tester undid [the attempt](#an-attempt-that-was-undone). `witness_reaches_no_checksum.py` then left a copy shelved again.

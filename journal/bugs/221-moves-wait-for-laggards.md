@@ -90,3 +90,14 @@ All of these ran on d74bfbd6, at a load of 130 to 550:
 | Four nodes, with `power-cut-all` too, on all cores | Passed. About 1,000 moves took half a minute. |
 | The failed run's own disks, under load, with two failed mounts and then every node killed | The moves ended in 33 s, once both interim disks were declared destroyed, as `status` asked. In a try without that, 86 groups went on waiting for those disks. |
 | 1,000 groups, with next to no share of two or three cores | All four runs failed before the fault, since a node did not answer. That is starvation, and not this bug. |
+
+## Review
+
+A tester who did not write the fix found no fault in it, by reading or on real processes.
+
+- Five nodes with 300 groups and no spool were under load. Eight times, up to 40 moves were asked for, and their receiver was paused or killed for 4 s, every other time together with another node.
+  That was run twice, once with two of the nodes on 401f03b1. Each run compared over 3,000 snapshots, and dropped 14 or 51 orders for an absent receiver, so those do not spin.
+  `cluster wait` then took 3 s, and over 28,000 acknowledged writes were all read back. There was no dispute, and no copy stayed shelved.
+- `quillmark chaos --seed 22101` passed, with 300 groups for 100 s. Its faults were kills, pauses, wipes, long absences, two failed mounts, and nodes that were added and retired.
+
+Starved cores were not tried, so this says nothing of [what remains](#what-remains).

@@ -27,3 +27,13 @@ Damage before the next pass is then a dispute, just as if it had come before the
 ## Cost
 
 A verdict waits for a flush, for five seconds at most. A node that is recording new copies flushes at least once a minute. No format changed.
+
+## Review
+
+A tester who did not write the fix found no fault in it, on real processes. A group had one copy that came as a snapshot.
+
+| Staging | 401f03b1 | With the fix |
+|---|---|---|
+| All nodes are killed as a damaged copy is suspended. It had been replaced by the time it was looked at, so it was damaged again. | The record was lost, and that was a dispute, in two runs of two. | It was repaired, in two of two. |
+| All nodes are killed 68 s after the record, with no verdict. One run each. | The record was lost. | It was kept. |
+| The syncs of the judging node's store hang. One run. | Not run. | The copy was suspended 5.0 s after the verdict, and repaired once they went on. |
