@@ -5,6 +5,7 @@ use crate::{
     connection::backlog::Backlog,
     connection::caller::Caller,
     connection::roll_call::RollCall,
+    connection::round_trip::age_of_new,
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
     connection::{EXECUTE_PATH, PIPELINE_PATH},
     shared::{Shared, pool::Pool},
@@ -19,15 +20,15 @@ use quillmark_telemetry::Counter;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
     error::Error,
-    future::pending,
+    future::{pending, poll_fn},
     net,
     os::fd::{AsRawFd, RawFd},
-    pin::pin,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -153,19 +154,28 @@ impl Server {
     ) -> Result<(), Failure> {
         socket.set_nodelay(true)?;
         let descriptor = socket.as_raw_fd();
+        let now = Instant::now();
+        let mut opened = now.checked_sub(age_of_new(descriptor)).unwrap_or(now);
         let socket = Socket::new(socket, seat.clone())?;
         let Some((identity, guest)) = self.tls.as_ref().zip(guest) else {
-            return self.converse(socket, descriptor, caller, seat).await;
+            return self.converse(socket, descriptor, opened, caller, seat).await;
         };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
-        let handshake = shake_hands(Some(from.ip()), tls.accept(socket));
-        let stream = timeout(self.stall_timeout, guest.prove(handshake)).await??;
+        let mut accept = tls.accept(socket);
+        // No request can come while the handshake still waits for the client.
+        let accept = poll_fn(move |context| {
+            let (now, poll) = (Instant::now(), Pin::new(&mut accept).poll(context));
+            opened = if poll.is_pending() { now } else { opened };
+            poll.map(|stream| (stream, opened))
+        });
+        let handshake = shake_hands(Some(from.ip()), accept);
+        let (stream, opened) = timeout(self.stall_timeout, guest.prove(handshake)).await??;
         let stream = stream.inspect_err(|error| audit::handshake_failure("client", from, error))?;
         let holder = identity.admit(stream.get_ref().1.peer_certificates());
         let holder = Arc::new(holder.inspect_err(|why| audit::refusal("client", from, why))?);
         caller.holder = Some(holder.clone());
         tokio::select! {
-            ended = self.converse(stream, descriptor, caller, seat) => ended,
+            ended = self.converse(stream, descriptor, opened, caller, seat) => ended,
             why = identity.lapse_of(&holder) => {
                 audit::refusal("client", from, why);
                 Ok(())
@@ -177,6 +187,7 @@ impl Server {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         descriptor: RawFd,
+        opened: Instant,
         caller: Caller,
         seat: Seat,
     ) -> Result<(), Failure> {
@@ -187,7 +198,7 @@ impl Server {
             return Ok(());
         }
         let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
-        let stream = caller.roll_call.attend(stream, descriptor);
+        let stream = caller.roll_call.attend(stream, descriptor, opened);
         let (used, backlog) = (AtomicBool::new(false), Backlog::new(memory.clone()));
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);

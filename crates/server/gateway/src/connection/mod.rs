@@ -1,5 +1,6 @@
 //! Accepting connections, and choosing the thread that serves each.
 
+mod absence;
 pub(crate) mod backlog;
 pub(crate) mod caller;
 pub(crate) mod cross_site;

@@ -6,8 +6,9 @@
 //! has been read. The HTTP/2 server has no way to ask for a PING, so they are put in beneath it.
 
 use crate::connection::{
+    absence::Absence,
     frames::{Frames, PING_BYTES, PREFACE},
-    round_trip::since_last_data,
+    round_trip::{is_empty, since_last_data},
 };
 use futures::task::AtomicWaker;
 use std::{
@@ -24,6 +25,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::watch,
+    time::{Sleep, sleep},
 };
 
 const PING: &[u8; PING_BYTES] = b"\0\0\x08\x06\0\0\0\0\0rollcall";
@@ -72,8 +74,8 @@ impl RollCall {
         }
     }
 
-    /// All that has been read had reached this machine by then, if it is `now`. Both are in Unix
-    /// microseconds.
+    /// When the bytes that were read last reached this machine, if it is `now`. Both are in Unix
+    /// microseconds. After an absence, it is the earliest that they can have come.
     pub(crate) fn last_arrival(&self, now: u64) -> u64 {
         // The node may have stood still since they were read, as well as before.
         let age = self.0.epoch.0.elapsed().as_micros() as i64 - self.0.arrival_micros.load(SeqCst);
@@ -85,8 +87,10 @@ impl RollCall {
         self.0.received.load(SeqCst)
     }
 
-    /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns.
-    pub(crate) fn attend<S>(&self, stream: S, socket: RawFd) -> Attended<S> {
+    /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns, and none of
+    /// them came before `opened`.
+    pub(crate) fn attend<S>(&self, stream: S, socket: RawFd, opened: Instant) -> Attended<S> {
+        let absence = Absence::new(opened);
         Attended {
             stream,
             socket,
@@ -97,6 +101,8 @@ impl RollCall {
             unsent: &[],
             heard: 0,
             last_fresh: None,
+            alarm: Box::pin(sleep(absence.wait())),
+            absence,
         }
     }
 }
@@ -115,6 +121,9 @@ pub(crate) struct Attended<S> {
     heard: u64,
     /// When bytes were last read that had only just come.
     last_fresh: Option<Instant>,
+    absence: Absence,
+    /// For the next look at the socket.
+    alarm: Pin<Box<Sleep>>,
 }
 
 impl<S> Attended<S> {
@@ -123,8 +132,27 @@ impl<S> Attended<S> {
         let is_brief = self.last_fresh.is_some_and(|last| now - last < BRIEF);
         let lag = if is_brief { Duration::ZERO } else { since_last_data(self.socket) };
         self.last_fresh = lag.is_zero().then_some(now);
+        let lag = self.absence.look(now).map_or(lag, |since| lag.max(now - since));
         let read_at = (now - self.shared.epoch.0).as_micros() as i64;
         self.shared.arrival_micros.store(read_at - lag.as_micros() as i64, SeqCst);
+    }
+
+    /// A read has found nothing. That may only mean that the runtime has yet to hear of it.
+    fn note_silence(&mut self, context: &mut Context<'_>) {
+        if self.absence.look(Instant::now()).is_some() && is_empty(self.socket) {
+            self.absence.end();
+            self.alarm.set(sleep(self.absence.wait()));
+        }
+        self.heed_alarm(context);
+    }
+
+    /// Sees that the task is woken for its next look.
+    fn heed_alarm(&mut self, context: &mut Context<'_>) {
+        while self.alarm.as_mut().poll(context).is_ready() {
+            self.absence.wake();
+            // A new one belongs to the runtime that now serves the connection.
+            self.alarm.set(sleep(self.absence.wait()));
+        }
     }
 
     fn look_for_answer(&mut self, bytes: &mut [u8]) {
@@ -182,7 +210,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
             self.shared.answered.send_replace(self.heard);
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        if self.absence.is_resting() {
+            self.heed_alarm(context);
+            if self.absence.is_resting() {
+                return Poll::Pending;
+            }
+        }
+        if Pin::new(&mut self.stream).poll_read(context, buffer)?.is_pending() {
+            self.note_silence(context);
+            return Poll::Pending;
+        }
         self.note_lag();
         self.shared.received.fetch_add((buffer.filled().len() - before) as u64, SeqCst);
         self.look_for_answer(&mut buffer.filled_mut()[before..]);

@@ -1,6 +1,6 @@
 //! How far away a client is, and how long ago its bytes came.
 
-use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
+use nix::libc::{FIONREAD, IPPROTO_TCP, TCP_INFO, c_int, getsockopt, ioctl, socklen_t, tcp_info};
 use std::{
     mem,
     os::fd::{AsRawFd, RawFd},
@@ -18,6 +18,20 @@ pub(crate) fn of_handshake(socket: &TcpStream) -> Duration {
 pub(crate) fn since_last_data(socket: RawFd) -> Duration {
     // The kernel counts in ticks, of 10 ms at most.
     Duration::from_millis(info(socket).tcpi_last_data_recv.saturating_sub(10).into())
+}
+
+/// How long ago it was connected, if nothing has been sent on it yet.
+pub(crate) fn age_of_new(socket: RawFd) -> Duration {
+    Duration::from_millis(info(socket).tcpi_last_data_sent.into())
+}
+
+/// Whether all that has come on this socket has been read.
+#[expect(unsafe_code, reason = "only the descriptor is at hand")]
+pub(crate) fn is_empty(socket: RawFd) -> bool {
+    let mut unread: c_int = 0;
+    // SAFETY: the kernel writes one integer, or nothing.
+    unsafe { ioctl(socket, FIONREAD, &raw mut unread) };
+    unread == 0
 }
 
 #[expect(unsafe_code, reason = "no library in use wraps TCP_INFO")]

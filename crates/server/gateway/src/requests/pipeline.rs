@@ -124,10 +124,10 @@ impl<B: Backend> Reader<B> {
                 answered.await;
             }
             tokio::task::yield_now().await;
-            // The answer came last, and must not make what has waited for it look fresh.
-            let waiting = batches.unread(self.ledger.shared.stream_window);
-            self.stalls.note(self.caller.arrived_unix_micros, waiting);
         }
+        // What came last, such as that answer, must not make what has waited look fresh.
+        let waiting = batches.unread(self.ledger.shared.stream_window);
+        self.stalls.note(self.caller.arrived_unix_micros, waiting);
         let of_call = self.deadline;
         while let Some(batch) = self.next_batch(&mut batches).await? {
             self.arrived = Instant::now();
@@ -251,6 +251,8 @@ impl<B: Backend> Reader<B> {
         self.work = 0;
         self.backlog.set(batches.backlog().min(window));
         tokio::task::yield_now().await;
+        let arrival = self.caller.roll_call.last_arrival(self.ledger.backend.unix_micros());
+        self.stalls.note_backlog(arrival, batches.unread(window));
         while self.replies.is_full() {
             self.backlog.set(window);
             let since = self.ledger.backend.unix_micros();

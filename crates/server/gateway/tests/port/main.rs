@@ -8,5 +8,6 @@ mod greed;
 mod harness;
 mod operators;
 mod pipeline;
+mod stood_still;
 mod strangers;
 mod wire;
