@@ -53,11 +53,11 @@ async fn receive_snapshot(
     stream: &mut Bulk,
 ) -> io::Result<Bytes> {
     let (shortage, room) = (&node.snapshots.shortage, node.state.room());
-    let mut replacement = block_in_place(|| Replacement::new(node, &header));
+    let is_excluded = !header.is_urgent && shortage.is_excluded(header.group, room.spare_bytes());
+    let mut replacement = block_in_place(|| Replacement::new(node, &header, is_excluded));
     // Otherwise the disk was full without it, and it takes only the little that a replacement may.
     let may_fill_disk = !room.is_full || replacement.is_of_surrendered;
-    if may_fill_disk && !header.is_urgent && shortage.is_excluded(header.group, room.spare_bytes())
-    {
+    if may_fill_disk && is_excluded {
         return Err(io::Error::other("it did not fit before"));
     }
     let pacer = node.snapshots.receiving.of(header.is_urgent);

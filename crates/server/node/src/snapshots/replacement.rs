@@ -24,17 +24,24 @@ pub(super) struct Replacement {
     /// Whether what an earlier attempt wrote has yet to be deleted. If the next did not wait for that,
     /// they would take the room as fast as cleanup gives it back, and none would ever fit.
     is_too_soon: bool,
+    /// Whether it gave way before, and was let in only because the disk is full. It must not take the
+    /// room that then comes back, which may be the very room that it gave up.
+    is_excluded: bool,
 }
 
 impl Replacement {
     /// May block.
-    pub(super) fn new(node: &Arc<Node>, &Header { group, to, .. }: &Header) -> Replacement {
+    pub(super) fn new(
+        node: &Arc<Node>,
+        &Header { group, to, .. }: &Header,
+        is_excluded: bool,
+    ) -> Replacement {
         let is_surrendered =
             |it: Applied| it.replica == to && node.state.is_surrendered(group, it.copy);
         let is_of_surrendered = node.state.holds_condemned(group)
             && node.state.applied(group).is_some_and(is_surrendered);
         let is_too_soon = node.snapshots.shortage.has_remains(&node.state, group);
-        Replacement { node: node.clone(), bytes: 0, is_of_surrendered, is_too_soon }
+        Replacement { node: node.clone(), bytes: 0, is_of_surrendered, is_too_soon, is_excluded }
     }
 
     /// Whether the disk has room for `bytes` more of the snapshot. If it is full, they are counted.
@@ -42,7 +49,7 @@ impl Replacement {
         let room = self.node.state.room();
         // The metadata group is small, and it is needed to move groups away. A group with no data
         // is refused like any other, since a voter here would keep it from ever taking any.
-        !room.is_full
+        !room.is_full && !self.is_excluded
             || header.group == METADATA_GROUP
             || self.is_of_surrendered && room.takes_surrendered()
             || !self.is_too_soon && self.take(header, bytes)
