@@ -24,7 +24,7 @@ It keeps the moment at which those bytes came (`connection/roll_call.rs`). With 
 
 The bytes that wait are only bounded from above. So a request without a deadline that comes just after such a pause can be refused as `EXPIRED` early, as in [bug 140](140-late-behind-unread-replies.md). No format changed.
 
-Bytes that HTTP/2 reads just before a pause, and that the reader has not yet come upon, still look fresh if newer ones are read first after it. That is the limit which [the guarantees](../../docs/guarantees.md#5-overload-is-refused-and-late-requests-are-dropped) give for bytes in the socket.
+Bytes that HTTP/2 reads just before a pause, and that the reader has not yet come upon, still looked fresh if newer ones were read first after it, as did bytes in the socket. That was [bug 249](249-late-behind-newer-bytes.md).
 
 ## Review
 

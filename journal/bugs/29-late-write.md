@@ -20,7 +20,7 @@ The timeout was counted from when the node had read the message, and nothing ask
 - The leader looks again just before it proposes, and refuses a request whose call or stream has ended. What was proposed is left alone.
 
 **What cannot be seen.** `grpc-timeout` is a length of time, so a call that was delayed has the same bytes as a fresh one. Only its cancellation tells them apart. If the client's time runs out after it has answered the PING, and that cancellation is still on its way,
-or if a proxy answers the PING and holds the cancellation, the write may be proposed late. It is late by no more than the delay that the node could not measure: the call's time on its way, and in the socket if newer bytes came behind it. `deadline_unix_micros` has no such gap.
+or if a proxy answers the PING and holds the cancellation, the write may be proposed late. It is late by no more than the delay that the node could not measure: the call's time on its way, and until [bug 249](249-late-behind-newer-bytes.md) was fixed, any pause in the socket if newer bytes came behind it. `deadline_unix_micros` has no such gap.
 
 ## Test
 

@@ -251,3 +251,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 246 | [`cluster retire` dropped a shelved copy that had the last right value](246-retirement-drops-the-shelf.md) | fixed |
 | 247 | [`sh finish.sh` exited 0 though a missing leg had not been made](247-finish-hides-failures.md) | fixed |
 | 248 | [An application's certificate could not be renewed as the manual says](248-renewal-refused.md) | fixed |
+| 249 | [A write with no deadline ran however late, if its paused node got newer bytes on that connection](249-late-behind-newer-bytes.md) | fixed |
+| 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed |

@@ -57,6 +57,8 @@ async fn newer_bytes_do_not_make_a_call_look_fresh() {
 #[tokio::test]
 async fn nor_on_a_connection_that_was_yet_to_be_accepted() {
     let port = Port::open().await;
+    // Then it is serving.
+    Wire::to(&port).await;
     let mut socket = std::net::TcpStream::connect(port.address).unwrap();
     let (preface, settings) = (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", frame(SETTINGS, 0, 0, &[]));
     let call = open_with(1, "Ledger/Pipeline", NO_TIMEOUT);

@@ -1,0 +1,27 @@
+# 251. A snapshot that had not fitted could fill the disk again at once
+
+**Status:** fixed.
+
+**Found by:** `a_snapshot_that_does_not_fit_is_not_begun_again_until_there_is_more_room`, which failed now and then on a crowded machine.
+
+## How it showed
+
+The disk was full for 4.5 s, had room for 0.9 s, and was full again. Nothing was lost, but its groups refused new data for some seconds more.
+
+## Cause
+
+A snapshot that has given way is [kept out](47-full-node-returns.md) until there is more room. A full disk skips that check, since there a snapshot may take only the little that a replacement may.
+But the leader tries again just while the remains of the last attempt are being deleted. If the room came back between its opening and its first chunk, it had passed the check and took all of that room.
+
+## Fix
+
+An attempt that was let in only because the disk was full keeps to a replacement's share, even if the disk has room again (`snapshots/replacement.rs`).
+
+## Test
+
+That test, which is unchanged. It meets the race only by chance: none of 11 runs did, though one missed it by 21 ms. So a trial build waited 1.5 s after the opening of a snapshot on a full disk.
+With that, the test failed in 2 runs of 3 without the fix, and in none of 3 with it. No test in the suite forces the race.
+
+## Cost
+
+Such an attempt may fail where the new room would have let it finish. Its leader tries again. No format changed.
