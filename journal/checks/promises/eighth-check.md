@@ -4,7 +4,7 @@ The check is of commit 401f03b1, by someone who wrote none of the node. Ids are 
 Every node was a process of its own, with real packets dropped, one cluster at a time, on one machine of 32 cores whose load was about 70 to 250. Disks were in memory.
 
 No acknowledged write was lost, doubled or reordered. 11 promises were broken, 1 was not checked, and the rest held in these runs, some only in part.
-**One breach was in neither list of open bugs, *the late write*:** a write with no deadline ran 7 s after it had reached a paused node, once newer bytes came on its connection (L12, and so B7).
+**One breach was in neither list of open bugs, *the late write*:** a write with no deadline ran 7 s after it had reached a paused node, once newer bytes came on its connection (L12, and so B7). It is [bug 249](../../bugs/249-late-behind-newer-bytes.md), and has since been fixed.
 The guarantees admitted that in a clause, as did [bug 186](../../bugs/186-late-after-a-pause.md). The project's clients always set a deadline.
 The other breaches are by the open bugs 80, 107, 133, 164, 197, 211, 219, 222, 224 and 225.
 
