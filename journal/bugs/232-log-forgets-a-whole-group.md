@@ -20,6 +20,7 @@ It is treated like the other (`replica/recovery.rs`). It takes its term from its
 ## Test
 
 `a_log_that_has_forgotten_all_of_a_group_is_superseded_too` fails without the fix, as does that seed.
+Seed 147728 showed the same panic at 401f03b1. With this fix applied there, it runs the same course up to that start, and passes.
 
 ## Cost
 
