@@ -31,3 +31,10 @@ To write over the record without a leap would not be enough: by reading, the cop
 ## Cost
 
 None was found. The operator must still run `recover` again, and only the node's log names the damage.
+
+## Review
+
+A tester who did not write the fix damaged the record three times in a row, on a node that had been upgraded from 401f03b1. Each time `recover` made the ledger readable again, and the cluster was then rebuilt with every write.
+On four and five nodes, damage at several moments around the revival also left the ledger whole.
+
+Two faults were found. A learner's sound copy was left behind, which is [bug 252](252-mend-skips-a-learner.md). And damage just before the snapshots reaches every new member, which is [bug 250](250-damaged-map-is-passed-on.md).

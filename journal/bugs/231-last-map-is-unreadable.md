@@ -28,3 +28,8 @@ It takes a flag because it cannot be undone, and a failed read may pass. To repl
 
 The ledger must then be backed up, and restored into a new cluster. `ReviveRequest` has a new field, which a node of an earlier release ignores, so the copy's node must be upgraded first.
 Accounts that share the bad block are not saved by this.
+
+## Review
+
+A tester who did not write the fix gave up a copy that had been condemned by hand, on three, four and five real nodes, with and without a plain `recover` first. The export was the same as before the loss, also after restarts, and after a backup was restored into a new cluster.
+With a copy that was not condemned, the flag gave up nothing, and the cluster was rebuilt. On nodes of 401f03b1 the command failed after 90 s with "0 groups were not revived", which does not name the reason. It worked once they were upgraded.

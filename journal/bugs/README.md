@@ -253,3 +253,5 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 248 | [An application's certificate could not be renewed as the manual says](248-renewal-refused.md) | fixed |
 | 249 | [A write with no deadline ran however late, if its paused node got newer bytes on that connection](249-late-behind-newer-bytes.md) | fixed |
 | 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed |
+| 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | open |
+| 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed |

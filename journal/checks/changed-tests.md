@@ -1061,6 +1061,8 @@ It still fails without the fix, but it would not notice a search that had become
 Two expected failures have ended. `a_command_that_was_refused_is_not_carried_out_by_a_late_copy` has only lost its `should_panic`.
 `known-issues/plain/revived_map_is_damaged.py` passed with [its bug's fix](../bugs/222-revived-map-is-damaged.md), and gave way to a test with the same staging, which also rebuilds the cluster.
 
+**Second reading,** of the diffs. Agreed. The new test repeats `recover` until it revives, where the script waited for a line in the log. It then demands the whole ledger at once, where the script read one key.
+
 ## With bugs 237 to 239
 
 The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reader.rs` follow the new methods of `Source`. No test there changed.

@@ -77,3 +77,4 @@ This is what became of each.
 | `cluster retire` ignores shelved copies. | Real: [bug 246](../bugs/246-retirement-drops-the-shelf.md). |
 | `sh finish.sh` reports only its last command's failure. | Real: [bug 247](../bugs/247-finish-hides-failures.md). |
 | An application's certificate cannot be renewed by deleting its two files. | Real: [bug 248](../bugs/248-renewal-refused.md). |
+| A record of the metadata group that is damaged just before its only copy goes to new members may leave all of them damaged. | Real: [bug 250](../bugs/250-damaged-map-is-passed-on.md). |

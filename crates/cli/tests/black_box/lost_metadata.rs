@@ -139,6 +139,30 @@ async fn the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_af
 }
 
 #[tokio::test]
+async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    destroy(&mut cluster, &[1, 2]).await;
+    declare_destroyed(&cluster, &[1, 2]).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    cluster.restart(2).await;
+    let has_copy = async || cluster.role(2, METADATA_GROUP).await == Role::Learner;
+    until("node 2 is a learner", has_copy).await;
+    await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
+    let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
+    cluster.connect(3).await.admin().inject_fault(fault).await.unwrap();
+
+    until("`recover` finds something to do", async || {
+        cluster.shell("cluster recover --yes").await.succeeds().contains("They are revived")
+    })
+    .await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
+}
+
+#[tokio::test]
 async fn a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup() {
     let mut cluster = Cluster::start_with(3, &["--scrub-every=0s"]).await;
     populate(&cluster).await;

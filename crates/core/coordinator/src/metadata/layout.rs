@@ -58,9 +58,10 @@ pub(crate) fn upgrade(version: MapVersion) -> Vec<Op> {
     vec![Op::expect(VERSION_KEY, version.to_string()), put_version(version)]
 }
 
-/// Puts `version` in the place of the damaged one that failed an [`expect`].
-pub(crate) fn mend(aborted: &Aborted, version: MapVersion) -> Vec<Op> {
-    vec![Op::expect(VERSION_KEY, aborted.current.clone().unwrap_or_default()), put_version(version)]
+/// Puts `version` in the place of a damaged one. It has no condition, since each copy judges that for
+/// itself, and a learner's may be sound.
+pub(crate) fn mend(version: MapVersion) -> Vec<Op> {
+    vec![put_version(version)]
 }
 
 /// Appends `delta`, if the metadata group is still at `map`.

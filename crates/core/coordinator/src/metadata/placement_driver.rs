@@ -348,7 +348,7 @@ impl PlacementDriver {
             Some(reply::Outcome::Aborted(aborted)) => match (layout::version_in(&aborted), step) {
                 // Whatever it said is before the leap, and there is no other copy to replace this one.
                 (Err(Damaged), Step::Round { version, .. }) if self.leap == Some(version) => {
-                    self.request(Step::Upgrade, layout::mend(&aborted, version - 1), &mut desk);
+                    self.request(Step::Upgrade, layout::mend(version - 1), &mut desk);
                 }
                 (Err(Damaged), _) => self.reject_copy(&mut desk),
                 (Ok(Found::Plain(found)), _) => {
