@@ -25,3 +25,8 @@ Seed 147728 showed the same panic at 401f03b1. With this fix applied there, it r
 ## Cost
 
 None was found.
+
+## Review
+
+A tester who did not write the fix read it, and tried to reach it on real nodes, without success. A node with an empty log beside its state store refused to start. One with an old log started, and then gave the right balances with another node down.
+With 401f03b1, whose log the tester read, that was because it had set its directory aside. Neither the test nor the seed was run.
