@@ -73,7 +73,6 @@ This is what became of each.
 | With 240,000 replicas on each node, a restart beside a dead node takes 17 s to serve, and the node that returns is still catching up after 90 s. | Not settled. [It was seen once](promises/eighth-check.md#not-settled), at a load of about 200 on 32 cores. No answer was wrong. |
 | A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | Real: [bug 225](../bugs/225-refusal-leaves-no-trace.md). |
 | The metadata group never serves if a block of its last copy cannot be read. | Real: [bug 231](../bugs/231-last-map-is-unreadable.md). |
-| A record of the metadata group that is damaged just before its only copy goes to new members may leave all of them damaged. | Not staged. By reading, `recover` would then find nothing to do, since [bug 222's fix](../bugs/222-revived-map-is-damaged.md) is for a sole voter. |
 | `cluster retire` ignores shelved copies. | Real: [bug 246](../bugs/246-retirement-drops-the-shelf.md). |
 | `sh finish.sh` reports only its last command's failure. | Real: [bug 247](../bugs/247-finish-hides-failures.md). |
 | An application's certificate cannot be renewed by deleting its two files. | Real: [bug 248](../bugs/248-renewal-refused.md). |
