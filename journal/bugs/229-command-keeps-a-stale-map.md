@@ -23,3 +23,7 @@ Such a failure now prompts the same look for a newer map (`Target::ask`). By rea
 ## Cost
 
 While its calls fail, a command asks a node for the map's version up to four times a second. A command that makes only one attempt still fails, and must be run again. No format changed.
+
+## Review
+
+A tester swapped two of four real nodes' client addresses while `export` waited on a full pipe, and again while a `move` of 250 groups was paused. The export was the same, byte for byte, as one made before, and the move ended well. `export --node` was not tried.

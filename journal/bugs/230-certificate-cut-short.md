@@ -23,3 +23,8 @@ The file must hold a whole certificate in PEM, or the command fails and names it
 ## Cost
 
 `certs` must be able to read the certificates that it keeps. No format changed.
+
+## Review
+
+A tester cut `node-2.crt`, `admin.crt` and `authority.crt` short at every 17th byte, and filled each with zeros. `certs` failed every time, and with a broken authority `--application` left no folder.
+It does not look at a node's key, so one that is cut short passes. By reading, a crash cannot leave that, since the key is synced before its certificate is written.

@@ -24,3 +24,8 @@ The node compares the client's cluster with its own, and drops a client of anoth
 ## Cost
 
 While its name is wrong, a node that has not listed before answers `UNAVAILABLE`, and the project's clients ask another.
+
+## Review
+
+Another tester reran the first case on real processes, with a changed host name. The node refused to list while the name was wrong, and listed its own account afterwards.
+In [the mixed cluster of bug 244's review](244-forwarder-with-a-wrong-clock.md#review), 55 listings through `Accounts.List` were checked under faults and reloads. None lacked an account, or had one that was deleted.

@@ -24,3 +24,8 @@ A link counts as a list, and one that cannot be read is an error (`tls/identity.
 ## Cost
 
 A node or a client does not start while its list is such a link. To link a list ahead of the first revocation, make an empty file for it.
+
+## Review
+
+A tester sent three real nodes SIGHUP while the list was a dangling link, while it was a loop of links, and while the whole directory was missing or empty. Two revoked certificates stayed out each time, and two others were served.
+`--revoke` added to the list through a sound link. With a dangling one, it and `status` failed and named the file.

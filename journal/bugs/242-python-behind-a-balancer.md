@@ -26,3 +26,11 @@ With 60 stand-ins for nodes, each with its own certificate, 12 of 12 calls for t
 
 Starting through a balancer takes more handshakes, about 230 at most for each of two calls. It still fails if the very first connection reaches a node that is revoked.
 The retry depends on gRPC's error naming `CERTIFICATE_VERIFY_FAILED`. A version that does not would fail as before.
+
+## Review
+
+A tester put five real nodes, one of them of the previous release, behind a balancer. With round robin over two to five, with weights and with random choice, 50 of 50 clients started, each within 0.7 s.
+When later connections all went to a revoked node, or to another authority's cluster, the client refused within about 3 s.
+
+A balancer that still sends connections to a dead or paused node fails more starts with a list than without, since there are more connections to go astray. With one of five dead, 10 of 40 clients started, against 21 of 40.
+With one paused it was 3 of 10, against 6 of 10. The others got `NotRun`.

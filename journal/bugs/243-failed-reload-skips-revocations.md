@@ -23,3 +23,8 @@ If a reload fails, the node still adds whatever the list names, provided that th
 ## Cost
 
 None.
+
+## Review
+
+A tester revoked an application's certificate while `authority.crt` was cut short, and a node's while all the nodes' keys were missing, on three real nodes. After SIGHUP the application's open connection was served no more, and the node was cut off.
+The other two nodes went on serving and listing. A later reload that succeeded, with an empty list, let both back in.

@@ -26,3 +26,18 @@ It starts such a write only when the forwarder has answered a PING, as it does f
 
 A forwarded write that names no deadline takes one more round trip between the nodes, for each time that it is forwarded. That was not measured.
 There is a new header between nodes, but no new protocol version: an older leader ignores it and acts as before, and a newer one does without it.
+
+## Review
+
+A tester reran the case on real processes, with plain and relayed calls, and with the previous release (401f03b1) on either side. Four writes were held in each run.
+
+| Forwarder | Leader | Ran late |
+|---|---|---|
+| New | New | 0 |
+| New, and paused until after the call had arrived | New | 0 |
+| Old | New | 0 |
+| New | Old | 4 |
+
+So the fix holds once the leader is upgraded. Five nodes with TLS, two of them old, then took 38,233 writes of every kind of deadline under 39 kills, pauses, cuts, moves and failing reloads. None was lost, ran twice, ran late or ran after a refusal.
+
+The median of 600 such writes to one of four nodes, most of which it had to forward, went from 2.1 to 2.7 ms. That is one run of each, on a crowded machine.
