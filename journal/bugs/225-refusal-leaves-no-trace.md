@@ -47,4 +47,4 @@ Like an id, it is forgotten after that hour, unless it is among the newest comma
 A tester who did not write the fix upgraded five real nodes from 401f03b1 one by one, went back, and upgraded again, under load and amid 4,500 refused drains. After each restart a wrong move was refused and a right one was made.
 The record of 7,708 acknowledged writes held every promise. The late copy itself was not staged again, and none of the tests was run.
 
-The cost can be reached: 800 callers filled the map with 64,000 refusals in under 25 s. A sound `cluster drain` then ended with code 4, "too many moves and changes". An emptied node of either release still started, and no node exited.
+The cost can be reached: 800 callers filled the map with 64,000 refusals in under 25 s. A sound `cluster drain` then ended with code 4, "too many moves and changes": [bug 255](255-refusals-fill-the-map.md). An emptied node of either release still started, and no node exited.

@@ -255,3 +255,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed |
 | 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | open |
 | 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed |
+| 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed |

@@ -156,7 +156,7 @@ pub enum Refused {
     AlreadyMoving(GroupId),
     #[error("this move id was used for a move that left out group {0}, or was called off for it")]
     MoveIdReused(GroupId),
-    #[error("too many moves and changes were made in the last hour; try again later")]
+    #[error("too many moves and changes were made or refused in the last hour; try again later")]
     TooManyCommands,
     #[error("node {node} is {standing:?}")]
     WrongNodeState { node: NodeId, standing: NodeState },

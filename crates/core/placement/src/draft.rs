@@ -7,7 +7,7 @@ use crate::{
 use quillmark_model::{Assignment, MapVersion, NodeId, ReplicaId, Replicas};
 use std::{cell::OnceCell, collections::BTreeMap, ops::RangeInclusive, rc::Rc, sync::Arc};
 
-const MAX_RECENT_COMMANDS: usize = 1 << 16;
+pub(crate) const MAX_RECENT_COMMANDS: usize = 1 << 16;
 
 /// Planners edit a copy of the map freely. The delta is whatever differs at the end.
 #[derive(Clone)]
@@ -54,13 +54,17 @@ impl<'a> Draft<'a> {
     }
 
     pub(crate) fn remember(&mut self, id: Option<CommandId>) -> Result<(), Refused> {
-        let Some(id) = id else { return Ok(()) };
+        id.map_or(Ok(()), |id| self.remember_among(id, MAX_RECENT_COMMANDS))
+    }
+
+    /// Fails if the map would then remember more than `most` commands, of whatever kind.
+    pub(crate) fn remember_among(&mut self, id: CommandId, most: usize) -> Result<(), Refused> {
         let recent = RecentCommand { version: self.map.version, time: self.conditions.now };
         self.commands.insert(id, recent);
         let kept = self.kept_commands.get_or_init(|| {
             self.base.recent_commands.len() - self.base.forgettable_commands(recent.time).len()
         });
-        if kept + self.commands.len() > MAX_RECENT_COMMANDS {
+        if kept + self.commands.len() > most {
             return Err(Refused::TooManyCommands);
         }
         Ok(())

@@ -3,7 +3,13 @@
 //! A node may send several copies of a command, and one may arrive after another was refused. So a
 //! refusal is kept among the recent commands, under a name made of the attempt that it ended.
 
-use crate::{Command, CommandId, Outcome, Refused, draft::Draft};
+use crate::{
+    Command, CommandId, Outcome, Refused,
+    draft::{Draft, MAX_RECENT_COMMANDS},
+};
+
+/// A refusal is kept only among so many commands. The other places are for those that are obeyed.
+const ROOM_FOR_REFUSALS: usize = MAX_RECENT_COMMANDS / 2;
 
 /// One node's attempt to have a command obeyed. All of its copies share it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,7 +43,9 @@ impl Draft<'_> {
         }
         Some(match self.all_or_nothing(|draft| draft.obey(command)) {
             Err(refused) if !refused.is_retryable() => {
-                self.all_or_nothing(|draft| draft.remember(Some(attempt.name()))).and(Err(refused))
+                // One that cannot be kept becomes `TooManyCommands`, which is not final.
+                self.all_or_nothing(|draft| draft.remember_among(attempt.name(), ROOM_FOR_REFUSALS))
+                    .and(Err(refused))
             }
             answer => answer,
         })

@@ -39,3 +39,30 @@ fn a_refusal_that_the_map_has_no_room_for_is_not_given_as_final() {
     }
     assert_eq!(send(&mut cluster, &shift(4, 1), 1), Some(Err(Refused::TooManyCommands)));
 }
+
+#[test]
+fn refusals_leave_room_for_sound_commands_and_are_final_only_if_they_are_kept() {
+    let (mut cluster, wrong) = (five_nodes(), shift(4, 1));
+    let mut finals = 0;
+    for first in (0..1 << 16).step_by(512) {
+        let copies =
+            (first..first + 512).map(|series| (&wrong, Some(Attempt { series, number: 1 })));
+        let (delta, answers) = plan_attempts(&cluster.map, copies, &cluster.conditions);
+        delta.inspect(|delta| cluster.commit(delta));
+        finals += answers
+            .into_iter()
+            .filter(|it| !it.clone().unwrap().unwrap_err().is_retryable())
+            .count();
+    }
+    let sound = Command::Move { groups: vec![0], from: 1, to: 4, move_id: Some([8; 16]) };
+    assert!(matches!(send(&mut cluster, &sound, 2), Some(Ok(Outcome::Moving(_)))));
+    cluster.complete_moves();
+
+    // The wrong move would now be right, so a late copy shows whether its refusal was kept.
+    assert_eq!(finals, 1 << 15);
+    for (series, is_kept) in [(0, true), ((1 << 15) - 1, true), (1 << 15, false)] {
+        let copy = [(&wrong, Some(Attempt { series, number: 1 }))].into_iter();
+        let (_, answers) = plan_attempts(&cluster.map, copy, &cluster.conditions);
+        assert_eq!(answers[0].is_none(), is_kept);
+    }
+}
