@@ -50,5 +50,5 @@ While the node that is read or its leader is of an older release, copies are lin
 
 ## What is left
 
-An incremental backup of a group that has changed still rests on one copy, unless that is a suspect or out of step. The election of a copy that is out of step looks like a change.
-A write that ran only on a damaged leader was acknowledged, but is in no other copy. A backup in which the two sound copies outvote that one lacks it, as the group will once it is scrubbed.
+An incremental backup of a group that had changed still rested on one copy, unless that was a suspect or out of step, and the election of a copy that is out of step looks like a change. That is [bug 253](253-backup-rests-on-one-copy.md).
+A write that ran only on a damaged leader was acknowledged, but is in no other copy. A backup in which the two sound copies outvote that one lacks it, as the group will once it is scrubbed. That is [bug 254](254-backup-lacks-a-damaged-leaders-write.md).

@@ -1033,6 +1033,8 @@ On real nodes, a hasty call [was served](../bugs/219-hasty-calls-beside-a-draine
 | `a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn` and `a_restarted_node_does_not_confirm_its_own_damaged_reading` expect the backup that is made with node 3 down to report a dispute. The first restores it with `--accept-disputed`. | Yes. They demanded the silence that was the bug. | Yes. Every restored value must still be right. |
 | `known-issues/plain/backup_of_a_disputed_group.py` is removed. | No. | `backup_disputes.rs` stages the same, and demands more. |
 
+**Second reading.** Agreed. Every comparison of restored values is kept, and the two changed expectations demand a report where there was none.
+
 ## With the last part of bug 164
 
 | Change | Was it wrong? | As strict? |
@@ -1066,6 +1068,15 @@ Two expected failures have ended. `a_command_that_was_refused_is_not_carried_out
 ## With bugs 237 to 239
 
 The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reader.rs` follow the new methods of `Source`. No test there changed.
+
+**Second reading.** Agreed.
+
+## With bug 253
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The three tests in `backup_damage.rs`, and two in `backup_disputes.rs`, make their first backup with `--uncompared`. They used to back up the empty cluster before it. | No, but an incremental backup [now compares two copies](../bugs/253-backup-rests-on-one-copy.md) too, so they would no longer have staged a reading that rests on one. | Yes. The flag gives the same reading, the later backups are ordinary ones, and no expectation changed. |
+| `one_damaged_copy_is_believed_only_while_nothing_could_have_contradicted_it` runs its histories again with every backup comparing, and has one more assertion. | No. | Stricter. The first run has the same seeds and draws. |
 
 ## With bug 246
 

@@ -29,6 +29,11 @@ pub(crate) struct Arguments {
     /// Finish the latest backup, which was interrupted, instead of beginning a new one
     #[arg(long, group = "mode")]
     resume: bool,
+    // Gains tests a backup such as earlier releases made, whose series must go on. Off because a
+    // changed group then rests on one copy: journal/bugs/253-backup-rests-on-one-copy.md.
+    /// For tests: read one copy of each changed group, and compare it with no other
+    #[arg(long, group = "mode", hide = true)]
+    uncompared: bool,
     /// Only read a backup and check all of it. This needs no cluster
     #[arg(long, group = "mode")]
     verify: bool,
@@ -43,7 +48,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { location, full, resume, verify, id, list, target } = arguments;
+    let Arguments { location, full, resume, uncompared, verify, id, list, target } = arguments;
     if list {
         return list_backups(&Repository::open(&location)?).await;
     }
@@ -61,6 +66,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let mode = match (full, resume) {
         (true, _) => Mode::Full,
         (_, true) => Mode::Resume,
+        _ if uncompared => Mode::Uncompared,
         _ => Mode::Incremental,
     };
     let (reader, tally) = (target.reader().await?, Tally::default());

@@ -5,25 +5,18 @@ use crate::backup_faults::{Running, id_in};
 use crate::harness::{Cluster, GROUPS, TIMEOUT, account_in, scratch};
 use crate::scrub::await_all_alike;
 use quillmark_proto::InjectFaultRequest;
-use std::path::Path;
-
-/// Begins a series, so that the next backup reads only one copy of each group.
-pub(crate) async fn back_up_nothing(cluster: &Cluster, directory: &Path) {
-    cluster.shell(&format!("backup {}", directory.display())).await.succeeds();
-}
 
 #[tokio::test]
 async fn a_damaged_copy_that_is_asked_to_confirm_a_backup_does_not_take_its_place() {
     let flags = ["--scrub-every=0s", "--allow-fault-injection"];
     let (mut cluster, directory) = (Cluster::start_with(3, &flags).await, scratch());
-    back_up_nothing(&cluster, directory.path()).await;
     let backup = format!("backup {}", directory.path().display());
     for group in 0..GROUPS {
         cluster.client.put(account_in(group, "shop"), "key", "value-0").await.unwrap();
         await_all_alike(&cluster, &[1, 2, 3], group).await;
     }
     let expected = export(&cluster).await;
-    cluster.shell(&backup).await.succeeds();
+    cluster.shell(&format!("{backup} --uncompared")).await.succeeds();
     // Each of a group's three places has the damage in some group, the one that was read among them.
     for group in 0..GROUPS {
         let node = cluster.client.map().nodes_of(group)[group as usize % 3];
@@ -45,14 +38,13 @@ async fn a_damaged_copy_that_is_asked_to_confirm_a_backup_does_not_take_its_plac
 async fn a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn() {
     let flags = ["--scrub-every=0s", "--allow-fault-injection"];
     let (mut cluster, directory) = (Cluster::start_with(3, &flags).await, scratch());
-    back_up_nothing(&cluster, directory.path()).await;
     let path = directory.path().display();
     for group in 0..GROUPS {
         cluster.client.put(account_in(group, "shop"), "key", "value-0").await.unwrap();
         await_all_alike(&cluster, &[1, 2, 3], group).await;
     }
     let expected = export(&cluster).await;
-    cluster.shell(&format!("backup {path}")).await.succeeds();
+    cluster.shell(&format!("backup {path} --uncompared")).await.succeeds();
     for group in (0..GROUPS).filter(|&group| cluster.client.map().nodes_of(group)[0] != 2) {
         let fault = InjectFaultRequest { garble_group: Some(group), ..<_>::default() };
         cluster.connect(2).await.admin().inject_fault(fault).await.unwrap();
@@ -77,7 +69,6 @@ async fn a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn() {
 async fn a_restarted_node_does_not_confirm_its_own_damaged_reading() {
     let flags = ["--scrub-every=0s", "--allow-fault-injection"];
     let (mut cluster, directory) = (Cluster::start_with(3, &flags).await, scratch());
-    back_up_nothing(&cluster, directory.path()).await;
     let path = directory.path().display();
     let backup = format!("backup {path}");
     for group in 0..GROUPS {
@@ -89,7 +80,7 @@ async fn a_restarted_node_does_not_confirm_its_own_damaged_reading() {
         let fault = InjectFaultRequest { garble_group: Some(group), ..<_>::default() };
         cluster.connect(1).await.admin().inject_fault(fault).await.unwrap();
     }
-    cluster.shell(&backup).await.succeeds();
+    cluster.shell(&format!("{backup} --uncompared")).await.succeeds();
     // A clean stop, so that the damage is on the disk.
     cluster.nodes.terminate(1, TIMEOUT).await.unwrap();
     cluster.restart(1).await;

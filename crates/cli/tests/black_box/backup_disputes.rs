@@ -1,7 +1,6 @@
 //! Backups that can read only copies that differ.
 
 use crate::backup::{export, files, replace};
-use crate::backup_damage::back_up_nothing;
 use crate::harness::{Cluster, GROUPS, account_in, scratch};
 use crate::scrub::await_all_alike;
 use quillmark_client::{Error, Op};
@@ -32,12 +31,11 @@ async fn nothing_takes_a_disputed_group_for_sound_until_a_third_copy_has_decided
     let (mut cluster, directory) = (start().await, scratch());
     let path = directory.path().display();
     let backup = format!("backup {path}");
-    back_up_nothing(&cluster, directory.path()).await;
     let group = populate(&cluster).await;
     let (account, named) = (account_in(group, "shop"), format!("wrong values in groups [{group}]"));
     let sound = export(&cluster).await;
     garble(&cluster, 1, group).await;
-    cluster.shell(&backup).await.succeeds();
+    cluster.shell(&format!("{backup} --uncompared")).await.succeeds();
     cluster.kill(3).await;
     for flag in ["", "", "--full", "--verify"] {
         cluster.shell(&format!("{backup} {flag}")).await.fails_with(&named);
@@ -148,14 +146,24 @@ async fn a_debit_that_ran_only_on_a_damaged_follower_is_in_no_backup() {
 async fn an_aborted_write_does_not_keep_copies_from_being_compared() {
     let (cluster, directory) = (start().await, scratch());
     let path = directory.path().display();
-    // So that the next is incremental, and leaves the comparison to the one after it.
-    back_up_nothing(&cluster, directory.path()).await;
     let (group, sound) = garble_balance(&cluster, |nodes| nodes[1]).await;
-    cluster.shell(&format!("backup {path}")).await.succeeds();
+    cluster.shell(&format!("backup {path} --uncompared")).await.succeeds();
     // By the client that made the last write, so that its deadline is the later.
     let debit = vec![Op::add("balance", -500, Some(0))];
     let outcome = cluster.client.execute(account_in(group, "shop"), debit).await;
     assert!(matches!(outcome, Err(Error::Aborted { .. })), "{outcome:?}");
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
+    assert_eq!(export(&cluster).await, sound);
+}
+
+#[tokio::test]
+async fn an_incremental_backup_of_a_changed_group_does_not_rest_on_one_copy() {
+    let (cluster, directory) = (start().await, scratch());
+    let path = directory.path().display();
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    let (_, sound) = garble_balance(&cluster, |nodes| nodes[0]).await;
     cluster.shell(&format!("backup {path}")).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
     cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();

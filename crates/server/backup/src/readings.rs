@@ -1,7 +1,7 @@
 //! Reading each group from as many nodes as its [`Evidence`] calls for.
 //!
-//! What only one node has read is compared with another's copy: at once in a backup that refers to no
-//! other, since those before it may then be deleted, and otherwise by the next backup.
+//! What only one node has read is compared with another's copy: at once, or if the group has been
+//! written to meanwhile, by the first backup that finds it at rest.
 
 use crate::{
     Reader, Repository,

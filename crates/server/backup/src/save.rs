@@ -31,6 +31,8 @@ const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum Mode {
     /// Begin a new backup, which refers to earlier ones for the groups that have not changed.
     Incremental,
+    /// The same, but leave it to the next backup to compare what has changed, as earlier releases did.
+    Uncompared,
     /// Begin a new backup, which refers to no other.
     Full,
     /// Finish the latest backup. It holds what was acknowledged before it first began.
@@ -178,13 +180,13 @@ impl Saver<'_> {
         {
             return Ok(checksum);
         }
-        let (mut earlier, has_base) = self.earlier(first_hash).await;
+        let mut earlier = self.earlier(first_hash).await;
         let mut readings = Readings::new(reader, repository, &self.place.id);
         for wanted in reader.barriers(groups).await? {
             readings.want(wanted, earlier.remove(&self.hashes_of(wanted.group)));
         }
         let mut ranges = Vec::new();
-        for (group, reading) in readings.take(!has_base).await? {
+        for (group, reading) in readings.take(self.mode != Mode::Uncompared).await? {
             let Reading { revision, extents, is_reused, suspects, distrusted } = reading;
             if is_reused {
                 tally.update(|counts| counts.unchanged_groups += 1);
@@ -214,9 +216,8 @@ impl Saver<'_> {
         (first, self.reader.first_hash(group + 1).map_or(u64::MAX, |it| it - 1))
     }
 
-    /// What the latest earlier index of a slice holds, and whether this backup builds on that one. What
-    /// has lost a part, or may soon, is not reusable.
-    async fn earlier(&self, first_hash: u64) -> (BTreeMap<(u64, u64), Earlier>, bool) {
+    /// What the latest earlier index of a slice holds. What has lost a part, or may soon, is not reusable.
+    async fn earlier(&self, first_hash: u64) -> BTreeMap<(u64, u64), Earlier> {
         for base in &self.place.bases {
             let index = self.repository.read(&index_name(base, first_hash)).await;
             let Ok(Some((BackupIndex { ranges }, _))) = index else { continue };
@@ -232,8 +233,8 @@ impl Saver<'_> {
                 let is_reusable = is_base && range.extents.iter().all(|it| is_usable[&it.part]);
                 ((range.first, range.last), Earlier { range, is_reusable })
             });
-            return (earlier.collect(), is_base);
+            return earlier.collect();
         }
-        (BTreeMap::new(), false)
+        BTreeMap::new()
     }
 }

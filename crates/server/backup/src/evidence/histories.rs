@@ -107,12 +107,12 @@ impl World {
     }
 
     /// As `Readings::take`.
-    fn back_up(&mut self, evidence: &mut Evidence, is_full: bool, is_busy: bool) {
+    fn back_up(&mut self, evidence: &mut Evidence, compares: bool, is_busy: bool) {
         let version = self.copy(self.leader).version;
         self.read(evidence, &evidence.avoided_at_first(version), is_busy);
         let mut min_version = version;
         let now = self.copy(self.leader).version;
-        if is_full
+        if compares
             && evidence.is_uncompared()
             && !evidence.needs_arbiter()
             && now == evidence.last().version
@@ -133,7 +133,7 @@ impl World {
 }
 
 /// Returns how many of its backups were disputed, and how many outvoted a copy.
-fn run(seed: u64) -> (u32, u32) {
+fn run(seed: u64, share_comparing: f64) -> (u32, u32) {
     let sound = vec![Revision { version: 1, ..<_>::default() }];
     let random = StdRng::seed_from_u64(seed);
     let mut world =
@@ -143,9 +143,10 @@ fn run(seed: u64) -> (u32, u32) {
     for number in 0..12 {
         (0..world.random.random_range(0..4)).for_each(|_| world.stir());
         let (began, is_busy) = (world.index(), world.random.random_bool(0.3));
-        let is_full = number == 0 || world.random.random_bool(0.1);
+        // The others are those of earlier releases.
+        let compares = number == 0 || world.random.random_bool(share_comparing);
         let mut evidence = Evidence { earlier, earlier_suspects, ..<_>::default() };
-        world.back_up(&mut evidence, is_full, is_busy);
+        world.back_up(&mut evidence, compares, is_busy);
         let (held, suspects, distrusted) =
             (evidence.conclusion(), evidence.suspects(), evidence.distrusted());
         let story =
@@ -160,6 +161,7 @@ fn run(seed: u64) -> (u32, u32) {
             assert!(world.damaged.is_some(), "sound copies are disputed: {story}");
             assert!(is_busy || world.down.is_some(), "a third copy could decide: {story}");
         } else if !is_right {
+            assert!(is_busy || !compares, "it was at rest, and could be compared: {story}");
             // Only the first reading after a change may rest on one copy, and that is the usual one.
             assert_ne!(changes, Some(world.changes), "a quiet group is wrong: {story}");
             assert_eq!(held.second_origin, 0, "it is confirmed: {story}");
@@ -180,6 +182,8 @@ fn run(seed: u64) -> (u32, u32) {
 
 #[test]
 fn one_damaged_copy_is_believed_only_while_nothing_could_have_contradicted_it() {
-    let counts: Vec<_> = (0..50_000).map(run).collect();
-    assert!(counts.iter().any(|it| it.0 > 0) && counts.iter().any(|it| it.1 > 0));
+    for share_comparing in [0.1, 1.0] {
+        let counts: Vec<_> = (0..50_000).map(|seed| run(seed, share_comparing)).collect();
+        assert!(counts.iter().any(|it| it.0 > 0) && counts.iter().any(|it| it.1 > 0));
+    }
 }
