@@ -29,4 +29,5 @@ Two messages changed. The exit codes did not.
 ## Review
 
 A tester posted an entry with `post_entry.py`, killed two of three real nodes, and ran it again. It said "outcome unknown", and "already posted" once they were back. So that run did not reach the new words.
-From the code, `transfer.py send` can still print "is still owed" of a credit that is aborted and then made by the same run's last attempt. It then exits with 0. That was not staged.
+From the code, `transfer.py send` could still print "is still owed" of a credit that is aborted and then made by the same run's last attempt.
+That was real, and is mended: `nor_is_one_whose_credit_aborted_before_it_was_made` failed before.

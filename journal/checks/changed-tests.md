@@ -1023,7 +1023,7 @@ The new test shows that such a command is not accepted within 4 s. It stages no 
 | The expected failure `hasty_calls_beside_a_drained_member.py` is removed. | No. The bug is fixed, and the script then held. | `such_a_leader_hands_over_to_a_drained_node_for_hasty_calls_outside_the_group` stages the same with proxies. It waits for the handover, and demands no answer within 200 ms. |
 
 **Second reading.** The staging is the same, and only hasty calls can bring the handover. But it is less strict in one respect: the script demanded that a hasty call be served, and the test's last call has a long deadline.
-On real nodes, a hasty call [was served](../bugs/219-hasty-calls-beside-a-drained-member.md#review).
+On real nodes, a hasty call [was served](../bugs/219-hasty-calls-beside-a-drained-member.md#review). The test now demands that too.
 
 ## With bug 224
 

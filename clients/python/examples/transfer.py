@@ -108,6 +108,7 @@ def main(client: Client, arguments: list[str]) -> bool:
             # That nothing is noted as owed proves nothing: a restore may have lost the credit since.
             try:
                 run_once(client, payee, entry, leg(name, entry, int(amount)))
+                stuck.pop(name, None)
                 is_done = True
             except Error as error:
                 stuck[name], is_done = error, False

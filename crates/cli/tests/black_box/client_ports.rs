@@ -157,6 +157,11 @@ async fn hands_over_for_hasty_calls(hasten: impl Fn(Request) -> tonic::Request<R
         cluster.role(3, group).await == Role::Leader
     })
     .await;
+    until("a hasty call is served", async || {
+        let get = request(&account_in(group, "a"), [Op::get("k")]);
+        outsider.ledger().execute(hasten(get)).await.is_ok()
+    })
+    .await;
     let add = request(&account_in(group, "a"), [Op::add("count", 1, None)]);
     assert_eq!(outsider.ledger().execute(add).await.unwrap().into_inner().version, 1);
 }

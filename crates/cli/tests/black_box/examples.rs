@@ -52,3 +52,12 @@ async fn a_transfer_that_has_been_credited_is_not_said_to_be_owed() {
     assert_eq!(cluster.client.get("bob", "balance").await.unwrap().unwrap(), "30");
     resumed.fails_with("alice/1 may still be owed");
 }
+
+#[tokio::test]
+async fn nor_is_one_whose_credit_aborted_before_it_was_made() {
+    let cluster = Cluster::start(3).await;
+    cluster.client.add("alice", "balance", 100, None).await.unwrap();
+    let sent = run(python(BUSY_EXAMPLES).args(["late_credit", &cluster.address(1)])).await;
+    assert_eq!(cluster.client.get("bob", "balance").await.unwrap().unwrap(), "30");
+    assert_eq!(sent.succeeds(), "");
+}
