@@ -41,3 +41,7 @@ Indexes and manifests have one more field each. The format is still 1, and older
 
 An export does, and so does a backup of a group that never rests ([bug 253](253-backup-rests-on-one-copy.md)). They read what a client would, and meet no second copy that could contradict it.
 The scrubber only logs a dispute, so a backup learns of it by its own comparison. Two copies with the same damage outvote a sound one.
+
+## Review
+
+The fix held, and its tests on real processes fail with the program of 401f03b1. [Bug 237](237-sound-copies-count-as-behind.md#review) says what was tried.

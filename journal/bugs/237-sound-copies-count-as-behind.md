@@ -52,3 +52,15 @@ While the node that is read or its leader is of an older release, copies are lin
 
 An incremental backup of a group that had changed still rested on one copy, unless that was a suspect or out of step, and the election of a copy that is out of step looks like a change. That is [bug 253](253-backup-rests-on-one-copy.md).
 A write that ran only on a damaged leader was acknowledged, but is in no other copy. A backup in which the two sound copies outvote that one lacks it, as the group will once it is scrubbed. That is [bug 254](254-backup-lacks-a-damaged-leaders-write.md).
+
+## Review
+
+A tester who had not written the fixes of bugs 224 and 237 to 239 tried them on real processes. The first four of the eleven runs, and one of the two upgrades, were made before the fix of bug 253.
+
+- **Sound clusters.** Eleven runs made 897 backups under load, beside kills, pauses, cuts, moves, drains, `keep-copy`, rollbacks of one disk, and `recover` after the loss of two. Three of them mixed nodes and commands of 401f03b1 with new ones.
+  No backup failed or named a suspect, and each had every group at a version no lower than had been acknowledged. The 33 that were restored were right.
+- **A series of 401f03b1** went on through a rolling upgrade, twice, with groups of 7 MB, and its first backup was still restored. Then a group was saturated while nodes were paused. None of 7,304 readings was out of step.
+- **One damaged copy.** In 36 random histories of writes, guards, debits, stops and backups, with the fix of bug 253, all 240 confirmed backups were right. The 48 disputed ones were made while a sound node was down.
+- All six tests of `backup_disputes.rs` fail with the program of 401f03b1.
+
+Both limits above were reproduced, and are now bugs 253 and 254. S3 and TLS were tried only by the project's own tests.

@@ -23,3 +23,7 @@ That of [bug 237](237-sound-copies-count-as-behind.md). The follower finds that 
 ## Cost
 
 See [bug 237](237-sound-copies-count-as-behind.md).
+
+## Review
+
+The fix held, and its test on real processes fails with the program of 401f03b1. [Bug 237](237-sound-copies-count-as-behind.md#review) says what was tried.

@@ -24,3 +24,7 @@ The whole rule is in [bug 237](237-sound-copies-count-as-behind.md).
 ## Cost
 
 None. A group that has had only aborted writes is no longer stored again.
+
+## Review
+
+The fix held, and its test on real processes fails with the program of 401f03b1. [Bug 237](237-sound-copies-count-as-behind.md#review) says what was tried.
