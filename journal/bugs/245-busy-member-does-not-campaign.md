@@ -27,3 +27,8 @@ The fix shifts that seed's run. So the seed was also replayed at 401f03b1 with t
 ## Cost
 
 A follower that refuses a client now sends its leader a doubt, as one that redirects a client does. No format changed.
+
+## Review
+
+A tester who did not write the fix read it, and found no fault. Five real nodes were flooded with large writes, each sent to any node, until some were `BUSY`. That brought no election.
+After a kill and a restart in the flood, every group took a write. It was not established that a follower gave any of those refusals, and the simulator's case was not staged.

@@ -28,3 +28,11 @@ Two cases are left to the command's question alone: a copy of a group that has a
 ## Cost
 
 A retirement can now wait for an operator's `discard-shelved`, and its waiting groups count among the moves under way. That holds for [copies that cannot be compared](164-witness-passes-the-checksum.md) too, so `chaos` now gives that command if a retirement lasts half its limit. Retiring a node that does not answer takes one more `--timeout`. No format changed.
+
+## Review
+
+A tester who did not write the fix broke it on real nodes. The wait ended if the node was restarted or paused, and did not begin if the node came back with the rebalancer on: [bug 256](256-retirement-misses-the-shelf.md), which is fixed.
+The wait also holds up that group's repair: [bug 257](257-retirement-holds-up-a-repair.md), which is open.
+
+The new step of `chaos` was staged from outside a run, by pausing a node and condemning other copies of its groups. It had 11 shelved copies when it was retired, and kept them until `chaos` discarded them, 33 s later.
+The retirement ended 5 s after that, and the run passed.

@@ -23,3 +23,8 @@ The printed script runs every command, counts the failures, and exits 1 with tha
 ## Cost
 
 The script has two more lines than it has commands. A second run, in which every guard aborts, exits 1 as before.
+
+## Review
+
+A tester who did not write the fix found no fault. With a stand-in for `quillmark`, the script exited 1 with the right count if its first or last command failed, and 0 if none did, under `sh`, `sh -e` and `bash`.
+One account's name had quotes, a substitution and a newline. An empty export still gives an empty script.

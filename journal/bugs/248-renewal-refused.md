@@ -23,3 +23,8 @@ A folder that has this authority's certificate, and no client's or admin's, is g
 ## Cost
 
 None. No format changed.
+
+## Review
+
+A tester who did not write the fix found no fault, with the real command. An application's and an operator's certificates were renewed, and a key that was left behind was replaced by one of mode 600.
+A name was still refused while its folder had a certificate of either role, or no authority's, or another file in that one's place. The renewed certificates were not presented to a node.

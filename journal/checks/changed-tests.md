@@ -1049,6 +1049,9 @@ That went with [an attempt that was undone](../bugs/164-witness-passes-the-check
 | `a_witness_that_reaches_no_checksum_goes_if_the_present_copy_has_all_its_values` is removed. | Yes. It demanded the deletion. | That script stages the same, as an expected failure. |
 | `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` waits for the warning that the copy is kept. It waited for the comparison key by key. | No, but that comparison is gone. | Yes. The warning comes later, and the right value must still be there. |
 
+**Second reading,** of the diffs. Agreed. The script is the same as in 401f03b1. The removed test demanded the opposite of the promise that was put back, and was in no release.
+The warning is logged only after the node has several times decided to keep the copy, so the test that remains gives a wrong deletion more time to show. Its limit is five times as long, but only for that warning, which takes a minute by design.
+
 ## With the rest of bug 197
 
 | Change | Was it wrong? | As strict? |
@@ -1081,3 +1084,9 @@ The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reade
 ## With bug 246
 
 A retirement now [waits for its node's shelved copies](../bugs/246-retirement-drops-the-shelf.md). So `quillmark chaos` runs `cluster discard-shelved` on that node, as an operator would, once half the time for a retirement has passed. The limit is the same.
+
+**Second reading,** with [that step staged](../bugs/246-retirement-drops-the-shelf.md#review). Agreed, but it is less strict in one respect: it no longer demands that every retirement end unaided, which is the fix's recorded cost.
+So it would not notice a retirement that waited for a shelved copy which should have gone by itself. It never checked that those go, and `black_box/caveats.rs` does. Only the timeline, and not the report, says that it stepped in.
+The command deletes nothing but shelved copies, so it can hide no lost write, wrong answer or other stuck move. It is given once and its failure is ignored, which can only make a run fail.
+
+With [bug 256](../bugs/256-retirement-misses-the-shelf.md), `repair_beside_a_laggard` takes the number of nodes. Its earlier test still has three.

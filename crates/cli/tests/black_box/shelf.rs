@@ -11,8 +11,8 @@ use std::{fs, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// Node 2 is sent the damaged copy of node 1 while node 3 is away, whose log ends before that snapshot.
-async fn repair_beside_a_laggard() -> Stage {
-    let mut stage = Stage::new(3, true).await;
+async fn repair_beside_a_laggard(nodes: u32) -> Stage {
+    let mut stage = Stage::new(nodes, true).await;
     stage.leave_behind(3).await;
     let (cluster, group) = (&stage.cluster, stage.group);
     let replica = digests(cluster, &[1, 2], group).await[1].replica;
@@ -33,7 +33,7 @@ async fn await_empty_shelves(stage: &Stage) {
 
 #[tokio::test]
 async fn a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value() {
-    let stage = repair_beside_a_laggard().await;
+    let stage = repair_beside_a_laggard(3).await;
     let log = || fs::read_to_string(stage.cluster.nodes.log_path(3)).unwrap();
     // The warning takes a minute, which begins anew whenever a member is missed.
     let warning = async {
@@ -97,5 +97,24 @@ async fn a_retirement_waits_for_a_copy_that_is_shelved_after_it_began() {
     assert!(timeout(Duration::from_secs(15), moving).await.is_err(), "the right copy is gone");
     stage.assert_shelved_value_is_right(3).await;
     cluster.shell("cluster discard-shelved 3 --yes").await.succeeds();
+    assert!(stage.cluster.nodes.await_exit(3, TIMEOUT).await.unwrap().success());
+}
+
+#[tokio::test]
+async fn a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts() {
+    let mut stage = repair_beside_a_laggard(4).await;
+    // The command would refuse, but it cannot ask a node that is down.
+    stage.cluster.kill(3).await;
+    stage.cluster.shell("cluster retire 3 --no-wait").await.succeeds();
+    stage.cluster.shell("cluster resume-rebalancer").await.succeeds();
+    let moving = Move::new(&[stage.group], 3, 4).insist(stage.cluster.connect(1).await);
+    let moving = tokio::spawn(moving);
+    // Each is ample time for a move that does not wait.
+    sleep(Duration::from_secs(10)).await;
+    stage.cluster.nodes.restart(3).await.unwrap();
+    assert!(timeout(Duration::from_secs(10), moving).await.is_err(), "the right copy is gone");
+    stage.await_snapshot(3).await;
+    stage.assert_shelved_value_is_right(3).await;
+    stage.cluster.shell("cluster discard-shelved 3 --yes").await.succeeds();
     assert!(stage.cluster.nodes.await_exit(3, TIMEOUT).await.unwrap().success());
 }

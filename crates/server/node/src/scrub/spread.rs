@@ -43,6 +43,7 @@ pub(crate) enum Check {
 
 type Outcome = Result<Check, &'static str>;
 const DIFFERS: Outcome = Err("another voter's copy differs from this one");
+const SHELVED: Outcome = Err("a node that is being retired may keep a shelved copy");
 
 /// A group's copies, the replica for whose snapshot they were compared, what came of it, and when.
 type Finding = (Vec<CopyName>, ReplicaId, Outcome, Instant);
@@ -75,11 +76,13 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     let is_move = !voters.contains(&order.to);
     let is_lost = |id| id == order.to || is_move && id != order.from && !wanted.contains(&id);
     let lost: Vec<_> = voters.iter().copied().filter(|&id| is_lost(id)).collect();
+    let retires_shelf =
+        async || is_move && retires_shelved_copy(node, &view, group, applied.copy, &voters).await;
     // An urgent one is for a group that has no other voter at hand.
     if order.is_urgent {
         return Ok(Check::Impossible);
-    } else if is_move && retires_shelved_copy(node, &view, group, applied.copy).await {
-        return Err("a node that is being retired keeps a shelved copy");
+    } else if retires_shelf().await {
+        return SHELVED;
     } else if lost.is_empty() {
         return Ok(Check::Needless);
     }
@@ -139,7 +142,10 @@ pub(crate) async fn check(node: &Arc<Node>, group: GroupId, order: SnapshotOrder
     };
     let check = if matches!(likeness, Likeness::Equal) { Check::Equal } else { Check::Impossible };
     let Likeness::Different(digests) = likeness else {
-        if is_full(order.to) {
+        // The comparison may have waited for the very snapshot that shelved a copy.
+        if retires_shelf().await {
+            return SHELVED;
+        } else if is_full(order.to) {
             node.scrubber.findings.note(group, names, order.to, Ok(check));
         }
         return Ok(check);
