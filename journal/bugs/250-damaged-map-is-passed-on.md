@@ -1,6 +1,6 @@
 # 250. The revived metadata group can pass a damaged record to all its new members
 
-**Status:** open. It is also in 401f03b1.
+**Status:** fixed. It is also in 401f03b1.
 
 **Found by:** the developer of [bug 222](222-revived-map-is-damaged.md), as a suspect. A tester of that fix then showed it on real nodes.
 
@@ -16,11 +16,17 @@ Nothing is lost, and no answer is wrong. The ledger can be read, written and bac
 
 A snapshot carries the record as it is, and a sole voter has no other copy to compare with. Once the new members vote, the fix of bug 222 no longer applies, and no copy is sound.
 
-## What was tried
+## Fix
 
-The sender refused a snapshot whose record of the version fails its checksum. The script then held in two tries of two. But if one new member had a sound copy already, the group no longer repaired itself,
-and ran into [bug 252](252-mend-skips-a-learner.md). That change was taken back, and has not been tried again since that bug's fix.
+The metadata group's only voter sends no snapshot whose record of the version fails its checksum (`node/snapshots/send.rs`). So it stays the only voter, and `recover` writes over the record. No format or protocol has changed.
+
+A first try was taken back, since it ran into [bug 252](252-mend-skips-a-learner.md) if one new member had a sound copy already. With that bug fixed, that staging held in one try of one.
 
 ## Test
 
-`known-issues/plain/damaged_map_is_passed_on.py` is expected to fail.
+`the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`, on real nodes, replaces the expected failure, which passed in two tries of two with the fix. The new test was not run without the fix.
+
+## Cost
+
+Such a snapshot reads one more record. The new members get no copy until the operator runs `recover` again, even if one of them has a sound copy, with which the group used to repair itself.
+Only the record of the version is checked. Nobody but its authors has tested this fix.

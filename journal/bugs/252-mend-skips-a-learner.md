@@ -26,4 +26,8 @@ That write has no condition (`coordinator/metadata/layout.rs`). It is still made
 ## Cost
 
 None was found. By reading, an edit that is tried just as the damage is met still reaches only the learner's copy. Its record from before the leap is never read, but the copies then differ, and `keep-copy` must settle that.
-Nobody but its author has tested this fix.
+
+## Review
+
+A developer who did not write the fix staged it on three real nodes, once each: damage three times in a row, a learner that was down during the damage and paused as it came back, and a voter that was killed just after its leap.
+Each time the three copies ended alike, and the map took edits. The edit that the cost foresees does leave them different: [bug 259](259-aborted-edit-reaches-a-learner.md). A learner of an earlier release was not tried.

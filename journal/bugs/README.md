@@ -253,10 +253,11 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 248 | [An application's certificate could not be renewed as the manual says](248-renewal-refused.md) | fixed |
 | 249 | [A write with no deadline ran however late, if its paused node got newer bytes on that connection](249-late-behind-newer-bytes.md) | fixed |
 | 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed |
-| 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | open |
+| 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | fixed |
 | 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed |
 | 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed |
 | 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for a group that never rests |
 | 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | open |
 | 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed |
 | 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | open |
+| 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | open |

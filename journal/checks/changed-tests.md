@@ -1090,3 +1090,5 @@ So it would not notice a retirement that waited for a shelved copy which should 
 The command deletes nothing but shelved copies, so it can hide no lost write, wrong answer or other stuck move. It is given once and its failure is ignored, which can only make a run fail.
 
 With [bug 256](../bugs/256-retirement-misses-the-shelf.md), `repair_beside_a_laggard` takes the number of nodes. Its earlier test still has three.
+
+With [bug 250](../bugs/250-damaged-map-is-passed-on.md), the expected failure `damaged_map_is_passed_on.py` became `the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`. Both demand that the map take an edit after `recover`. The new one may run `recover` several times, and also compares the ledger. It has had no second reading.

@@ -2,7 +2,7 @@
 
 use crate::backup::{export, populate};
 use crate::backup_recovery::{declare_destroyed, destroy};
-use crate::harness::{Cluster, Move, account_in, find, run, until};
+use crate::harness::{Cluster, Move, TIMEOUT, account_in, find, run, until};
 use crate::scrub::{alter, await_all_alike};
 use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
@@ -160,6 +160,43 @@ async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_da
     .await;
     cluster.shell("cluster pause-rebalancer").await.succeeds();
     await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
+}
+
+#[tokio::test]
+async fn the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members() {
+    let flags = ["--scrub-every=0s", "--allow-fault-injection"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    populate(&cluster).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    let expected = export(&cluster).await;
+    destroy(&mut cluster, &[1, 2]).await;
+    declare_destroyed(&cluster, &[1, 2]).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    assert!(export(&cluster).await == expected);
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+
+    // The damage comes after both have been admitted, and as a rule before their snapshots.
+    let (before, mut admin) = (cluster.map(3).await.version, cluster.connect(3).await.admin());
+    for node in [1, 2] {
+        cluster.nodes.restart(node).await.unwrap();
+    }
+    let admitted = async { while cluster.map(3).await.version < before + 2 {} };
+    tokio::time::timeout(TIMEOUT, admitted).await.unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.nodes.pause(node).unwrap());
+    let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
+    admin.inject_fault(fault).await.unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.nodes.resume(node).unwrap());
+
+    // A first try gives the snapshots time to go, before `recover` can write over the damage.
+    until("the map takes an edit", async || {
+        let is_edited = cluster.shell("cluster resume-rebalancer --no-wait").await.is_success();
+        cluster.shell("cluster recover --yes").await;
+        is_edited
+    })
+    .await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert!(export(&cluster).await == expected);
 }
 
 #[tokio::test]

@@ -49,6 +49,11 @@ impl Account {
     }
 }
 
+/// Where a copy keeps what was put under this account and key.
+pub fn entry_key(account: &[u8], key: &[u8]) -> Vec<u8> {
+    Account::new(account).key(key)
+}
+
 /// Above the keys of every account.
 pub(crate) const ENTRIES_END: &[u8] = &[ENTRIES + 1];
 /// Above every number.

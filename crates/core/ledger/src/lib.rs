@@ -21,6 +21,7 @@ mod tests;
 
 pub use batch::{Batch, Oversized};
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
+pub use keys::entry_key;
 pub use memory::MemoryData;
 
 use bytes::Bytes;

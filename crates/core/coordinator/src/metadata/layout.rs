@@ -17,6 +17,8 @@ use std::{ops::ControlFlow, sync::Arc};
 
 const ACCOUNT: &str = "map";
 const VERSION_KEY: &str = "version";
+/// The account and the key of the map's version, in the metadata group.
+pub const VERSION_RECORD: (&str, &str) = (ACCOUNT, VERSION_KEY);
 const RECORDS_PER_READ: u32 = 64;
 const DEADLINE_MICROS: u64 = 3_000_000;
 
@@ -75,7 +77,15 @@ pub(crate) fn append(map: &Map, delta: &Delta) -> Vec<Op> {
 
 /// The version that the metadata group was at when it failed an [`expect`].
 pub(crate) fn version_in(aborted: &Aborted) -> Result<Found, Damaged> {
-    let Some(bytes) = &aborted.current else { return Ok(Found::Checked(1)) };
+    aborted.current.as_deref().map_or(Ok(Found::Checked(1)), decode_version)
+}
+
+/// Whether `bytes` cannot be what was written to the [`VERSION_RECORD`].
+pub fn is_damaged_version(bytes: &[u8]) -> bool {
+    decode_version(bytes).is_err()
+}
+
+fn decode_version(bytes: &[u8]) -> Result<Found, Damaged> {
     let plain = || str::from_utf8(bytes).ok()?.parse().ok().map(Found::Plain);
     let checked = codec::decode_stored(VERSION_KEY.as_bytes(), bytes).map(Found::Checked);
     checked.or_else(plain).ok_or(Damaged)

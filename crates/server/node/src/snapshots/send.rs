@@ -9,7 +9,8 @@ use super::{
 };
 use crate::{Node, scrub};
 use bytes::Bytes;
-use quillmark_model::{Applied, GroupId, ReplicaId, World};
+use quillmark_coordinator::{VERSION_RECORD, is_damaged_version};
+use quillmark_model::{Applied, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::{
@@ -87,9 +88,28 @@ async fn check_and_freeze(
         .ok_or_else(|| io::Error::other("the sender has been removed"))?;
     let applied = &reader.applied().clone();
     check_copy(node, group, order, applied)?;
+    if group == METADATA_GROUP
+        && applied.membership.has_sole_voter()
+        && block_in_place(|| has_damaged_version(&reader))
+    {
+        return Err(io::Error::other("its record of the map's version is damaged"));
+    }
     let entered = scrub::caveats::enter(node, group, order, check, &mut reader).await;
     entered.map_err(|error| block_in_place(|| unreadable(node, group, applied, error)))?;
     Ok(reader)
+}
+
+/// A sole voter's can be written over, but not once new voters have inherited it. May block.
+fn has_damaged_version(copy: &SnapshotReader) -> bool {
+    let (account, key) = VERSION_RECORD;
+    let (key, mut is_damaged) =
+        (quillmark_ledger::entry_key(account.as_bytes(), key.as_bytes()), false);
+    // A read that fails will fail again when the copy is sent.
+    _ = copy.scan(&key, &[&key[..], &[0]].concat(), &mut |_, value| {
+        is_damaged = is_damaged_version(value);
+        false
+    });
+    is_damaged
 }
 
 /// May block.
