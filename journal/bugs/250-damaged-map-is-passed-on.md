@@ -24,7 +24,7 @@ A first try was taken back, since it ran into [bug 252](252-mend-skips-a-learner
 
 ## Test
 
-`the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`, on real nodes, replaces the expected failure, which passed in two tries of two with the fix. The new test was not run without the fix.
+`the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`, on real nodes, replaces the expected failure, which passed in two tries of two with the fix, and failed in one of one without it. The new test was not run without the fix.
 
 ## Cost
 
