@@ -28,3 +28,12 @@ A request without `deadline_unix_micros` that comes late in such a stall, or jus
 After the stall each connection waits about 10 ms. An idle one is woken twice a second, which was not measured. No format changed.
 
 A stall of under a second can still go uncounted. Counting those would cut short the timeouts of sound calls on a node that is only busy.
+
+## Review
+
+A second tester paused three nodes for 6.5 s, 4 times without TLS and 4 times with it. Each time some 5,000 writes lay in 42 connections, with newer bytes behind them: in open and new pipelines, in `Execute` calls with and without a timeout, and behind an unfinished TLS handshake.
+None ran. On the release before, nearly all did. After a pause of 1.2 s all ran, and so did those sent later on the same connections. A node that is only busy was not tried beyond a crowded machine.
+The new tests passed in 8 runs of 8, of which 4 were stopped again and again for 1.1 s.
+
+**The fix has one more cost.** A TLS handshake does not look at its socket while it waits. So if a client takes over a second to finish its handshake, the requests that come with its last message are aged by all that time, though the node never stood still.
+After 1.6 s, a write with a timeout of 1 s did not run, nor after 6 s did one with no deadline. Both run on the release before. A request with `deadline_unix_micros` is not affected.

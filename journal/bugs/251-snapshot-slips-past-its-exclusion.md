@@ -25,3 +25,9 @@ With that, the test failed in 2 runs of 3 without the fix, and in none of 3 with
 ## Cost
 
 Such an attempt may fail where the new room would have let it finish. Its leader tries again. No format changed.
+
+## Review
+
+A second tester read the fix and found no fault in it, but did not succeed in forcing the race in a test.
+Filling the disk again and then holding back the next attempt's first chunk in a proxy does not work: no attempt came in the minute for which the disk was full. So the attempt must be caught on its way, before the disk fills.
+A test that did so had not ended after 40 s, with the fix or without it, and was not kept.
