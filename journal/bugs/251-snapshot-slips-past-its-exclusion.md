@@ -29,5 +29,5 @@ Such an attempt may fail where the new room would have let it finish. Its leader
 ## Review
 
 A second tester read the fix and found no fault in it, but did not succeed in forcing the race in a test.
-Filling the disk again and then holding back the next attempt's first chunk in a proxy does not work: no attempt came in the minute for which the disk was full. So the attempt must be caught on its way, before the disk fills.
-A test that did so had not ended after 40 s, with the fix or without it, and was not kept.
+Filling the disk again and then holding back the next attempt's first chunk in a proxy did not work: the proxy saw no attempt in a minute.
+A test that was to catch the attempt before the disk filled had not ended after 40 s, with the fix or without it. The cause was not found, and neither test was kept.
