@@ -172,6 +172,8 @@ pub(crate) struct Clocks {
     last_agreed: Option<i64>,
     /// When that was last brought up to date.
     last_agreed_at: Moment,
+    /// How far from that the nearest neighbour's clock was, when a majority last agreed.
+    witness_offset: i64,
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
     /// Until when it keeps to `verdict.steady`, while the time is ahead of that.
@@ -196,7 +198,10 @@ impl Clocks {
         let heard = peer.and_then(|it| it.heard);
         let answers = heard.map(|(moment, at)| (moment, self.now.0.saturating_sub(at.0)));
         let own = origin(self.unix_micros, self.now);
-        let is_borne_out = self.last_agreed.is_some_and(|last| agree(own, last));
+        // The agreed time may be this clock's own, and so already a tolerance from any other.
+        let is_borne_out = self.last_agreed.is_some_and(|last| {
+            agree(own, last) && agree(own, last.saturating_add(self.witness_offset))
+        });
         Reading { unix_micros: self.unix_micros, moment: self.now.0, is_borne_out, answers }
     }
 
@@ -211,6 +216,11 @@ impl Clocks {
         all.sort_unstable();
         let measured = 1 + peers.clone().filter(|it| it.bounds.is_some()).count();
         let of_majority = (all.len() > 1).then(|| majority(own, &all, measured)).flatten();
+        if let Some(agreed) = of_majority {
+            let offsets =
+                peers.clone().filter_map(|it| Some(it.origin(own)?.saturating_sub(agreed)));
+            self.witness_offset = offsets.min_by_key(|it| it.unsigned_abs()).unwrap_or(0);
+        }
         let agreed = match all.len() {
             1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
             // A node that has just started has no time to keep to, so it takes that of one which has.

@@ -11,6 +11,8 @@ struct Node {
     monitor: Monitor,
     /// Of its wall clock, in seconds.
     error: i64,
+    /// By how many microseconds it is behind, on top of that.
+    lag: u64,
     /// How long its monotonic clock has stood still.
     slept: u64,
     is_paused: bool,
@@ -31,7 +33,7 @@ impl Nodes {
             let mut monitor =
                 Monitor::new(Disk { node, id: DiskId(1) }, BootId(1), false, Moment(0));
             monitor.follow_map(1, &ids.clone().filter(|&other| other != node).collect());
-            Node { monitor, error, slept: 0, is_paused: false, delay: 0, inbox: Vec::new() }
+            Node { monitor, error, lag: 0, slept: 0, is_paused: false, delay: 0, inbox: Vec::new() }
         };
         let mut nodes = Nodes { now: 0, nodes: ids.clone().zip(errors).map(start).collect() };
         nodes.run(3 * SECOND);
@@ -48,8 +50,11 @@ impl Nodes {
     }
 
     fn clocks(&self, node: usize) -> (Moment, u64) {
-        let Node { error, slept, .. } = self.nodes[node];
-        (Moment(self.now - slept), (EPOCH + self.now).strict_add_signed(error * SECOND as i64))
+        let Node { error, lag, slept, .. } = self.nodes[node];
+        (
+            Moment(self.now - slept),
+            (EPOCH + self.now - lag).strict_add_signed(error * SECOND as i64),
+        )
     }
 
     fn run(&mut self, time: u64) {
@@ -220,6 +225,32 @@ fn a_node_that_starts_while_another_is_down_goes_by_the_one_that_has_kept_its_ti
         nodes.restart(1, 0);
         nodes.run_checking(3 * SECOND, |it| assert_eq!([it.error_of(0), it.error_of(1)], [0, 0]));
     }
+}
+
+/// Lags node 1 by `first` while others hear it, and by `second` once it is alone. Then node 0 starts.
+fn start_beside_a_clock_that_stepped(first: u64, second: u64, error: i64) -> Nodes {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.nodes[1].lag = first * MILLISECOND;
+    nodes.run(3 * SECOND);
+    (nodes.nodes[0].is_paused, nodes.nodes[2].is_paused) = (true, true);
+    nodes.run(3 * SECOND);
+    nodes.nodes[1].lag = second * MILLISECOND;
+    nodes.restart(0, error);
+    nodes.nodes[0].is_paused = false;
+    nodes
+}
+
+#[test]
+fn a_node_that_starts_does_not_take_up_a_clock_that_left_the_others_in_two_small_steps() {
+    let mut nodes = start_beside_a_clock_that_stepped(800, 1_600, 0);
+    nodes.run_checking(5 * SECOND, |it| assert_eq!(it.error_of(0), 0));
+}
+
+#[test]
+fn a_node_that_starts_takes_up_a_clock_that_stepped_but_is_still_near_the_others() {
+    let mut nodes = start_beside_a_clock_that_stepped(300, 800, -30);
+    nodes.run(3 * SECOND);
+    assert_eq!(nodes.error_of(0), 0);
 }
 
 /// The queued heartbeats bound that clock so roughly that its old time and its new one both fit.

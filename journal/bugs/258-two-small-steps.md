@@ -1,0 +1,31 @@
+# 258. A node that started took up a clock that had left the others in two small steps
+
+**Status:** fixed.
+
+**Found by** the simulator.
+
+## How it showed
+
+In seed 183340 of 401f03b1, a node whose own clock was right started, and went by a time that was 1.26 s behind. Only one neighbour's clock had shown that. So the node would have judged deadlines 1.26 s late.
+The run ended there, before any request was answered wrongly.
+
+## Cause
+
+That neighbour's clock first went 0.36 s behind. It still agreed with the one other clock that it heard, so its own time became its agreed time. It then went back by 0.9 s more, which was within a second of that.
+So its heartbeats said that it kept to a time that others had agreed with, though no other clock was within a second of it. The two tolerances added up.
+The node that started heard it first, and [went by it](115-wrong-clock-is-believed-at-a-start.md).
+
+## Fix
+
+When a majority agrees, a node also notes how far off the nearest neighbour's clock is. It says that its clock is borne out only while that is within a second of this one too (`liveness/clocks.rs`). The oracle is unchanged.
+
+## Test
+
+`a_node_that_starts_does_not_take_up_a_clock_that_left_the_others_in_two_small_steps`, in `liveness/tests/clocks.rs`, fails without the fix.
+`a_node_that_starts_takes_up_a_clock_that_stepped_but_is_still_near_the_others` guards what was right before. The seed passes on 401f03b1 with the fix. It was not tried on real nodes.
+
+## Cost
+
+A node that starts, and hears only such a neighbour, goes by its own clock and reports a dispute until it hears another. If its own is wrong too, that may be further off. No format changed.
+
+A node that already has an agreed time, and finds no majority, still believes a clock that is within a second of that time. This is unchanged.
