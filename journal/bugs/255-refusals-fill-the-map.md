@@ -25,3 +25,8 @@ On four real nodes, the flood was refused 32,768 times and then got `UNAVAILABLE
 ## Cost
 
 After 32,768 commands in an hour, a wrong command fails with code 4 and is not told its reason. That used to take 65,536. After such a flood, sound commands have 32,768 places for the rest of the hour.
+
+## Review
+
+A tester who did not write the fix sent 70,400 drains of an unknown node to four real nodes. Exactly 32,768 were told the reason, and the rest got `UNAVAILABLE`.
+A sound drain then succeeded. So did a resumption and a retirement, after all four nodes had been killed and restarted.

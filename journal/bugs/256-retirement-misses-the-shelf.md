@@ -26,3 +26,15 @@ With the fix, the case that first showed the bug held in three runs, and the wai
 ## Cost
 
 If a node is retired while it is down, its unchecked groups stay on it until it is back or is given up on. Those for which it is the last witness did already. Other groups make no further call. No format changed.
+
+## Review
+
+A tester who did not write the fix did not break it. Each case ran on five real nodes with 20 groups, mostly once, and no copy was damaged.
+
+- With no unchecked copy, a live, killed, paused, destroyed, returning or wiped node lost all its groups within 5 s of `cluster retire`. A move ended too, and so did a repair.
+- With 11 unchecked groups, a killed node's retirement ended once it was given up on, and a destroyed node's at once. That of a node which came back to catch up from the spool ended in 5 s.
+- With 5 groups that a pause and a kill had left unchecked, the retirement of the returning node ended unaided.
+- With no spool, and a sound copy of each of 11 groups condemned while it was away, the returning node shelved all 11, and they stayed, in three runs of three. The longest was watched for 47 s.
+  In the last, `discard-shelved` ended the wait within 5 s. That is [bug 246's cost](246-retirement-drops-the-shelf.md#cost).
+
+A full disk on the retiring node was not tried.

@@ -1025,6 +1025,8 @@ The new test shows that such a command is not accepted within 4 s. It stages no 
 **Second reading.** The staging is the same, and only hasty calls can bring the handover. But it is less strict in one respect: the script demanded that a hasty call be served, and the test's last call has a long deadline.
 On real nodes, a hasty call [was served](../bugs/219-hasty-calls-beside-a-drained-member.md#review). The test now demands that too.
 
+**Second reading** of that addition. Agreed. A refusal is an error of that call, so only a read that is served within 200 ms ends the wait. Nothing was taken out, and both tests passed on a loaded machine.
+
 ## With bug 224
 
 | Change | Was it wrong? | As strict? |
@@ -1088,6 +1090,9 @@ A retirement now [waits for its node's shelved copies](../bugs/246-retirement-dr
 **Second reading,** with [that step staged](../bugs/246-retirement-drops-the-shelf.md#review). Agreed, but it is less strict in one respect: it no longer demands that every retirement end unaided, which is the fix's recorded cost.
 So it would not notice a retirement that waited for a shelved copy which should have gone by itself. It never checked that those go, and `black_box/caveats.rs` does. Only the timeline, and not the report, says that it stepped in.
 The command deletes nothing but shelved copies, so it can hide no lost write, wrong answer or other stuck move. It is given once and its failure is ignored, which can only make a run fail.
+
+Another tester looked for a small way to close that gap, and changed nothing. If the node has no shelved copy, the command does nothing, so the retirement must still end unaided within the old limit.
+Failing such a run at once would only halve the limit. If it has one, `chaos` cannot tell in time whether that should have gone: the node's warning that it keeps a copy takes a minute, and the step comes after about 30 s. So the gap stays.
 
 With [bug 256](../bugs/256-retirement-misses-the-shelf.md), `repair_beside_a_laggard` takes the number of nodes. Its earlier test still has three.
 
