@@ -16,11 +16,11 @@ The kernel tells only when a socket's latest bytes came, and the node gave that 
 ## Fix
 
 Each connection looks at its socket twice a second, even while it is idle. If two looks are over a second apart, all that it reads until the socket is empty is dated from the first (`connection/absence.rs`).
-It then reads nothing for a few turns of its runtime, so that the calls see that date before newer bytes replace it. For a new connection, the first look is when it was made, or when its TLS handshake last waited for the client.
+It then reads nothing for a few turns of its runtime, so that the calls see that date before newer bytes replace it. For a new connection, the first look is when it was made, or the last at which its TLS handshake still waited for the client.
 
 ## Test
 
-The three in `gateway/tests/port/stood_still.rs` that stop the node fail without the fix. The fourth shows that an idle connection has nothing refused. The tester's case now ends as `EXPIRED`, 3 times of 3. No test pauses a TLS handshake.
+The three in `gateway/tests/port/stood_still.rs` that stop the node fail without the fix. The fourth shows that an idle connection has nothing refused. The tester's case now ends as `EXPIRED`, 3 times of 3.
 
 ## Cost
 
@@ -35,5 +35,4 @@ A second tester paused three nodes for 6.5 s, 4 times without TLS and 4 times wi
 None ran. On the release before, nearly all did. After a pause of 1.2 s all ran, and so did those sent later on the same connections. A node that is only busy was not tried beyond a crowded machine.
 The new tests passed in 8 runs of 8, of which 4 were stopped again and again for 1.1 s.
 
-**The fix has one more cost.** A TLS handshake does not look at its socket while it waits. So if a client takes over a second to finish its handshake, the requests that come with its last message are aged by all that time, though the node never stood still.
-After 1.6 s, a write with a timeout of 1 s did not run, nor after 6 s did one with no deadline. Both run on the release before. A request with `deadline_unix_micros` is not affected.
+The fix caused [bug 260](260-slow-handshake-ages-requests.md).

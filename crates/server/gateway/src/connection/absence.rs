@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Looks that are further apart than this have an absence between them.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// When the socket has been emptied, it is left alone for some turns of the runtime. The calls that

@@ -2,10 +2,11 @@
 
 use crate::{
     Options,
+    connection::absence::LOOK_INTERVAL,
     connection::backlog::Backlog,
     connection::caller::Caller,
     connection::roll_call::RollCall,
-    connection::round_trip::age_of_new,
+    connection::round_trip::{age_of_new, is_empty},
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
     connection::{EXECUTE_PATH, PIPELINE_PATH},
     shared::{Shared, pool::Pool},
@@ -35,7 +36,7 @@ use tokio::{
     net::TcpListener,
     runtime::Handle,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -162,10 +163,14 @@ impl Server {
         };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
         let mut accept = tls.accept(socket);
-        // No request can come while the handshake still waits for the client.
+        let mut looks = interval(LOOK_INTERVAL);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // No request has come while the handshake still waits for the client. After a stall, it may
+        // also wait only because the runtime has yet to hear of what is in the socket.
         let accept = poll_fn(move |context| {
+            while looks.poll_tick(context).is_ready() {}
             let (now, poll) = (Instant::now(), Pin::new(&mut accept).poll(context));
-            opened = if poll.is_pending() { now } else { opened };
+            opened = if poll.is_pending() && is_empty(descriptor) { now } else { opened };
             poll.map(|stream| (stream, opened))
         });
         let handshake = shake_hands(Some(from.ip()), accept);

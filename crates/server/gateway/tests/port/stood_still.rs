@@ -1,8 +1,13 @@
 //! Requests that lay in a socket while the node stood still, with newer bytes behind them.
 
-use crate::{harness::*, wire::*};
+use crate::{harness::*, operators::secure_port_with, wire::*};
+use quillmark_gateway::Options;
 use quillmark_proto::{RequestBatch, limits::DEFAULT_DEADLINE_MICROS, unix_micros};
+use quillmark_tls::{Identity, Role};
 use std::time::Duration;
+use tempfile::TempDir;
+use tokio::{io::AsyncReadExt, net::TcpStream};
+use tokio_rustls::rustls::ClientConnection;
 
 const NO_TIMEOUT: [&str; 2] = ["te", "trailers"];
 
@@ -77,4 +82,70 @@ async fn a_connection_that_was_only_idle_has_nothing_refused() {
     until(|| unix_micros() > began + DEFAULT_DEADLINE_MICROS + 1_000_000).await;
     wire.send([batch(1, "sound")]).await;
     assert_eq!(wire.served(&mut port).await.account, "sound");
+}
+
+/// A client whose TLS handshake lacks only its own last message.
+struct Greeter {
+    wire: Wire,
+    tls: ClientConnection,
+    _certificates: TempDir,
+}
+
+impl Greeter {
+    async fn with_port() -> (Greeter, Port) {
+        let certificates = tempfile::tempdir().unwrap();
+        let options = Options { stall_timeout: Duration::from_secs(120), ..Options::default() };
+        let port = secure_port_with(certificates.path(), 1, options).await;
+        let config = Identity::load(certificates.path(), Role::Client).unwrap().client_config();
+        let tls = ClientConnection::new(config, Role::Node(1).server_name()).unwrap();
+        let wire = Wire(TcpStream::connect(port.address).await.unwrap());
+        wire.0.set_nodelay(true).unwrap();
+        let mut greeter = Greeter { wire, tls, _certificates: certificates };
+        greeter.send(&[]).await;
+        while greeter.tls.is_handshaking() {
+            let byte = soon(greeter.wire.0.read_u8()).await.unwrap();
+            greeter.tls.read_tls(&mut &[byte][..]).unwrap();
+            greeter.tls.process_new_packets().unwrap();
+        }
+        (greeter, port)
+    }
+
+    async fn send(&mut self, plain: &[u8]) {
+        std::io::Write::write_all(&mut self.tls.writer(), plain).unwrap();
+        let mut records = Vec::new();
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut records).unwrap();
+        }
+        self.wire.send([records]).await;
+    }
+
+    /// Sends that message, and with it a write that has no deadline.
+    async fn finish(&mut self, account: &str) {
+        let (preface, settings) = (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", frame(SETTINGS, 0, 0, &[]));
+        let call = open_with(1, "Ledger/Pipeline", NO_TIMEOUT);
+        self.send(&[preface.into(), settings, call, batch(1, account)].concat()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_handshake_that_was_only_slow_has_nothing_refused() {
+    let (mut greeter, mut port) = Greeter::with_port().await;
+    let began = unix_micros();
+    until(|| unix_micros() > began + DEFAULT_DEADLINE_MICROS + 1_000_000).await;
+    greeter.finish("sound").await;
+    let is_refused = || port.counter(r#"refusals_total{reason="expired"}"#) > 0;
+    until(|| is_refused() || !port.submitted.is_empty()).await;
+    assert!(!is_refused(), "it was aged by the handshake");
+    assert_eq!(port.take().await.0.account, "sound");
+}
+
+#[tokio::test]
+async fn a_stall_during_a_handshake_ages_what_came_with_its_last_message() {
+    let (mut greeter, port) = Greeter::with_port().await;
+    // Then the handshake has looked at its socket while it waited.
+    tokio::time::sleep(Duration::from_millis(1_200)).await;
+    greeter.finish("late").await;
+    std::thread::sleep(Duration::from_micros(DEFAULT_DEADLINE_MICROS + 1_000_000));
+    greeter.send(&frame(PING, 0, 0, &[0; 8])).await;
+    assert_expired(&port, 1).await;
 }
