@@ -44,3 +44,21 @@ A group that is written to just before its second reading is stored up to three 
 While a sound copy is away and another is damaged, a changed group is now disputed, even if the sound one that is left was read first.
 
 No format or protocol changed. The hidden flag `--uncompared` makes a backup in the old way, for the tests that begin from one.
+
+## Review
+
+A tester who had not written the fix tried it on real processes, and did not break it.
+
+- The first two rows restored 101 and 0 with the last release, and were right with the fix. The third still restored 101.
+- Sound groups were changed and backed up seven times, six of them with a node killed or paused before or during the backup. All were confirmed, and those six restored exactly. A paused node made a backup take 6 s or more.
+- In four random histories with one damaged copy at rest, all 18 confirmed backups were right. Nine more were disputed, each while a sound copy was away.
+
+## A second attempt, which is not in the code
+
+That tester then had the copies of a busy group compared after the reading, at one entry, by `GetDigest`. A node whose checksum no other shared became a suspect, and the group was read from another.
+The store kept that call from displacing a move's appointment. No protocol or format changed. It worked, but was finished too late to be included, and nobody else reviewed it.
+
+- With one damaged copy of a busy group, 31 of 36 confirmed backups were wrong without it, and none of 35 with it. Another 30 were disputed, each while a sound copy was away.
+- The backup's and the scrubber's tests passed, and three runs of sound clusters under faults had no dispute.
+- With 200 small busy groups, on a crowded machine, a backup took 7.5 and 8.4 s, against 5.7 and 4.6 s.
+- It was no full cure. The comparisons had a limited time, and a group of 96 MB with a `--timeout` of 2 s still restored 101.

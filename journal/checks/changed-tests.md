@@ -1083,6 +1083,8 @@ The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reade
 | The three tests in `backup_damage.rs`, and two in `backup_disputes.rs`, make their first backup with `--uncompared`. They used to back up the empty cluster before it. | No, but an incremental backup [now compares two copies](../bugs/253-backup-rests-on-one-copy.md) too, so they would no longer have staged a reading that rests on one. | Yes. The flag gives the same reading, the later backups are ordinary ones, and no expectation changed. |
 | `one_damaged_copy_is_believed_only_while_nothing_could_have_contradicted_it` runs its histories again with every backup comparing, and has one more assertion. | No. | Stricter. The first run has the same seeds and draws. |
 
+**Second reading.** Agreed. `--uncompared` takes the path that an incremental backup took, and every expectation is kept.
+
 ## With bug 246
 
 A retirement now [waits for its node's shelved copies](../bugs/246-retirement-drops-the-shelf.md). So `quillmark chaos` runs `cluster discard-shelved` on that node, as an operator would, once half the time for a retirement has passed. The limit is the same.
