@@ -21,6 +21,7 @@ An attempt that was let in only because the disk was full keeps to a replacement
 
 That test, which is unchanged. It meets the race only by chance: none of 11 runs did, though one missed it by 21 ms. So a trial build waited 1.5 s after the opening of a snapshot on a full disk.
 With that, the test failed in 2 runs of 3 without the fix, and in none of 3 with it. No test in the suite forces the race.
+A unit test in `snapshots/replacement.rs` checks the decision, and fails if that ignores the exclusion. It does not cover how `receive.rs` passes the exclusion on.
 
 ## Cost
 
@@ -30,4 +31,5 @@ Such an attempt may fail where the new room would have let it finish. Its leader
 
 A second tester read the fix and found no fault in it, but did not succeed in forcing the race in a test.
 Filling the disk again and then holding back the next attempt's first chunk in a proxy did not work: the proxy saw no attempt in a minute.
-A test that was to catch the attempt before the disk filled had not ended after 40 s, with the fix or without it. The cause was not found, and neither test was kept.
+A test that was to catch the attempt before the disk filled had not ended after 40 s, with the fix or without it. Neither test was kept.
+The fault lay in that proxy, which held the connections from the node and not those to it. In another run of the second test, the leader tried again about every 4 s for the whole minute.

@@ -56,7 +56,7 @@ async fn receive_snapshot(
     let is_excluded = !header.is_urgent && shortage.is_excluded(header.group, room.spare_bytes());
     let mut replacement = block_in_place(|| Replacement::new(node, &header, is_excluded));
     // Otherwise the disk was full without it, and it takes only the little that a replacement may.
-    let may_fill_disk = !room.is_full || replacement.is_of_surrendered;
+    let may_fill_disk = !room.is_full || replacement.terms.is_of_surrendered;
     if may_fill_disk && is_excluded {
         return Err(io::Error::other("it did not fit before"));
     }
@@ -84,7 +84,7 @@ async fn receive_snapshot(
             replacement.abandon();
             let has_given_way = turn.map(|turn| turn.end(node)).is_some();
             let read = Received { bytes: received + chunk.len(), is_all: chunk == frame::END };
-            let is_measurable = !is_resumed && !replacement.is_of_surrendered;
+            let is_measurable = !is_resumed && !replacement.terms.is_of_surrendered;
             if is_measurable && surrender::make_room(node, &header, &caveats, read, stream).await? {
                 return Ok(frame::AGAIN);
             } else if has_given_way {

@@ -4,7 +4,8 @@
 //! learns of deletes only through a snapshot, and frees its old copy once it has that.
 
 use crate::Node;
-use quillmark_model::{Applied, Data, METADATA_GROUP};
+use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
+use quillmark_store::Room;
 use quillmark_wiring::snapshots::Header;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -19,6 +20,12 @@ const MEASURING: Duration = Duration::from_secs(1);
 pub(super) struct Replacement {
     node: Arc<Node>,
     bytes: u64,
+    pub(super) terms: Terms,
+}
+
+/// How things stood when a snapshot began.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Terms {
     /// Whether the copy that it replaces has been deleted to make room.
     pub(super) is_of_surrendered: bool,
     /// Whether what an earlier attempt wrote has yet to be deleted. If the next did not wait for that,
@@ -27,6 +34,17 @@ pub(super) struct Replacement {
     /// Whether it gave way before, and was let in only because the disk is full. It must not take the
     /// room that then comes back, which may be the very room that it gave up.
     is_excluded: bool,
+}
+
+impl Terms {
+    /// Whether the snapshot may go on without counting against what replacements may take.
+    fn needs_no_share(self, group: GroupId, room: Room) -> bool {
+        // The metadata group is small, and it is needed to move groups away. A group with no data
+        // is refused like any other, since a voter here would keep it from ever taking any.
+        !room.is_full && !self.is_excluded
+            || group == METADATA_GROUP
+            || self.is_of_surrendered && room.takes_surrendered()
+    }
 }
 
 impl Replacement {
@@ -41,18 +59,15 @@ impl Replacement {
         let is_of_surrendered = node.state.holds_condemned(group)
             && node.state.applied(group).is_some_and(is_surrendered);
         let is_too_soon = node.snapshots.shortage.has_remains(&node.state, group);
-        Replacement { node: node.clone(), bytes: 0, is_of_surrendered, is_too_soon, is_excluded }
+        let terms = Terms { is_of_surrendered, is_too_soon, is_excluded };
+        Replacement { node: node.clone(), bytes: 0, terms }
     }
 
     /// Whether the disk has room for `bytes` more of the snapshot. If it is full, they are counted.
     pub(super) fn fits(&mut self, header: &Header, bytes: u64) -> bool {
         let room = self.node.state.room();
-        // The metadata group is small, and it is needed to move groups away. A group with no data
-        // is refused like any other, since a voter here would keep it from ever taking any.
-        !room.is_full && !self.is_excluded
-            || header.group == METADATA_GROUP
-            || self.is_of_surrendered && room.takes_surrendered()
-            || !self.is_too_soon && self.take(header, bytes)
+        self.terms.needs_no_share(header.group, room)
+            || !self.terms.is_too_soon && self.take(header, bytes)
     }
 
     /// Counts `bytes` more of the snapshot, if it replaces a copy and they fit.
@@ -82,5 +97,20 @@ impl Drop for Replacement {
                 node.snapshots.replacing_bytes.fetch_sub(bytes, Relaxed);
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_that_gave_way_does_not_take_the_room_that_comes_back_after_its_opening() {
+        let full = Room { total_bytes: 320, free_bytes: 79, reserve_bytes: 80, is_full: true };
+        let rooms = [full, Room { free_bytes: 110, is_full: false, ..full }];
+        let excluded = Terms { is_excluded: true, ..Terms::default() };
+        assert_eq!(rooms.map(|room| Terms::default().needs_no_share(7, room)), [false, true]);
+        assert_eq!(rooms.map(|room| excluded.needs_no_share(7, room)), [false, false]);
+        assert_eq!(rooms.map(|room| excluded.needs_no_share(METADATA_GROUP, room)), [true, true]);
     }
 }
