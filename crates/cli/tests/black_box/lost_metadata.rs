@@ -9,7 +9,7 @@ use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
     CondemnRequest, InjectFaultRequest, condemn_request::Step, replica_status::Role,
 };
-use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio, time::Duration};
 
 const ADVICE: &str = "back this cluster up now";
 
@@ -188,11 +188,15 @@ async fn the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_ne
     admin.inject_fault(fault).await.unwrap();
     [1, 2].into_iter().for_each(|node| cluster.nodes.resume(node).unwrap());
 
+    let is_edited = async || {
+        let edit = cluster.shell("cluster resume-rebalancer --no-wait");
+        tokio::time::timeout(Duration::from_secs(10), edit).await.is_ok_and(|it| it.is_success())
+    };
     // A first try gives the snapshots time to go, before `recover` can write over the damage.
+    is_edited().await;
     until("the map takes an edit", async || {
-        let is_edited = cluster.shell("cluster resume-rebalancer --no-wait").await.is_success();
         cluster.shell("cluster recover --yes").await;
-        is_edited
+        is_edited().await
     })
     .await;
     cluster.shell("cluster wait").await.succeeds();
