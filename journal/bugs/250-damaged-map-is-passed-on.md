@@ -24,9 +24,17 @@ A first try was taken back, since it ran into [bug 252](252-mend-skips-a-learner
 
 ## Test
 
-`the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`, on real nodes, replaces the expected failure, which passed in two tries of two with the fix, and failed in one of one without it. The new test was not run without the fix.
+`the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`, on real nodes, replaces the expected failure, which passed in two tries of two with the fix, and failed in one of one without it.
+Without the fix, the new test failed in three runs of three. The damage must come before the snapshots, so it can miss the bug: its first form failed in two runs of three.
 
 ## Cost
 
 Such a snapshot reads one more record. The new members get no copy until the operator runs `recover` again, even if one of them has a sound copy, with which the group used to repair itself.
-Only the record of the version is checked. Nobody but its authors has tested this fix.
+Only the record of the version is checked.
+
+## Review
+
+A tester who did not write the fix ran its test five times with it, at loads of about 60 to 160 on 32 cores, twice with every node on one core. It passed each time, in 25 s.
+The damage was also put off by 30, 80, 150 and 400 ms, once each. The first three needed one `recover`, and the last none. Each time the map took an edit, and every group got three copies.
+
+The test's first edit had used up 30 s of the 55 s for which it waits, so one more failed edit would have failed it by chance. [That was changed](../checks/changed-tests.md).

@@ -17,7 +17,8 @@ By reading: each copy judges the edit's condition for itself, so only the learne
 
 ## What was tried
 
-Nothing yet.
+No fix was built. By reading, the write that mends the version (`coordinator/metadata/layout.rs`) could also delete the edit that follows the last sound version.
+But it is given only the version after the leap, so the earlier one would have to be carried to it. That changes the coordinator, which the simulator runs, and there was no time left to run its seeds again.
 
 ## Test
 

@@ -1098,4 +1098,9 @@ Failing such a run at once would only halve the limit. If it has one, `chaos` ca
 
 With [bug 256](../bugs/256-retirement-misses-the-shelf.md), `repair_beside_a_laggard` takes the number of nodes. Its earlier test still has three.
 
-With [bug 250](../bugs/250-damaged-map-is-passed-on.md), the expected failure `damaged_map_is_passed_on.py` became `the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`. Both demand that the map take an edit after `recover`. The new one may run `recover` several times, and also compares the ledger. It has had no second reading.
+With [bug 250](../bugs/250-damaged-map-is-passed-on.md), the expected failure `damaged_map_is_passed_on.py` became `the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members`. Both demand that the map take an edit after `recover`. The new one may run `recover` several times, and also compares the ledger.
+
+**Second reading.** It is as strict about the bug: without the fix no number of `recover`s helps, and it fails. It is looser in one way, since it would pass if only a later `recover` helped. That is needed, as one finds nothing to do until the node has met the damage.
+It is stricter in that every group must get three copies again. Like the script, it misses the bug if the damage comes late.
+
+The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without. That change has had no second reading.
