@@ -64,3 +64,26 @@ The first run of a5863659 waited 31 s for its host, and the others under 11 s.
 
 No answer was wrong, and the whole run took the same CPU. The fourth promise was missed in one run of the earlier build and in two of the later, which three runs cannot tell from chance.
 The storm's data is small, so it says little of reads from the disk. Later fixes were not timed.
+
+## The fixes so far, against the first build
+
+03d86532 ends with a fix for [bug 258](../bugs/258-two-small-steps.md). It took turns with 7c70588, so this compares all the fixes up to it, and not only those since the last section.
+A star marks the run that waited 68 s for its host. The first run of 03d86532 waited 5 s, and the others about 2 s or less.
+
+| | 7c70588 | 03d86532 |
+|---|---|---|
+| Quiet p99 on the stressed node, calm, ms | 6.72\*, 5.38, 4.74 | 5.57, 7.04, 4.99 |
+| The same beside the hot groups | 9.73\*, 6.27, 6.14 | 5.95, 6.59, 6.02 |
+| The same in the wave | **13.95**\*, 6.98, 8.13 | 9.22, **10.88**, 8.45 |
+| The same in the cleanup | 9.98\*, 6.21, 6.14 | 6.08, 6.78, 6.46 |
+| The fourth promise | **missed**\*, held, held | held, **over 10 ms but not judged**, held |
+| The machine's own limit, p99, ms | 3.78\*, 3.01, 3.10 | 3.26, 58.88, 3.07 |
+| The wave's length, s | 5.9\*, 4.9, 5.3 | 5.9, 5.4, 5.5 |
+| The hot groups' writes a second in the wave, thousands | 16\*, 62, 61 | 32, 36, 40 |
+| CPU for a calm write, µs | 286\*, 285, 276 | 288, 291, 284 |
+| CPU for the whole run, s | 834\*, 835, 840 | 890, 871, 882 |
+| Wrong answers, of about 2.5 to 3.3 million in each run | 0, 0, 0 | 0, 0, 0 |
+
+Each build held the fourth promise in two runs of three. The second run of 03d86532 went over 10 ms, and the benchmark did not judge it, because the machine's own limit measured 58.88 ms. That run did not wait long for its host, and the cause is not known.
+In the wave, all three runs of 03d86532 had a higher p99 than the two undisturbed runs of 7c70588, and the hot groups got a half to two thirds as much. The whole run took about 6% more CPU, by the medians.
+Three runs cannot say how often either build misses, how much the p99 has risen, or which fix is the cause. Later fixes were not timed.
