@@ -35,5 +35,6 @@ A node that already has an agreed time, and finds no majority, still believes a 
 A tester who did not write the fix staged it on three real nodes, with two steps of 0.8 s back. On 401f03b1 the node that started went by its neighbour's time. With the fix it went by its own, and reported a dispute.
 So it did with those steps forward, and with the seed's. A node that was 30 s behind still took up a clock that had stepped by 0.8 s in all. That is one run of each.
 
-**The allowance for drift still adds to the tolerance.** A clock went back by 0.9 s, and by 0.2 s more once it was alone. A node that started at once went by its own time. One that started 130 s later went by that clock, 1.1 s behind, in both of two runs.
+**The allowance for drift still added to the tolerance.** A clock went back by 0.9 s, and by 0.2 s more once it was alone. A node that started at once went by its own time. One that started 130 s later went by that clock, 1.1 s behind, in both of two runs.
 One clock may move the agreed time by 1 ms a second, and the nearest neighbour's is noted relative to that. So, by reading, the excess can grow by as much for each second alone. No wrong answer was seen.
+That is [bug 261](261-drift-adds-to-the-tolerance.md), which is fixed.

@@ -263,3 +263,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | open |
 | 258 | [A node that started took up a clock that had left the others in two small steps](258-two-small-steps.md) | fixed |
 | 260 | [A slow TLS handshake aged the requests that came with its last message](260-slow-handshake-ages-requests.md) | fixed |
+| 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed |

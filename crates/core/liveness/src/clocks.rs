@@ -170,7 +170,7 @@ pub(crate) struct Clocks {
     /// Only what answers a heartbeat that was sent since then counts.
     stepped_at: Moment,
     last_agreed: Option<i64>,
-    /// When that was last brought up to date.
+    /// Since when the allowance for drift has grown. It does so only while a neighbour's clock is followed.
     last_agreed_at: Moment,
     /// How far from that the nearest neighbour's clock was, when a majority last agreed.
     witness_offset: i64,
@@ -229,7 +229,11 @@ impl Clocks {
                 kept.find_map(|it| it.origin(own))
             }),
         };
-        agreed.into_iter().for_each(|it| self.follow(it, of_majority.is_some()));
+        // Its own clock is slewed together with the monotonic one, so that origin moves only by steps.
+        match agreed.filter(|&it| of_majority.is_some() || it != own) {
+            Some(agreed) => self.follow(agreed, of_majority.is_some()),
+            None => self.last_agreed_at = self.now,
+        }
         self.verdict.is_doubtful = self.last_agreed.is_none() && (is_cut_off || all.len() > 1);
         let is_overruled = agreed.is_some_and(|it| !agree(it, own));
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
@@ -249,7 +253,7 @@ impl Clocks {
         [own].iter().chain(all).copied().find(|&one| agree(one, last))
     }
 
-    /// One clock alone moves the agreed time no faster than clocks drift. Or it could take that
+    /// One neighbour's clock moves the agreed time no faster than clocks drift. Or it could take that
     /// anywhere by small steps, and still count as having kept to it.
     fn follow(&mut self, agreed: i64, has_majority: bool) {
         let leeway = (self.now.0.saturating_sub(self.last_agreed_at.0) / DRIFT_PARTS) as i64;

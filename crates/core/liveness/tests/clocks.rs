@@ -253,6 +253,52 @@ fn a_node_that_starts_takes_up_a_clock_that_stepped_but_is_still_near_the_others
     assert_eq!(nodes.error_of(0), 0);
 }
 
+/// Bug 261. Node 0 starts only once that clock has been alone for so many seconds.
+#[test]
+fn a_clock_that_left_the_others_is_not_taken_up_however_long_it_was_alone() {
+    for (second, seconds) in [(1_100, 130), (1_800, 1_000)] {
+        let mut nodes = start_beside_a_clock_that_stepped(900, second, 0);
+        nodes.nodes[0].is_paused = true;
+        nodes.run(seconds * SECOND);
+        nodes.nodes[0].inbox.clear();
+        nodes.restart(0, 0);
+        nodes.nodes[0].is_paused = false;
+        nodes.run_checking(5 * SECOND, |it| assert_eq!(it.error_of(0), 0));
+    }
+}
+
+#[test]
+fn a_clock_that_left_the_others_is_not_taken_up_however_long_it_was_disputed() {
+    let mut nodes = start_beside_a_clock_that_stepped(900, 1_100, 0);
+    nodes.run_checking(300 * SECOND, |it| assert_eq!(it.error_of(0), 0));
+}
+
+#[test]
+fn a_node_does_not_follow_its_own_clock_through_small_steps_that_are_far_apart() {
+    let mut nodes = Nodes::new(&[0, 0]);
+    for _ in 0..4 {
+        nodes.nodes[0].lag += 900 * MILLISECOND;
+        nodes.run(1_000 * SECOND);
+    }
+    assert_eq!([nodes.error_of(0), nodes.error_of(1)], [0, 0]);
+    assert_eq!(nodes.troubles(), [Some(ClockTrouble::Behind), None]);
+}
+
+#[test]
+fn a_node_that_was_alone_has_saved_up_no_allowance_for_a_neighbours_steps() {
+    let mut nodes = Nodes::new(&[0, 0]);
+    nodes.nodes[1].is_paused = true;
+    nodes.run(1_000 * SECOND);
+    nodes.nodes[1].inbox.clear();
+    nodes.nodes[1].is_paused = false;
+    nodes.nodes[0].error = 30;
+    for _ in 0..2 {
+        nodes.nodes[1].lag += 900 * MILLISECOND;
+        nodes.run_checking(5 * SECOND, |it| assert!(it.error_of(0) >= 0));
+    }
+    assert_eq!(nodes.troubles()[0], Some(ClockTrouble::Disputed));
+}
+
 /// The queued heartbeats bound that clock so roughly that its old time and its new one both fit.
 #[test]
 fn a_node_that_was_paused_does_not_take_up_the_time_that_a_neighbour_had_before_it_was_set() {
