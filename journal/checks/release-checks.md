@@ -136,3 +136,15 @@ All shared one machine of 32 cores with much other work. The machine was then sh
 | `storm-full` | 150 to 230 | None of 11.6 million answers was wrong, and no node exited. Every limit on latency was missed, which at that load says nothing. |
 | The promises, on one build, by someone who wrote none of the node | | Of about 1.3 million writes none was lost, and no answer was wrong. L13, M3 and O6 were broken by new bugs, and B6, L16, S2, S10, S11 and O8 by known ones. B5 was not measured. The table itself was lost. |
 | The review's 112 reproductions | | 105 held. Three could not stage their fault, and three missed limits on time. The last, for a dispute that hides a copy, uses a way round that `export --node` has replaced. |
+
+## The soak on dfcc89e9
+
+It ran at full size, on a machine of 32 cores whose load was 60 to 185. That machine was then shut down and the log was lost, so these figures are from notes.
+
+- Of 87,278,834 answers none was wrong, one outcome was unknown, and no node exited. 99.26% of the quiet writes were served.
+- **It missed both aims.** Quiet p99 was 162 ms, and memory grew by a factor of 1.18.
+- No node stood still for 23 s again. But there were dips of 8 to 10 s, in which up to 28% of the quiet writes were missed. At that load they cannot be told from a want of cores, and they were not traced.
+
+## Seeds on 401f03b1
+
+Of the blocks of 1,000 seeds that were run, 189 passed, and three stopped at a failure. Seed 50719 is [bug 245](../bugs/245-busy-member-does-not-campaign.md), 147728 is [bug 232](../bugs/232-log-forgets-a-whole-group.md), and 183340 is [bug 258](../bugs/258-two-small-steps.md). This too is from notes.
