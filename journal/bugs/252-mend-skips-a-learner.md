@@ -30,4 +30,4 @@ None was found. By reading, an edit that is tried just as the damage is met stil
 ## Review
 
 A developer who did not write the fix staged it on three real nodes, once each: damage three times in a row, a learner that was down during the damage and paused as it came back, and a voter that was killed just after its leap.
-Each time the three copies ended alike, and the map took edits. The edit that the cost foresees does leave them different: [bug 259](259-aborted-edit-reaches-a-learner.md). A learner of an earlier release was not tried.
+Each time the three copies ended alike, and the map took edits. The edit that the cost foresees did leave them different: [bug 259](259-aborted-edit-reaches-a-learner.md), which is fixed. A learner of an earlier release was not tried.

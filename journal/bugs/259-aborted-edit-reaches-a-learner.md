@@ -1,6 +1,6 @@
 # 259. An edit that aborts on the metadata group's damaged voter stays in a learner's copy
 
-**Status:** open. It is what remains of [bug 252](252-mend-skips-a-learner.md).
+**Status:** fixed. It is what remained of [bug 252](252-mend-skips-a-learner.md).
 
 **Found by:** a developer, in the review of that fix, on real nodes. Its author had foreseen it.
 
@@ -13,13 +13,25 @@ No wrong answer was seen. The map took edits with either of the other nodes down
 
 ## Cause
 
-By reading: each copy judges the edit's condition for itself, so only the learner stores it. Writing over the copy after a leap deletes no edit from before that leap. Nor is one ever read.
+Each copy judges the edit's condition for itself, so only the learner stored it. Writing over the copy after a leap left two traces of that: the edit's delta, and the group's count of writes, which is part of a copy's checksum.
 
-## What was tried
+## Fix
 
-No fix was built. By reading, the write that mends the version (`coordinator/metadata/layout.rs`) could also delete the edit that follows the last sound version.
-But it is given only the version after the leap, so the earlier one would have to be carried to it. That changes the coordinator, which the simulator runs, and there was no time left to run its seeds again.
+The write that mends the version now removes both (`coordinator/metadata/layout.rs`).
+
+- It deletes the deltas around the last sound version. That version is read from the copy's last delta and its head, so it needs no memory of an earlier boot or leap.
+- It has the leap's version as its `restore_epoch`. In the metadata group, such a write sets the count to its epoch (`ledger/lib.rs`). No other write to that group has one.
+
+Deleting the deltas alone was tried, and left the copies different.
 
 ## Test
 
-`known-issues/plain/aborted_edit_reaches_a_learner.py` is expected to fail. It depends on timing.
+`an_edit_that_only_a_learners_copy_took_leaves_no_trace_after_a_leap`, in the coordinator, does not depend on timing. It fails without either half of the fix.
+`an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner`, on real nodes, replaces the expected failure. That passed in three runs of three with the fix, and the new test failed in two of two without it.
+
+## Cost
+
+The mend takes one more read. No format has changed, but the meaning of that one entry has. By reading, a learner that runs an earlier release does not set its count, so its copy then differs even if no edit was tried, and `keep-copy` must settle that.
+So run one release on all nodes before such a `recover`.
+
+If the record that holds the copy's head is damaged too, and no edit has followed the last leap, a learner's delta can still be missed.

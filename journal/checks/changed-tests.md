@@ -1104,3 +1104,6 @@ With [bug 250](../bugs/250-damaged-map-is-passed-on.md), the expected failure `d
 It is stricter in that every group must get three copies again. Like the script, it misses the bug if the damage comes late.
 
 The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without. That change has had no second reading.
+
+With [bug 259](../bugs/259-aborted-edit-reaches-a-learner.md), the expected failure `aborted_edit_reaches_a_learner.py` became `an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner`. Both damage the record and try an edit four times, and then demand three equal copies.
+The new one runs `recover` until that finds the damage, where the script read the log. It shares its first steps with the test of bug 252, which is otherwise as it was. The coordinator's harness now carries the ledger's summary from one request to the next.

@@ -7,7 +7,8 @@ use crate::scrub::{alter, await_all_alike};
 use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
-    CondemnRequest, InjectFaultRequest, condemn_request::Step, replica_status::Role,
+    ChangeRequest, CondemnRequest, InjectFaultRequest, change_request, condemn_request::Step,
+    replica_status::Role,
 };
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio, time::Duration};
 
@@ -138,8 +139,8 @@ async fn the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_af
     populate(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one() {
+/// Node 3 is the metadata group's only voter, and node 2 a learner with an equal copy.
+async fn revived_with_a_learner() -> Cluster {
     let flags = ["--scrub-every=0s", "--allow-fault-injection"];
     let mut cluster = Cluster::start_with(3, &flags).await;
     cluster.shell("cluster pause-rebalancer").await.succeeds();
@@ -151,6 +152,12 @@ async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_da
     let has_copy = async || cluster.role(2, METADATA_GROUP).await == Role::Learner;
     until("node 2 is a learner", has_copy).await;
     await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one() {
+    let cluster = revived_with_a_learner().await;
     let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
     cluster.connect(3).await.admin().inject_fault(fault).await.unwrap();
 
@@ -160,6 +167,29 @@ async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_da
     .await;
     cluster.shell("cluster pause-rebalancer").await.succeeds();
     await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
+}
+
+#[tokio::test]
+async fn an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner() {
+    let mut cluster = revived_with_a_learner().await;
+    let mut admin = cluster.connect(3).await.admin();
+    // The edit must come before the node's own look at the record, which is made once a second.
+    for round in 0..4 {
+        let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
+        admin.inject_fault(fault).await.unwrap();
+        let change = Some(change_request::Change::PauseRebalancer(false));
+        let edit =
+            admin.change(ChangeRequest { change, id: vec![round; 16].into(), ..<_>::default() });
+        _ = tokio::time::timeout(Duration::from_secs(3), edit).await;
+        until("`recover` finds something to do", async || {
+            cluster.shell("cluster recover --yes").await.succeeds().contains("They are revived")
+        })
+        .await;
+        cluster.shell("cluster pause-rebalancer").await.succeeds();
+    }
+    cluster.restart(1).await;
+    cluster.shell("cluster wait").await.succeeds();
+    await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ use numbers::NumberNames;
 use outcomes::{Identity, Index, NEAR_MICROS, Outcomes, Recall};
 use overlay::Overlay;
 use prost::Message;
-use quillmark_model::{Change, CopyId, Data, GroupId};
+use quillmark_model::{Change, CopyId, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, reply::Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -242,7 +242,11 @@ impl<'a> Ledger<'a> {
         let mut numbers = self.summary.numbers;
         let (outcome, changes) = operations::run(request, &self.overlay, &mut numbers);
         let is_change = matches!(outcome, Outcome::Done(_)) && request.writes();
-        let version = self.summary.version + u64::from(is_change);
+        let version = match request.restore_epoch {
+            // It makes copies alike again, of which one may have counted a write that the others aborted.
+            epoch @ 1.. if is_change && self.overlay.group == METADATA_GROUP => epoch,
+            _ => self.summary.version + u64::from(is_change),
+        };
         let reply = Reply { tag: 0, outcome: Some(outcome), version };
         let reply_bytes = reply.encoded_len();
         let excess = reply_bytes.saturating_sub(allowance as usize);

@@ -13,7 +13,7 @@ use quillmark_model::MapVersion;
 use quillmark_placement::{Assembly, Delta, Head, Map};
 use serde::{Deserialize, Serialize};
 
-const HEAD_KEY: &str = "map";
+pub(crate) const HEAD_KEY: &str = "map";
 const PAGE_PREFIX: &str = "page/";
 
 /// A record to set, or without a value to delete.
@@ -69,6 +69,16 @@ pub(crate) fn lap(map: &Map) -> u64 {
 
 pub(crate) fn delta_key(version: MapVersion) -> String {
     format!("delta/{version:020}")
+}
+
+/// The inverse of [`delta_key`].
+pub(crate) fn delta_version(key: &[u8]) -> Option<MapVersion> {
+    str::from_utf8(key).ok()?.strip_prefix("delta/")?.parse().ok()
+}
+
+/// The version in the head's record, unless that is damaged.
+pub(crate) fn head_version(record: &[u8]) -> Option<MapVersion> {
+    codec::decode_stored::<(Side, Head)>(HEAD_KEY.as_bytes(), record).map(|it| it.1.version())
 }
 
 /// Those of both sides.

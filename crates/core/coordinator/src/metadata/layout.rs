@@ -7,7 +7,7 @@
 use crate::{
     codec::{self, Recovered},
     map::batch::batch_of,
-    map::records::{Record, Side, delta_key, lap, record},
+    map::records::{HEAD_KEY, Record, Side, delta_key, delta_version, head_version, lap, record},
 };
 use bytes::Bytes;
 use quillmark_model::MapVersion;
@@ -60,10 +60,29 @@ pub(crate) fn upgrade(version: MapVersion) -> Vec<Op> {
     vec![Op::expect(VERSION_KEY, version.to_string()), put_version(version)]
 }
 
-/// Puts `version` in the place of a damaged one. It has no condition, since each copy judges that for
-/// itself, and a learner's may be sound.
-pub(crate) fn mend(version: MapVersion) -> Vec<Op> {
-    vec![put_version(version)]
+/// Reads what [`mend`] needs, if the version's record is still as it was when a request `aborted`.
+pub(crate) fn read_last_edit(aborted: &Aborted) -> Vec<Op> {
+    let damaged = Op::expect(VERSION_KEY, aborted.current.clone().unwrap_or_default());
+    vec![damaged, Op::get(HEAD_KEY), Op::scan_reverse(delta_key(0), delta_key(MapVersion::MAX), 1)]
+}
+
+/// What the damaged record said, as far as the others show. A [`Rewrite`] leaves only the head.
+fn last_edit_in(done: &Done) -> MapVersion {
+    let heads = done.results.iter().filter_map(|result| head_version(result.value.as_ref()?));
+    let entries = done.results.iter().flat_map(|result| &result.entries);
+    heads.chain(entries.filter_map(|entry| delta_version(&entry.key))).max().unwrap_or(1)
+}
+
+/// Puts a damaged copy just behind `map`, which has leapt, given what [`read_last_edit`] has `read`.
+///
+/// Each copy judges a condition for itself, so a learner's sound one may have taken one write that this
+/// one aborted. Hence this has no condition, and deletes every delta that such a write touches. Its
+/// epoch sets each copy's count of writes. The [`Rewrite`] that follows sees to the pages and the head.
+pub(crate) fn mend(map: &Map, read: &Done, unix_micros: u64) -> Request {
+    let last = last_edit_in(read);
+    let deltas = (last.saturating_sub(lap(map))..=last.saturating_add(1)).map(delta_key);
+    let ops = deltas.map(Op::delete).chain([put_version(map.version() - 1)]).collect();
+    Request { restore_epoch: map.version(), ..request(ops, unix_micros) }
 }
 
 /// Appends `delta`, if the metadata group is still at `map`.

@@ -16,7 +16,7 @@ use crate::{
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId};
 use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
-use quillmark_proto::{Done, Op, Reply, refusal::Reason, reply};
+use quillmark_proto::{Done, Op, Reply, Request, refusal::Reason, reply};
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 /// The least time between rounds that answer metadata requests or edit the map.
@@ -80,6 +80,8 @@ enum Step {
     },
     /// The version's record is written anew, since it was plain or damaged.
     Upgrade,
+    /// That record is damaged, and is about to be mended.
+    ReadLastEdit,
     /// The metadata group seems to be behind the map, at this version. If so, it has no later delta.
     CheckBehind(MapVersion),
     ReadDeltas,
@@ -348,7 +350,7 @@ impl PlacementDriver {
             Some(reply::Outcome::Aborted(aborted)) => match (layout::version_in(&aborted), step) {
                 // Whatever it said is before the leap, and there is no other copy to replace this one.
                 (Err(Damaged), Step::Round { version, .. }) if self.leap == Some(version) => {
-                    self.request(Step::Upgrade, layout::mend(version - 1), &mut desk);
+                    self.request(Step::ReadLastEdit, layout::read_last_edit(&aborted), &mut desk);
                 }
                 (Err(Damaged), _) => self.reject_copy(&mut desk),
                 (Ok(Found::Plain(found)), _) => {
@@ -393,6 +395,10 @@ impl PlacementDriver {
                 }
             }
             Step::Upgrade => self.caught_up(true, desk.now),
+            Step::ReadLastEdit if self.leap == Some(desk.map_store.version()) => {
+                self.send(Step::Upgrade, layout::mend(&desk.map(), done, desk.unix_micros), desk);
+            }
+            Step::ReadLastEdit => self.caught_up(false, desk.now),
             Step::CheckBehind(found) => match layout::deltas_in(done).as_deref() {
                 Ok([]) => self.rewrite(Rewrite::new(desk.map(), found), desk),
                 _ => self.reject_copy(desk),
@@ -450,9 +456,12 @@ impl PlacementDriver {
     }
 
     fn request(&mut self, step: Step, ops: Vec<Op>, desk: &mut Desk) {
+        self.send(step, layout::request(ops, desk.unix_micros), desk);
+    }
+
+    fn send(&mut self, step: Step, request: Request, desk: &mut Desk) {
         let token = desk.outbox.token();
         self.in_flight = Some((token, step));
-        let request = layout::request(ops, desk.unix_micros);
         desk.outbox.push(Action::Metadata { token, request });
     }
 }

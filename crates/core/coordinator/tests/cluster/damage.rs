@@ -2,8 +2,10 @@
 
 use crate::harness::{Cluster, SECOND};
 use bytes::Bytes;
+use quillmark_coordinator::Event;
+use quillmark_ledger::MemoryData;
 use quillmark_model::{CopyId, Data, METADATA_GROUP};
-use quillmark_placement::{Change, NodeState};
+use quillmark_placement::{Change, Command, NodeState};
 
 const VERSION: &str = "version";
 
@@ -77,4 +79,37 @@ fn records_without_checksums_are_still_read_and_followed() {
     });
     cluster.run_until(10 * SECOND, |it| it.view(3).is_some_and(|view| view.map().is_paused()));
     assert_eq!(cluster.command(3, Change::PauseRebalancer(false).into()).unwrap().version, 3);
+}
+
+#[test]
+fn an_edit_that_only_a_learners_copy_took_leaves_no_trace_after_a_leap() {
+    let version = |cluster: &Cluster| cluster.view(1).unwrap().map().version();
+    let toggle = |cluster: &Cluster| {
+        Command::from(Change::PauseRebalancer(!cluster.view(1).unwrap().map().is_paused()))
+    };
+    let state = |data: &MemoryData| {
+        let summary = data.applied(METADATA_GROUP).unwrap().summary;
+        (summary, data.contents(METADATA_GROUP, CopyId::BOOTSTRAP))
+    };
+    let mut cluster = Cluster::bootstrapped(3);
+    cluster.learners_metadata = Some(cluster.metadata.clone());
+    // With no edit since the last leap, the damaged copy has no delta to show where it was.
+    for edits in [1, 0, 2, 5, 0] {
+        for _ in 0..edits {
+            cluster.command(1, toggle(&cluster)).unwrap();
+        }
+        let learners = |cluster: &Cluster| state(cluster.learners_metadata.as_ref().unwrap());
+        let (sound, requests) = (learners(&cluster), cluster.metadata_requests);
+        // Just after a round, so that the edit is the first to meet the damage.
+        cluster.run_until(10 * SECOND, |it| it.metadata_requests > requests);
+        flip(&mut cluster, VERSION, 1);
+        cluster.command(1, toggle(&cluster)).unwrap_err();
+        assert!(learners(&cluster) != sound, "the learner did not take the edit");
+
+        let from = version(&cluster);
+        cluster.give(1, Event::Leap { from, is_last: false });
+        cluster.run_until(SECOND, |cluster| version(cluster) > from);
+        cluster.settle();
+        assert!(learners(&cluster) == state(&cluster.metadata), "they differ after {edits} edits");
+    }
 }

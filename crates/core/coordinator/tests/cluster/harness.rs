@@ -52,6 +52,8 @@ pub(crate) struct Cluster {
     pub(crate) metadata: MemoryData,
     /// What the other members hold, while the leader's copy is damaged.
     pub(crate) sound_metadata: Option<MemoryData>,
+    /// A copy that runs the same requests as the leader's, and judges their conditions for itself.
+    pub(crate) learners_metadata: Option<MemoryData>,
     pub(crate) answers: BTreeMap<u64, Result<Committed, CommandError>>,
 }
 
@@ -78,6 +80,7 @@ impl Cluster {
             admitted: BTreeSet::new(),
             metadata: MemoryData::default(),
             sound_metadata: None,
+            learners_metadata: None,
             answers: BTreeMap::new(),
         }
     }
@@ -354,6 +357,8 @@ impl Cluster {
                 assert!(self.answers.insert(token, result).is_none())
             }
             Action::Rebuilt => assert!(!std::mem::replace(&mut process.rebuilt, true)),
+            // A learner's copy can replace none.
+            Action::CondemnMetadata if self.learners_metadata.is_some() => {}
             Action::CondemnMetadata => {
                 // Another member's copy takes the place of the damaged one.
                 self.metadata = self.sound_metadata.take().expect("no damage was done");
@@ -396,25 +401,33 @@ impl Cluster {
         if leader != node {
             return Refusal::not_leader(leader).into();
         }
-        let mut reply = Reply::default();
-        let mut cache = quillmark_ledger::Cache::default();
-        let mut ledger =
-            Ledger::open(&self.metadata, METADATA_GROUP, CopyId::BOOTSTRAP, &[], &mut cache);
-        ledger.apply(&Batch::new(self.now.0, vec![request]), |it| reply = it.unwrap());
-        let (summary, changes) = ledger.close();
-        let applied = Applied {
-            replica: ReplicaId::new(1, 1),
-            copy: CopyId::BOOTSTRAP,
-            position: Position::BOOTSTRAP,
-            membership: Membership::bootstrap(Default::default()),
-            summary,
-        };
-        self.metadata.write(METADATA_GROUP, &applied, &changes);
+        let batch = Batch::new(self.now.0, vec![request]);
+        self.learners_metadata.iter().for_each(|copy| _ = apply(copy, &batch));
+        let reply = apply(&self.metadata, &batch);
         match self.random.random_bool(self.unreliability) {
             true => Refusal::new(Reason::OutcomeUnknown, "").into(),
             false => reply,
         }
     }
+}
+
+/// Runs a `batch` of one request on a `copy` of the metadata group.
+fn apply(copy: &MemoryData, batch: &Batch) -> Reply {
+    let mut reply = Reply::default();
+    let mut cache = quillmark_ledger::Cache::default();
+    let summary = copy.applied(METADATA_GROUP).map(|it| it.summary).unwrap_or_default();
+    let mut ledger = Ledger::open(copy, METADATA_GROUP, CopyId::BOOTSTRAP, &summary, &mut cache);
+    ledger.apply(batch, |it| reply = it.unwrap());
+    let (summary, changes) = ledger.close();
+    let applied = Applied {
+        replica: ReplicaId::new(1, 1),
+        copy: CopyId::BOOTSTRAP,
+        position: Position::BOOTSTRAP,
+        membership: Membership::bootstrap(Default::default()),
+        summary,
+    };
+    copy.write(METADATA_GROUP, &applied, &changes);
+    reply
 }
 
 /// Whether the local replica is vouched for, and sees most of the wanted ones.
