@@ -33,3 +33,6 @@ A second tester read the fix and found no fault in it, but did not succeed in fo
 Filling the disk again and then holding back the next attempt's first chunk in a proxy did not work: the proxy saw no attempt in a minute.
 A test that was to catch the attempt before the disk filled had not ended after 40 s, with the fix or without it. Neither test was kept.
 The fault lay in that proxy, which held the connections from the node and not those to it. In another run of the second test, the leader tried again about every 4 s for the whole minute.
+
+A third tester ran the unit test. It passed in five runs of five, and failed when the decision ignored the exclusion. By reading, moving that decision into `Terms` changed nothing: the conditions and their order are the same, and the room is still read once.
+The test on real nodes passed in three runs of three.

@@ -12,6 +12,7 @@ use crate::{
     shared::{Shared, pool::Pool},
 };
 use axum::Router;
+use futures::task::AtomicWaker;
 use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -20,6 +21,7 @@ use hyper_util::{
 use quillmark_telemetry::Counter;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
+    convert::Infallible,
     error::Error,
     future::{pending, poll_fn},
     net,
@@ -36,7 +38,7 @@ use tokio::{
     net::TcpListener,
     runtime::Handle,
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -163,17 +165,22 @@ impl Server {
         };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
         let mut accept = tls.accept(socket);
-        let mut looks = interval(LOOK_INTERVAL);
-        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let next_look = Arc::new(AtomicWaker::new());
+        let looks = keep_waking(next_look.clone());
         // No request has come while the handshake still waits for the client. After a stall, it may
         // also wait only because the runtime has yet to hear of what is in the socket.
         let accept = poll_fn(move |context| {
-            while looks.poll_tick(context).is_ready() {}
+            next_look.register(context.waker());
             let (now, poll) = (Instant::now(), Pin::new(&mut accept).poll(context));
             opened = if poll.is_pending() && is_empty(descriptor) { now } else { opened };
             poll.map(|stream| (stream, opened))
         });
-        let handshake = shake_hands(Some(from.ip()), accept);
+        let handshake = async {
+            tokio::select! {
+                shaken = shake_hands(Some(from.ip()), accept) => shaken,
+                never = looks => match never {},
+            }
+        };
         let (stream, opened) = timeout(self.stall_timeout, guest.prove(handshake)).await??;
         let stream = stream.inspect_err(|error| audit::handshake_failure("client", from, error))?;
         let holder = identity.admit(stream.get_ref().1.peer_certificates());
@@ -248,6 +255,15 @@ impl Server {
             self.evicted.add(1);
             Err("it held the most, and had to give way".into())
         })
+    }
+}
+
+/// Wakes a handshake for each look. Its own thread must poll no timer, since one panics if its
+/// runtime has ended.
+async fn keep_waking(handshake: Arc<AtomicWaker>) -> Infallible {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        handshake.wake();
     }
 }
 

@@ -3,10 +3,10 @@
 use crate::{harness::*, operators::secure_port_with, wire::*};
 use quillmark_gateway::Options;
 use quillmark_proto::{RequestBatch, limits::DEFAULT_DEADLINE_MICROS, unix_micros};
-use quillmark_tls::{Identity, Role};
+use quillmark_tls::{Identity, Role, shake_hands};
 use std::time::Duration;
 use tempfile::TempDir;
-use tokio::{io::AsyncReadExt, net::TcpStream};
+use tokio::{io::AsyncReadExt, net::TcpStream, runtime::Builder};
 use tokio_rustls::rustls::ClientConnection;
 
 const NO_TIMEOUT: [&str; 2] = ["te", "trailers"];
@@ -148,4 +148,22 @@ async fn a_stall_during_a_handshake_ages_what_came_with_its_last_message() {
     std::thread::sleep(Duration::from_micros(DEFAULT_DEADLINE_MICROS + 1_000_000));
     greeter.send(&frame(PING, 0, 0, &[0; 8])).await;
     assert_expired(&port, 1).await;
+}
+
+#[test]
+fn a_port_that_ends_during_a_handshake_leaves_the_thread_for_handshakes_alive() {
+    let runtime = || Builder::new_current_thread().enable_all().build().unwrap();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let (first, certificates) = (runtime(), tempfile::tempdir().unwrap());
+    let _open = first.block_on(async {
+        let port = secure_port_with(certificates.path(), 1, Options::default()).await;
+        tokio::spawn(shake_hands(None, async move { _ = released.recv() }));
+        let stranger = TcpStream::connect(port.address).await.unwrap();
+        // Then its first step waits for that thread. A longer hold would look like a stall to others.
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        (port, stranger)
+    });
+    drop(first);
+    drop(release);
+    runtime().block_on(shake_hands(None, async {}));
 }
