@@ -7,8 +7,8 @@ use crate::scrub::{alter, await_all_alike};
 use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
-    ChangeRequest, CondemnRequest, InjectFaultRequest, change_request, condemn_request::Step,
-    replica_status::Role,
+    ChangeRequest, CondemnRequest, InjectFaultRequest, NodeView, change_request,
+    condemn_request::Step, replica_status::Role,
 };
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio, time::Duration};
 
@@ -207,11 +207,12 @@ async fn the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_ne
     cluster.shell("cluster pause-rebalancer").await.succeeds();
 
     // The damage comes after both have been admitted, and as a rule before their snapshots.
-    let (before, mut admin) = (cluster.map(3).await.version, cluster.connect(3).await.admin());
+    let mut admin = cluster.connect(3).await.admin();
     for node in [1, 2] {
         cluster.nodes.restart(node).await.unwrap();
     }
-    let admitted = async { while cluster.map(3).await.version < before + 2 {} };
+    let is_admitted = |node: &NodeView| node.disks.iter().any(|it| it.listed && !it.destroyed);
+    let admitted = async { while !cluster.inspect(3).await.nodes.iter().all(is_admitted) {} };
     tokio::time::timeout(TIMEOUT, admitted).await.unwrap();
     [1, 2].into_iter().for_each(|node| cluster.nodes.pause(node).unwrap());
     let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
