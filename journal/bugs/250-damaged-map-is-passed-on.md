@@ -39,5 +39,5 @@ The damage was also put off by 30, 80, 150 and 400 ms, once each. The first thre
 
 The test's first edit had used up 30 s of the 55 s for which it waits, so one more failed edit would have failed it by chance. [That was changed](../checks/changed-tests.md).
 
-A second tester reran the first script, which passed in three runs of three, and left the three copies alike. The test passed in eight runs of eight, but it also passed in 10 of 20 without the fix, since its damage could come before the second admission.
+A second tester reran the first script, which passed in three runs of three, and left the three copies alike. The test passed in eight runs of eight, but it also passed in seven of twelve without the fix, since its damage could come before the second admission.
 It [now waits for both](../checks/changed-tests.md), and failed in eight runs of eight without the fix. In one of those `cluster wait` did not end, and in the others the map took no edit.

@@ -1106,9 +1106,10 @@ It is stricter in that every group must get three copies again. Like the script,
 The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without.
 
 **Second reading** of that change. Agreed: an edit that is cut off counts as failed, and the wait's limit is the same. No assertion of the script was dropped. It never compared the copies: the script of bug 259 did, and so does that bug's test.
-But the test was less strict than the script in its staging. Without the fix it passed in 10 runs of 20, while the script failed in four of four.
-It took two new versions of the map for the two admissions, but the version that it began from could still rise by one before either. In the three misses that were looked into, one new node had no copy and the other was a learner.
-So this reader had it wait until both new disks hold replicas in the map. It then failed in eight runs of eight without the fix, and passed in six of six with it. That last change has had no second reading.
+But the test was less strict than the script in its staging. Without the fix it passed in seven runs of twelve, while the script failed in four of four.
+It took two new versions of the map for the two admissions, but the version that it began from could still rise by one before either. In three more misses, of a trial build that printed the roles, one new node had no copy and the other was a learner.
+So this reader had it wait until both new disks hold replicas in the map. It then failed in eight runs of eight without the fix, and passed in six of six with it.
+With bug 259 fixed, it now demands three equal copies too, and passed in six more runs of six. These last two changes have had no second reading.
 
 With [bug 259](../bugs/259-aborted-edit-reaches-a-learner.md), the expected failure `aborted_edit_reaches_a_learner.py` became `an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner`. Both damage the record and try an edit four times, and then demand three equal copies.
 The new one runs `recover` until that finds the damage, where the script read the log. It shares its first steps with the test of bug 252, which is otherwise as it was. The coordinator's harness now carries the ledger's summary from one request to the next.

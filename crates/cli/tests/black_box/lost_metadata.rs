@@ -231,6 +231,7 @@ async fn the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_ne
     })
     .await;
     cluster.shell("cluster wait").await.succeeds();
+    await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
     assert!(export(&cluster).await == expected);
 }
 
