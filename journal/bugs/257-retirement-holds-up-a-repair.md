@@ -1,6 +1,6 @@
 # 257. A retirement that waits for a shelved copy holds up that group's repair
 
-**Status:** open. It came with [the fix of bug 246](246-retirement-drops-the-shelf.md). No data is lost, and no answer is wrong.
+**Status:** fixed. It came with [the fix of bug 246](246-retirement-drops-the-shelf.md). No data is lost, and no answer is wrong.
 
 **Found by** a tester of that fix, on five real nodes.
 
@@ -13,12 +13,26 @@ While a retirement waited for a shelved copy, another member of that group was k
 
 The repair joins the move that is under way, and a move replaces all its voters in one step. So it waits for as long as the retirement does.
 
-## Why it stays
+## Fix
 
-Letting the move go would end the retirement, and with it what may be the last right value. That is worse than a wait which an operator can end.
-Sending one of the two newcomers its snapshot would give it no vote. And if the dead node came back, the move would then need no further snapshot, and the shelved copy would be lost after all.
-A real fix would have a move go in two steps, or the map know of shelved copies. None of these was built.
+The move goes in two steps (`placement/retirements.rs`). If a group is leaving a retiring node and has lost one of its voters, the rebalancer calls the retiring node's replica back, in the place of the lost one or of a newcomer.
+What is left is a plain repair, which waits for no shelf. The retirement begins anew once that is done.
+
+The shelved copy stays safe. The map lists its node throughout, so that node is not retired. And the second move brings a new replica, whose snapshot waits as before. No format or protocol has changed.
 
 ## Test
 
-`known-issues/plain/retirement_holds_up_a_repair.py` is expected to fail. It passes with 401f03b1.
+`a_group_is_repaired_while_its_retirement_waits_for_a_shelved_copy` and `it_is_repaired_even_if_only_the_target_of_that_retirement_is_left`, in `black_box/shelf.rs`, replace the expected failure. Both fail without the fix, and both demand that the shelved copy keep its right value.
+The expected failure passed in three runs of three with the fix. `planning/recall.rs` tests the decision, for a member that is given up on, destroyed, or back on an empty disk.
+
+Three more cases ran once each on five real nodes. The lost member came back on an empty disk, or on its own as soon as a newcomer had a copy, or after the repair while the retiring node restarted.
+Each time the group had three copies, the shelved one was still there 25 s later, and `discard-shelved` ended the retirement.
+
+## Cost
+
+The map does not know of shelved copies, so every retirement's move is put off in this way. It takes one more move, and a snapshot that a dropped newcomer had is sent again.
+An operator's `Move` of such a group off the retiring node ends as `ABORTED`, with a message that blames its target.
+
+With no further node to go to, the group now stays on the retiring node with three copies. It used to leave it, and have two.
+
+A replica on a full disk is not called back, since it may have been voted out already, and could not catch up. So if the retiring node is full as well, the repair still waits for `discard-shelved`, or for room.

@@ -1113,3 +1113,6 @@ With bug 259 fixed, it now demands three equal copies too, and passed in six mor
 
 With [bug 259](../bugs/259-aborted-edit-reaches-a-learner.md), the expected failure `aborted_edit_reaches_a_learner.py` became `an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner`. Both damage the record and try an edit four times, and then demand three equal copies.
 The new one runs `recover` until that finds the damage, where the script read the log. It shares its first steps with the test of bug 252, which is otherwise as it was. The coordinator's harness now carries the ledger's summary from one request to the next.
+
+With [bug 257](../bugs/257-retirement-holds-up-a-repair.md), the expected failure `retirement_holds_up_a_repair.py` became `a_group_is_repaired_while_its_retirement_waits_for_a_shelved_copy`. The script counted copies for 30 s.
+The new one has the usual limit of a wait, but demands three voters, and that the shelved copy stay until it is discarded.

@@ -1,6 +1,7 @@
 //! What becomes of a shelved copy that no replica can be compared with.
 
 use crate::{
+    backup_recovery::{declare_destroyed, destroy},
     caveats::Stage,
     harness::{Move, TIMEOUT, until},
     scrub::{digests, total},
@@ -117,4 +118,54 @@ async fn a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_resta
     stage.assert_shelved_value_is_right(3).await;
     stage.cluster.shell("cluster discard-shelved 3 --yes").await.succeeds();
     assert!(stage.cluster.nodes.await_exit(3, TIMEOUT).await.unwrap().success());
+}
+
+/// Node 2 is lost while the retirement of node 3 waits for its shelved copy.
+async fn repair_during_a_retirement(nodes: u32) -> Stage {
+    let mut stage = repair_beside_a_laggard(nodes).await;
+    stage.cluster.kill(3).await;
+    stage.cluster.shell("cluster retire 3 --no-wait").await.succeeds();
+    stage.cluster.restart(3).await;
+    stage.await_snapshot(3).await;
+    stage.cluster.shell("cluster resume-rebalancer --no-wait").await.succeeds();
+    await_move_off_node_3(&stage).await;
+    destroy(&mut stage.cluster, &[2]).await;
+    declare_destroyed(&stage.cluster, &[2]).await;
+    until("the group has three voters that run", async || {
+        let voters = voters(&stage).await;
+        voters.len() == 3 && !voters.contains(&2)
+    })
+    .await;
+    stage
+}
+
+async fn await_move_off_node_3(stage: &Stage) {
+    until("the map wants it elsewhere", async || {
+        let spans = stage.cluster.map(1).await.spans;
+        spans.iter().any(|it| (it.start..it.end).contains(&stage.group) && !it.nodes.contains(&3))
+    })
+    .await;
+}
+
+async fn voters(stage: &Stage) -> Vec<u32> {
+    let request = ExamineCopyRequest { group: stage.group, index: None };
+    let copy = stage.cluster.connect(1).await.admin().examine_copy(request).await.unwrap();
+    copy.get_ref().voters.iter().map(|&id| ReplicaId(id).node()).collect()
+}
+
+#[tokio::test]
+async fn a_group_is_repaired_while_its_retirement_waits_for_a_shelved_copy() {
+    let mut stage = repair_during_a_retirement(5).await;
+    await_move_off_node_3(&stage).await;
+    // Ample time for a move that does not wait.
+    sleep(Duration::from_secs(10)).await;
+    assert!(voters(&stage).await.contains(&3), "the right copy is gone");
+    stage.assert_shelved_value_is_right(3).await;
+    stage.cluster.shell("cluster discard-shelved 3 --yes").await.succeeds();
+    assert!(stage.cluster.nodes.await_exit(3, TIMEOUT).await.unwrap().success());
+}
+
+#[tokio::test]
+async fn it_is_repaired_even_if_only_the_target_of_that_retirement_is_left() {
+    repair_during_a_retirement(4).await.assert_shelved_value_is_right(3).await;
 }

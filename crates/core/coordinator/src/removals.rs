@@ -82,7 +82,7 @@ impl RemovalWatch {
         self.pending.is_empty() && self.voted_out.is_empty()
     }
 
-    /// The groups that stay where they are, because their target was lost.
+    /// The groups that stay where they are, because their target was lost, or a repair comes first.
     pub fn called_off(&self) -> &[GroupId] {
         &self.called_off
     }

@@ -121,7 +121,7 @@ pub enum Progress {
     UnderWay,
     /// It can never return. The removal is final once its node enforces this map.
     Gone,
-    /// It is wanted again, because its replacement went missing.
+    /// It is wanted again, because its replacement went missing, or its group must be repaired before its node retires.
     CalledOff,
 }
 

@@ -38,6 +38,7 @@ mod rebalance;
 mod recall;
 mod refusals;
 mod reservations;
+mod retirements;
 mod span;
 mod spans;
 mod standing;

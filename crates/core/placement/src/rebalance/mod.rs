@@ -25,7 +25,8 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
     let mut swapped =
         map.nodes.iter().filter(|(_, it)| it.stays() && !it.is_missing() && it.disks().count() > 1);
     let room = |node| MAX_ARRIVING.saturating_sub(map.loads()[node].arriving);
-    if swapped.any(|(node, _)| draft.rebuild_in_place(*node, room(node)))
+    if draft.put_off_retirements()
+        || swapped.any(|(node, _)| draft.rebuild_in_place(*node, room(node)))
         || draft.redirect_stranded_moves()
     {
         return draft.into_delta();

@@ -2,8 +2,8 @@ use crate::{
     cluster::{Cluster, nodes_of},
     moves::{five_nodes, moving},
 };
-use quillmark_model::{DiskId, NodeId, ReplicaId};
-use quillmark_placement::{Change, Command, Refused};
+use quillmark_model::{Disk, DiskId, NodeId, ReplicaId};
+use quillmark_placement::{Change, Command, NodeState, Refused};
 
 /// The ways in which node 5 can be unfit for a new replica.
 const CLOSINGS: [fn(&mut Cluster); 3] = [
@@ -112,4 +112,60 @@ fn a_repair_goes_on_if_the_group_lists_an_absent_disk() {
         cluster.run(cluster.joining_on(1, DiskId(1))).unwrap();
         assert!(!homes(&cluster).contains(&1));
     }
+}
+
+/// Group 0 is on its way off node 3, which is being retired.
+fn retiring(nodes: u32) -> Cluster {
+    let mut cluster = Cluster::new(nodes, 60, 0);
+    assert_eq!(homes(&cluster), [1, 2, 3]);
+    cluster.run(Change::Retire(3).into()).unwrap();
+    while cluster.step() {}
+    assert!(!homes(&cluster).contains(&3));
+    cluster
+}
+
+fn destroying(node: NodeId) -> Command {
+    Command::Destroy(vec![Disk { node, id: DiskId(1) }])
+}
+
+#[test]
+fn a_repair_does_not_join_a_retirement_but_goes_first() {
+    let losses: [fn(&mut Cluster); 3] = [
+        |cluster| _ = cluster.run(Command::GiveUp(2)).unwrap(),
+        |cluster| _ = cluster.run(destroying(2)).unwrap(),
+        |cluster| cluster.join(2),
+    ];
+    for lose in losses {
+        let mut cluster = retiring(5);
+        lose(&mut cluster);
+        while cluster.step() {}
+        let wanted = &cluster.map.assignment(0).unwrap().wanted;
+        assert!(wanted.contains(&ReplicaId::new(3, 1)) && !wanted.contains(&ReplicaId::new(2, 1)));
+
+        // Only a new replica takes its place, since it is that one's snapshot which waits for the shelf.
+        cluster.complete_moves();
+        let repaired = cluster.map.version();
+        while cluster.step() {}
+        assert!(!homes(&cluster).contains(&3));
+        assert!(cluster.map.assignment(0).unwrap().wanted.iter().any(|it| it.version() > repaired));
+        cluster.settle();
+        assert_eq!(cluster.map.nodes()[&3].standing, NodeState::Retired);
+    }
+}
+
+#[test]
+fn a_repair_with_no_other_node_to_go_to_takes_the_target_of_a_retirement() {
+    let mut cluster = retiring(4);
+    cluster.run(destroying(2)).unwrap();
+    while cluster.step() {}
+    cluster.settle();
+    assert_eq!(homes(&cluster), [1, 3, 4]);
+}
+
+#[test]
+fn a_retirement_is_not_put_off_for_the_loss_of_a_newcomer() {
+    let mut cluster = retiring(6);
+    cluster.run(Command::GiveUp(homes(&cluster)[2])).unwrap();
+    while cluster.step() {}
+    assert!(!homes(&cluster).contains(&3));
 }
