@@ -39,7 +39,7 @@ Indexes and manifests have one more field each. The format is still 1, and older
 
 ## What still rests on one copy
 
-An export does, and so does a backup of a group that never rests ([bug 253](253-backup-rests-on-one-copy.md)). They read what a client would, and meet no second copy that could contradict it.
+An export does, and so does a backup that says so, since no other copy could be compared ([bug 253](253-backup-rests-on-one-copy.md)). They read what a client would, and meet no second copy that could contradict it.
 The scrubber only logs a dispute, so a backup learns of it by its own comparison. Two copies with the same damage outvote a sound one.
 
 ## Review

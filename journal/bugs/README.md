@@ -256,7 +256,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | fixed |
 | 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed |
 | 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed |
-| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for a group that never rests |
+| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for damage that is overwritten during the backup |
 | 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | open |
 | 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed |
 | 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | fixed |

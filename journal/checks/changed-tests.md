@@ -1085,6 +1085,9 @@ The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reade
 
 **Second reading.** Agreed. `--uncompared` takes the path that an incremental backup took, and every expectation is kept.
 
+With the second fix, `known-issues/plain/backup_of_a_busy_group.py` passes, and has gone. `a_backup_of_a_group_that_never_rests_does_not_rest_on_one_copy` has its case, and is stricter: the backup may not fail instead.
+The fix's second reader checked that. A new script stages what is left.
+
 ## With bug 246
 
 A retirement now [waits for its node's shelved copies](../bugs/246-retirement-drops-the-shelf.md). So `quillmark chaos` runs `cluster discard-shelved` on that node, as an operator would, once half the time for a retirement has passed. The limit is the same.

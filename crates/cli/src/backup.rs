@@ -71,7 +71,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     };
     let (reader, tally) = (target.reader().await?, Tally::default());
     let repository = Repository::create(&location)?;
-    let (Saved { id, disputed }, done) =
+    let (Saved { id, disputed, uncompared }, done) =
         follow("Backing up", &tally, back_up(&reader, &repository, mode, &tally)).await?;
     for (node, reason) in reader.relayed() {
         eprintln!(
@@ -85,6 +85,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         dispute(&disputed)
     );
     let unchanged = tally.counts().unchanged_groups;
+    if let Some(doubt) = doubt(&uncompared) {
+        eprintln!("Warning: {doubt}. Keep the backups before it, and back up again.");
+    }
     Ok(output::line(format_args!(
         "Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged."
     ))?)
@@ -105,17 +108,29 @@ async fn list_backups(repository: &Repository) -> Result<()> {
 
 pub(crate) fn describe(backup: &Backup) -> String {
     let began = UNIX_EPOCH + Duration::from_micros(backup.began_unix_micros);
-    format!("{} (begun {})", backup.id, humantime::format_rfc3339_seconds(began))
+    let doubt = doubt(&backup.uncompared).map_or(String::new(), |it| format!("; {it}"));
+    format!("{} (begun {}{doubt})", backup.id, humantime::format_rfc3339_seconds(began))
+}
+
+/// What is to be said of a backup in which these groups are uncompared.
+fn doubt(groups: &[u64]) -> Option<String> {
+    let groups = (!groups.is_empty()).then(|| name_groups(groups))?;
+    Some(format!("it rests on one copy of {groups}, as no other could be compared"))
 }
 
 /// What is wrong with a backup that has these groups.
 pub(crate) fn dispute(groups: &[DisputedGroup]) -> String {
-    let named: Vec<_> = groups.iter().take(MAX_NAMED_GROUPS).map(|it| it.group).collect();
+    let groups = name_groups(&Vec::from_iter(groups.iter().map(|it| it.group)));
+    format!("it may hold wrong values in {groups}, whose copies differed")
+}
+
+fn name_groups(groups: &[u64]) -> String {
+    let named = &groups[..groups.len().min(MAX_NAMED_GROUPS)];
     let more = match groups.len() - named.len() {
         0 => String::new(),
         more => format!(" and {more} more"),
     };
-    format!("it may hold wrong values in groups {named:?}{more}, whose copies differed")
+    format!("groups {named:?}{more}")
 }
 
 pub(crate) async fn check(backup: Backup) -> Result<(Verified, String)> {

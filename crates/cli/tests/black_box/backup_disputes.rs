@@ -7,7 +7,7 @@ use quillmark_client::{Error, Op};
 use quillmark_proto::InjectFaultRequest;
 use std::fs;
 
-async fn start() -> Cluster {
+pub(crate) async fn start() -> Cluster {
     Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await
 }
 
@@ -110,7 +110,10 @@ async fn back_up_four_times(mut cluster: Cluster, sound: &str) {
 }
 
 /// A balance of 100, which `node` has as 101, in a group that node 1 leads. Returns that and the export.
-async fn garble_balance(cluster: &Cluster, node: impl Fn(&[u32]) -> u32) -> (u64, String) {
+pub(crate) async fn garble_balance(
+    cluster: &Cluster,
+    node: impl Fn(&[u32]) -> u32,
+) -> (u64, String) {
     let group = cluster.group_led_by(1);
     cluster.client.put(account_in(group, "shop"), "balance", "100").await.unwrap();
     await_all_alike(cluster, &[1, 2, 3], group).await;

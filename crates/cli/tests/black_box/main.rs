@@ -4,6 +4,7 @@
 mod absence;
 mod addresses;
 mod backup;
+mod backup_busy;
 mod backup_damage;
 mod backup_disputes;
 mod backup_faults;

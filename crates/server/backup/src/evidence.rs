@@ -7,6 +7,8 @@
 //! 2. The backup holds the last reading. That is believed if its node is no suspect, or if it has a
 //!    *witness*: another node that has given the same. Otherwise the group is disputed.
 //! 3. Only a witness clears a suspect. Until then every later backup inherits it, disputed or not.
+//! 4. Copies that are [compared at one entry](crate::digests) can conflict, or witness each other, too.
+//!    That says nothing for a reading that came before, so one from a suspect is made again.
 
 use crate::copies::is_same_history;
 use quillmark_proto::Revision;
@@ -19,7 +21,7 @@ const UNNAMED: u32 = 0;
 pub(crate) struct Evidence {
     /// What the latest earlier backup holds.
     pub(crate) earlier: Option<Revision>,
-    /// Those that it left, whether or not it was disputed.
+    /// Those that it left, whether or not it was disputed, as amended by [`Evidence::weigh`].
     pub(crate) earlier_suspects: Vec<u32>,
     /// This backup's, in order.
     pub(crate) readings: Vec<Revision>,
@@ -54,6 +56,35 @@ impl Evidence {
     /// Whether the last reading is the only one, and nothing vouches for it.
     pub(crate) fn is_uncompared(&self) -> bool {
         self.readings.len() == 1 && !self.is_alone && self.witness().is_none()
+    }
+
+    /// Whether nothing vouches for the last reading, though the group has other copies.
+    pub(crate) fn lacks_witness(&self) -> bool {
+        !self.is_alone && self.witness().is_none()
+    }
+
+    /// Takes in the checksums of several nodes' copies at one entry. If the group must be read again,
+    /// it returns the nodes to avoid.
+    pub(crate) fn weigh(&mut self, sums: &[(u32, impl PartialEq)]) -> Option<Vec<u32>> {
+        let was_disputed = !self.suspects().is_empty();
+        for (node, sum) in sums {
+            self.earlier_suspects.retain(|it| it != node);
+            if sums.iter().all(|other| other.0 == *node || other.1 != *sum) {
+                self.earlier_suspects.push(*node);
+            }
+        }
+        let mut avoided = Vec::from_iter(self.all_suspects());
+        avoided.sort_by_key(|&it| it == self.last().node);
+        let has_cleared = sums.iter().any(|it| !self.earlier_suspects.contains(&it.0));
+        let is_news = if was_disputed { has_cleared } else { !self.suspects().is_empty() };
+        is_news.then_some(avoided)
+    }
+
+    /// The nodes to avoid if the copy that was last read can no longer be compared. A suspect is still worse.
+    /// `None` if that reading is disputed. Its arbiters have been asked, and the dissenter must not replace it.
+    pub(crate) fn avoided_if_gone(&self) -> Option<Vec<u32>> {
+        let avoided = [self.last().node].into_iter().chain(self.all_suspects());
+        self.suspects().is_empty().then(|| avoided.collect())
     }
 
     /// Whether it is disputed, and asking again could change that. A node is asked twice only when
@@ -191,6 +222,26 @@ mod tests {
         assert_eq!(evidence(&[], &[(1, 5, 7), (2, 5, 8), (1, 6, 3)]).suspects(), [1, 2]);
         assert!(evidence(&[1, 2], &[(1, 5, 7), (1, 6, 3), (2, 6, 3)]).suspects().is_empty());
         assert!(evidence(&[1, 2], &[(1, 5, 7), (3, 6, 3)]).suspects().is_empty());
+    }
+
+    #[test]
+    fn checksums_at_one_entry_make_and_clear_suspects_and_a_suspects_reading_is_made_again() {
+        let weighed = |suspects: &[u32], sums: &[(u32, u8)]| {
+            let mut found = evidence(suspects, &[(1, 5, 7), (1, 6, 3)]);
+            (found.weigh(sums), found.earlier_suspects)
+        };
+        assert_eq!(weighed(&[], &[(1, 7), (2, 7), (3, 7)]), (None, vec![]));
+        assert_eq!(weighed(&[], &[(1, 7), (2, 7), (3, 8)]), (None, vec![3]));
+        assert_eq!(weighed(&[2], &[(1, 8), (2, 7), (3, 7)]), (Some(vec![1]), vec![1]));
+        assert_eq!(weighed(&[], &[(1, 8), (2, 7)]), (Some(vec![2, 1]), vec![1, 2]));
+        assert_eq!(weighed(&[1, 3], &[(1, 7), (2, 7)]), (Some(vec![3]), vec![3]));
+        assert_eq!(weighed(&[1, 2], &[(1, 8), (2, 7)]), (None, vec![1, 2]));
+    }
+
+    #[test]
+    fn a_reading_whose_copy_has_gone_is_made_again_unless_it_is_disputed() {
+        assert_eq!(evidence(&[2], &[(1, 5, 7), (1, 6, 3)]).avoided_if_gone(), Some(vec![1, 2]));
+        assert_eq!(evidence(&[], &[(1, 5, 7), (2, 5, 8), (1, 5, 7)]).avoided_if_gone(), None);
     }
 
     #[test]

@@ -8,6 +8,7 @@
 //!
 //! ```text
 //! listing, export, save -> walk -> reader (barriers) -> any replica's server -> pack -> repository
+//! save -> readings -> walk, digests, evidence
 //! save -> series -> repository
 //! save, restore -> succession -> repository
 //! bookmark <- claim <- restore <- verify <- repository
@@ -22,6 +23,7 @@ mod claim;
 mod clocks;
 mod contents;
 mod copies;
+mod digests;
 mod evidence;
 mod export;
 mod freezer;

@@ -1,6 +1,6 @@
 //! A client that reads whole groups: their barriers, and which node to ask for each.
 
-use crate::Pieces;
+use crate::{Pieces, digests::Links};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use parking_lot::Mutex;
@@ -29,13 +29,15 @@ pub struct Reader {
     failures: Mutex<BTreeMap<u32, Instant>>,
     /// The nodes that cannot store their own blocks, and why.
     pub(crate) relayed: Mutex<BTreeMap<u32, String>>,
+    pub(crate) links: Links,
 }
 
 impl Reader {
     /// `timeout` bounds the wait for each answer. With millions of groups, this takes a second.
     pub fn new(client: Client, timeout: Duration) -> Reader {
         let probes = probes(client.map().groups());
-        Reader { client, timeout, probes, failures: Mutex::default(), relayed: Mutex::default() }
+        let (failures, relayed, links) = Default::default();
+        Reader { client, timeout, probes, failures, relayed, links }
     }
 
     /// The nodes that could not write to the repository, so that their share came by way of this

@@ -1,17 +1,26 @@
 //! Reading each group from as many nodes as its [`Evidence`] calls for.
 //!
-//! What only one node has read is compared with another's copy: at once, or if the group has been
-//! written to meanwhile, by the first backup that finds it at rest.
+//! What only one node has read is compared with another's copy: by a second reading, or if the group
+//! has been written to meanwhile, by a [`Comparer`]. If neither can be had, the backup says so.
 
 use crate::{
     Reader, Repository,
     copies::is_same_history,
+    digests::{Comparer, Comparison},
     evidence::Evidence,
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
 use quillmark_proto::{Extent, HashRange, ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+/// How often a group is read anew because a comparison has found fault with its reading.
+const ROUNDS: u32 = 4;
+const COMPARISONS_AT_ONCE: usize = 8;
 
 /// What the latest earlier backup holds of one group.
 pub(crate) struct Earlier {
@@ -28,11 +37,14 @@ pub(crate) struct Reading {
     pub(crate) is_reused: bool,
     pub(crate) suspects: Vec<u32>,
     pub(crate) distrusted: Vec<u32>,
+    /// Whether it should have been compared with another copy, and could not be.
+    pub(crate) is_uncompared: bool,
 }
 
 impl Reading {
     fn new(revision: Revision, extents: Vec<Extent>, is_reused: bool) -> Reading {
-        Reading { revision, extents, is_reused, suspects: Vec::new(), distrusted: Vec::new() }
+        let (suspects, distrusted, is_uncompared) = Default::default();
+        Reading { revision, extents, is_reused, suspects, distrusted, is_uncompared }
     }
 }
 
@@ -92,19 +104,64 @@ impl<'a> Readings<'a> {
             self.reader.node_for(*group, avoided) != self.groups[group].evidence.last().node
         });
         self.collect(self.walk(&overtaken).avoiding(overtaken)).await?;
-        loop {
-            let open = self.select(|it| it.evidence.needs_arbiter().then(|| it.evidence.avoided()));
-            if open.is_empty() {
-                break;
-            }
-            self.collect(self.walk(&open).settling(open)).await?;
-        }
+        self.arbitrate().await?;
+        let uncompared = if compares_all { self.compare_lone().await? } else { BTreeSet::new() };
         let conclude = |(number, Group { evidence, mut stored, chosen, .. })| {
             let (revision, suspects) = (evidence.conclusion(), evidence.suspects());
             let distrusted = evidence.distrusted();
-            (number, Reading { revision, suspects, distrusted, ..stored.swap_remove(chosen) })
+            let is_uncompared = suspects.is_empty() && uncompared.contains(&number);
+            let held = stored.swap_remove(chosen);
+            (number, Reading { revision, suspects, distrusted, is_uncompared, ..held })
         };
         Ok(self.groups.into_iter().map(conclude).collect())
+    }
+
+    async fn arbitrate(&mut self) -> Result<()> {
+        loop {
+            let open = self.select(|it| it.evidence.needs_arbiter().then(|| it.evidence.avoided()));
+            if open.is_empty() {
+                return Ok(());
+            }
+            self.collect(self.walk(&open).settling(open)).await?;
+        }
+    }
+
+    /// Has the copies compared at one entry, of each group whose reading still lacks a witness. One that is
+    /// read again is compared again. Returns those for which that came to no end.
+    async fn compare_lone(&mut self) -> Result<BTreeSet<u64>> {
+        let (mut open, mut failed) = (BTreeSet::from_iter(self.groups.keys().copied()), vec![]);
+        for round in 0..=ROUNDS {
+            open.retain(|group| self.groups[group].evidence.lacks_witness());
+            if open.is_empty() || round == ROUNDS {
+                break;
+            }
+            let comparer = &Comparer { reader: self.reader };
+            let lone =
+                Vec::from_iter(open.iter().map(|&it| (it, self.groups[&it].evidence.last())));
+            let compare =
+                |(group, read)| async move { (group, comparer.compare(group, read).await) };
+            let mut compared =
+                stream::iter(lone).map(compare).buffer_unordered(COMPARISONS_AT_ONCE);
+            let (mut contested, mut gone) = (BTreeMap::new(), BTreeMap::new());
+            while let Some((group, comparison)) = compared.next().await {
+                let evidence = &mut self.groups.get_mut(&group).expect("it was asked for").evidence;
+                match comparison {
+                    Comparison::Made(sums) => {
+                        contested.extend(evidence.weigh(&sums).map(|avoided| (group, avoided)));
+                    }
+                    Comparison::CopyGone => {
+                        gone.extend(evidence.avoided_if_gone().map(|avoided| (group, avoided)));
+                    }
+                    Comparison::Failed => failed.push(group),
+                }
+            }
+            open = contested.keys().chain(gone.keys()).copied().collect();
+            self.collect(self.walk(&contested).settling(contested)).await?;
+            self.collect(self.walk(&gone).avoiding(gone)).await?;
+            self.arbitrate().await?;
+        }
+        open.extend(failed);
+        Ok(open)
     }
 
     /// Asks a second node for each group that nothing speaks for or against. One that has changed

@@ -45,6 +45,8 @@ pub struct Saved {
     pub id: String,
     /// The groups whose copies differ, so that it may hold wrong values for them.
     pub disputed: Vec<DisputedGroup>,
+    /// The groups for which it rests on one copy, since no other could be compared with that.
+    pub uncompared: Vec<u64>,
 }
 
 /// Backs up the cluster, and returns once all of it is durable.
@@ -72,9 +74,10 @@ pub async fn back_up(
     bookmark::ensure_no_restore(reader).await?;
     ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
-    let disputed = finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
+    let BackupManifest { disputed, uncompared, .. } =
+        finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
     ensure_not_overtaken(repository, &place.id, &cluster).await?;
-    Ok(Saved { id: place.id.clone(), disputed })
+    Ok(Saved { id: place.id.clone(), disputed, uncompared })
 }
 
 fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> BackupPlan {
@@ -133,8 +136,8 @@ impl Saver<'_> {
     }
 
     /// Writes the manifest, if all that it vouches for is still there. A backup takes hours, in which
-    /// a mount may go away, or folders be deleted. Returns the disputed groups, whichever command found them.
-    async fn finish(&self, index_checksums: Vec<u64>) -> Result<Vec<DisputedGroup>> {
+    /// a mount may go away, or folders be deleted. It names the doubtful groups, whichever command found them.
+    async fn finish(&self, index_checksums: Vec<u64>) -> Result<BackupManifest> {
         let Saver { repository, place: Place { id, plan, plan_checksum, .. }, .. } = *self;
         let check = async |(&first_hash, &checksum)| {
             let index: BackupIndex = self.read_back(&index_name(id, first_hash), checksum).await?;
@@ -149,19 +152,26 @@ impl Saver<'_> {
                 first,
                 last,
             };
-            Ok(disputed.map(name).collect::<Vec<_>>())
+            let uncompared = index.ranges.iter().filter(|range| range.is_uncompared);
+            let uncompared = uncompared.map(|range| self.reader.group_at(range.first));
+            Ok((Vec::from_iter(disputed.map(name)), Vec::from_iter(uncompared)))
         };
         let slices = stream::iter(plan.slices.iter().zip(&index_checksums));
-        let mut disputed = slices.map(check).buffer_unordered(CHECKS_AT_ONCE).try_concat().await?;
+        let found: Vec<_> =
+            slices.map(check).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        let (disputed, uncompared): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        let (mut disputed, mut uncompared) = (disputed.concat(), uncompared.concat());
         disputed.sort_by_key(|it| it.first);
+        uncompared.sort_unstable();
         repository.sync(&format!("{id}/index")).await?;
-        let manifest = BackupManifest { plan_checksum: *plan_checksum, index_checksums, disputed };
+        let manifest =
+            BackupManifest { plan_checksum: *plan_checksum, index_checksums, disputed, uncompared };
         let checksum = repository.write_once(&manifest_name(id), &manifest).await?;
         repository.sync(id).await?;
         let written: BackupManifest = self.read_back(&manifest_name(id), checksum).await?;
         ensure!(written == manifest, "another command has given it another manifest");
         self.read_back::<BackupPlan>(&plan_name(id), *plan_checksum).await?;
-        Ok(manifest.disputed)
+        Ok(manifest)
     }
 
     async fn read_back<M: Message + Default>(&self, name: &str, checksum: u64) -> Result<M> {
@@ -187,7 +197,8 @@ impl Saver<'_> {
         }
         let mut ranges = Vec::new();
         for (group, reading) in readings.take(self.mode != Mode::Uncompared).await? {
-            let Reading { revision, extents, is_reused, suspects, distrusted } = reading;
+            let Reading { revision, extents, is_reused, suspects, distrusted, is_uncompared } =
+                reading;
             if is_reused {
                 tally.update(|counts| counts.unchanged_groups += 1);
             } else {
@@ -201,6 +212,7 @@ impl Saver<'_> {
                 extents,
                 suspects,
                 distrusted,
+                is_uncompared,
             });
         }
         ensure!(

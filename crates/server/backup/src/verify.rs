@@ -25,6 +25,8 @@ pub struct Backup {
     pub began_unix_micros: u64,
     /// The groups whose copies differed, so that it may hold wrong values for them.
     pub disputed: Vec<DisputedGroup>,
+    /// The groups for which it rests on one copy, since no other could be compared with that.
+    pub uncompared: Vec<u64>,
     pub(crate) repository: Repository,
     /// Whether the command that made it saw to it that no restore was filling the cluster.
     is_whole: bool,
@@ -71,6 +73,7 @@ impl Backup {
             id,
             began_unix_micros,
             disputed: manifest.disputed,
+            uncompared: manifest.uncompared,
             repository,
             is_whole,
             slices,

@@ -5,7 +5,7 @@ use crate::Node;
 use quillmark_ledger::{is_well_formed, revision};
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{CopyName, Digest, ExamineCopyRequest, GetDigestRequest};
-use quillmark_store::SnapshotReader;
+use quillmark_store::{AppointmentId, SnapshotReader};
 use quillmark_wiring::custody::Withheld;
 use std::{
     io,
@@ -200,9 +200,19 @@ async fn take(
     digest
 }
 
+/// An appointment that is given up when its caller leaves.
+struct Order<'a>(&'a Node, AppointmentId);
+
+impl Drop for Order<'_> {
+    fn drop(&mut self) {
+        self.0.state.cancel_appointment(self.1);
+    }
+}
+
 async fn freeze_at(node: &Node, group: GroupId, index: u64, pace: Pace) -> Option<SnapshotReader> {
     let (deliver, delivered) = oneshot::channel();
-    block_in_place(|| node.state.snapshot_at(group, index, |copy| drop(deliver.send(copy))));
+    let deliver = |copy| drop(deliver.send(copy));
+    let order = Order(node, block_in_place(|| node.state.snapshot_at(group, index, deliver)));
     let (mut reached, mut advanced_at) = (0, Instant::now());
     let remind = || {
         let now = block_in_place(|| node.state.applied(group)).map_or(0, |it| it.position.index);
@@ -210,7 +220,7 @@ async fn freeze_at(node: &Node, group: GroupId, index: u64, pace: Pace) -> Optio
             (reached, advanced_at) = (now, Instant::now());
         }
         if pace == Pace::Scrubbing || reached >= index || advanced_at.elapsed() >= STANDSTILL {
-            block_in_place(|| node.state.snapshot_now(group));
+            block_in_place(|| node.state.snapshot_now(order.1));
         }
     };
     await_delivery(delivered, remind).await?

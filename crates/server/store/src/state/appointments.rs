@@ -7,10 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 type Deliver = Box<dyn FnOnce(Option<SnapshotReader>) + Send>;
 
-/// The oldest is given up to make room for another.
-const MAX_APPOINTMENTS: usize = 16;
+/// More than a node's comparisons order at once. The oldest is given up to make room for another.
+const MAX_APPOINTMENTS: usize = 64;
+
+/// Names one appointment. A group may have several, and none disturbs another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AppointmentId(u64);
 
 struct Appointment {
+    id: AppointmentId,
     group: GroupId,
     index: u64,
     deliver: Deliver,
@@ -20,29 +25,33 @@ struct Appointment {
 pub(super) struct Appointments {
     /// A bit for each group that may have one, so that other groups' writes take no lock.
     filter: AtomicU64,
+    next_id: AtomicU64,
     list: Mutex<Vec<Appointment>>,
 }
 
 impl Appointments {
+    /// That of the group's earliest.
     pub(super) fn index_of(&self, group: GroupId) -> Option<u64> {
         if self.filter.load(SeqCst) & bit(group) == 0 {
             return None;
         }
-        self.list.lock().iter().find(|it| it.group == group).map(|it| it.index)
+        self.list.lock().iter().filter(|it| it.group == group).map(|it| it.index).min()
     }
 
-    /// Takes out the group's appointment, and puts `new` in its place.
-    fn replace(&self, group: GroupId, new: Option<Appointment>) -> Option<Appointment> {
+    fn put(&self, new: Appointment) {
         let mut list = self.list.lock();
-        let old = list.iter().position(|it| it.group == group).map(|at| list.remove(at));
-        if let Some(new) = new {
-            if list.len() >= MAX_APPOINTMENTS {
-                drop(list.remove(0));
-            }
-            list.push(new);
+        if list.len() >= MAX_APPOINTMENTS {
+            drop(list.remove(0));
         }
+        self.filter.fetch_or(bit(new.group), SeqCst);
+        list.push(new);
+    }
+
+    fn take(&self, is_wanted: impl Fn(&Appointment) -> bool) -> Vec<Appointment> {
+        let mut list = self.list.lock();
+        let taken = list.extract_if(.., |it| is_wanted(it)).collect();
         self.filter.store(list.iter().fold(0, |bits, it| bits | bit(it.group)), SeqCst);
-        old
+        taken
     }
 }
 
@@ -53,38 +62,44 @@ fn bit(group: GroupId) -> u64 {
 impl State {
     /// Calls `deliver` with a snapshot once the group's copy has applied `index`, on the thread
     /// that applied it. The snapshot is of a later moment if the order came too late. If too much of
-    /// the copy is unflushed just then, it is left to [`State::snapshot_now`]. A later order
-    /// for the same group replaces this one, and `deliver` is then dropped.
+    /// the copy is unflushed just then, it is left to [`State::snapshot_now`]. If it is given up,
+    /// `deliver` is dropped.
     pub fn snapshot_at(
         &self,
         group: GroupId,
         index: u64,
         deliver: impl FnOnce(Option<SnapshotReader>) + Send + 'static,
-    ) {
-        let appointment = Appointment { group, index, deliver: Box::new(deliver) };
-        self.0.appointments.replace(group, Some(appointment));
+    ) -> AppointmentId {
+        let id = AppointmentId(self.0.appointments.next_id.fetch_add(1, SeqCst));
+        self.0.appointments.put(Appointment { id, group, index, deliver: Box::new(deliver) });
         if self.progress(group).is_none_or(|(.., applied)| applied >= index) {
-            self.snapshot_now(group);
+            self.snapshot_now(id);
         }
+        id
     }
 
     /// For the group's only writer, between two of its writes. It never waits for a flush.
-    pub(super) fn keep_appointment(&self, group: GroupId, applied: &Applied) {
-        let Some(due) = self.0.appointments.replace(group, None) else { return };
-        match self.snapshot_between_writes(group, applied) {
-            Some(reader) => (due.deliver)(Some(reader)),
-            // Whoever ordered it takes a late one, on their own thread.
-            None => drop(
-                self.0.appointments.replace(group, Some(Appointment { index: u64::MAX, ..due })),
-            ),
+    pub(super) fn keep_appointments(&self, group: GroupId, applied: &Applied) {
+        let is_due = |it: &Appointment| it.group == group && it.index <= applied.position.index;
+        for due in self.0.appointments.take(is_due) {
+            match self.snapshot_between_writes(group, applied) {
+                Some(reader) => (due.deliver)(Some(reader)),
+                // Whoever ordered it takes a late one, on their own thread.
+                None => self.0.appointments.put(Appointment { index: u64::MAX, ..due }),
+            }
         }
     }
 
-    /// Keeps the group's appointment, if it has one, without waiting any longer.
-    pub fn snapshot_now(&self, group: GroupId) {
-        if let Some(Appointment { deliver, .. }) = self.0.appointments.replace(group, None) {
+    /// Keeps the appointment, if it is still open, without waiting any longer.
+    pub fn snapshot_now(&self, id: AppointmentId) {
+        for Appointment { group, deliver, .. } in self.0.appointments.take(|it| it.id == id) {
             deliver(self.snapshot(group));
         }
+    }
+
+    /// Gives the appointment up, if it is still open.
+    pub fn cancel_appointment(&self, id: AppointmentId) {
+        self.0.appointments.take(|it| it.id == id);
     }
 }
 
@@ -132,6 +147,30 @@ mod tests {
         let landmarks = [2, 3].into_iter().flat_map(|index| (0..300).map(move |it| (it, index)));
         let kept = (300 - MAX_APPOINTMENTS as u64..300).map(|group| (group, 5));
         assert_eq!(Vec::from_iter(delivered.try_iter()), Vec::from_iter(landmarks.chain(kept)));
+    }
+
+    #[test]
+    fn no_appointment_displaces_or_hastens_another_of_its_group() {
+        let path = tempfile::tempdir().unwrap();
+        let (store, _) = Store::open(path.path(), Options::new(1), Arc::default()).unwrap();
+        let (state, (sender, delivered)) = (store.state(), mpsc::channel());
+        let order = |name: &'static str, index| {
+            let sender = sender.clone();
+            state.snapshot_at(1, index, move |reader| {
+                sender.send((name, reader.unwrap().applied().position.index)).unwrap();
+            })
+        };
+        state.write(1, &applied_at(2), &[]);
+        for (name, index) in [("move", 5), ("scrubber", 4), ("backup", 4), ("late", 1)] {
+            order(name, index);
+        }
+        state.snapshot_now(order("impatient", 9));
+        state.cancel_appointment(order("gone", 3));
+        assert_eq!(state.awaited_index(1), Some(4));
+        (3..=6).for_each(|index| state.write(1, &applied_at(index), &[]));
+        let kept = [("late", 2), ("impatient", 2), ("scrubber", 4), ("backup", 4), ("move", 5)];
+        assert_eq!(Vec::from_iter(delivered.try_iter()), kept);
+        assert_eq!(state.awaited_index(1), None);
     }
 
     #[test]

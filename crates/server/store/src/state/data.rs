@@ -99,7 +99,7 @@ impl Data for State {
         self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
         if self.0.appointments.index_of(group).is_some_and(|index| index <= applied.position.index)
         {
-            self.keep_appointment(group, applied);
+            self.keep_appointments(group, applied);
         }
     }
 

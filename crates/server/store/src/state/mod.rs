@@ -67,6 +67,7 @@ use crate::{
     files,
     room::RoomWatch,
 };
+pub use appointments::AppointmentId;
 use appointments::Appointments;
 use balances::Balances;
 use buffer::{Buffer, Stripe};
