@@ -9,6 +9,7 @@ use crate::{
     requests::ingress::{self, expired, invalid},
     requests::outline::Outline,
     requests::redirect_policy::{RedirectPolicy, Step, unknown},
+    requests::search_room::Search,
     requests::service::LedgerService,
     shared::claim::Claim,
 };
@@ -35,8 +36,6 @@ const GRACE: Duration = Duration::from_millis(100);
 const RELAY_AFTER: Duration = Duration::from_millis(500);
 /// More than a group has members, even while it moves.
 const MAX_RELAY_ATTEMPTS: usize = 8;
-/// About what an open call takes in memory, apart from its request.
-const CALL_BYTES: u32 = 16 << 10;
 
 pub(crate) async fn run<B: Backend>(
     ledger: &LedgerService<B>,
@@ -96,15 +95,16 @@ struct Call<'a, B> {
 
 impl<B: Backend> Call<'_, B> {
     async fn find_leader(&self, is_relay: bool) -> Reply {
-        let Ok(_room) =
-            self.ledger.redirecting.try_acquire_many(self.outline.weight().charge + CALL_BYTES)
-        else {
+        let room = self.ledger.search_room.enter(self.caller.owner(), self.outline.weight().charge);
+        let Some((search, _lease)) = room else {
             // Calls stuck on other groups must not keep this one from a leader that is right here.
-            let reply = self.try_here().await;
-            let elsewhere = reply.refusal().is_some_and(|why| why.reason() == Reason::NotLeader);
-            return if elsewhere { Refusal::busy(10_000).into() } else { reply };
+            return cut_short(self.try_here().await);
         };
-        if is_relay { self.relay().await } else { self.persist().await }
+        match search {
+            _ if is_relay => self.relay().await,
+            Search::UntilDeadline => self.persist(RedirectPolicy::new(&self.request)).await,
+            Search::Brief => cut_short(self.persist(RedirectPolicy::brief(&self.request)).await),
+        }
     }
 
     /// Asks no node twice, and stops at the first that may have run the request.
@@ -131,9 +131,8 @@ impl<B: Backend> Call<'_, B> {
         reply
     }
 
-    /// Goes on until there is an answer, or no time for another attempt.
-    async fn persist(&self) -> Reply {
-        let mut redirect_policy = RedirectPolicy::new(&self.request);
+    /// Goes on until there is an answer, or the policy allows no further attempt.
+    async fn persist(&self, mut redirect_policy: RedirectPolicy) -> Reply {
         let relay_at = Instant::now() + RELAY_AFTER;
         let mut reply = self.try_here().await;
         let (mut last, mut guesses, mut relays, mut is_relayed) = (0, 0, 0, false);
@@ -228,6 +227,12 @@ impl<B: Backend> Call<'_, B> {
     fn time_left(&self) -> Duration {
         self.deadline.saturating_duration_since(Instant::now())
     }
+}
+
+/// The answer of a call that had no room to look further. Only one that has not run becomes busy.
+fn cut_short(reply: Reply) -> Reply {
+    let elsewhere = reply.refusal().is_some_and(|why| why.reason() == Reason::NotLeader);
+    if elsewhere { Refusal::busy(10_000).into() } else { reply }
 }
 
 /// The one of `nodes` whose turn it is, passing over `last`, which was no help. 0 is this node.

@@ -7,6 +7,7 @@ pub(crate) mod outline;
 pub(crate) mod pipeline;
 pub(crate) mod redirect_policy;
 mod routes;
+mod search_room;
 pub(crate) mod service;
 mod stalls;
 pub(crate) mod wire;

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// Hints are usually right, so the first few are followed at once.
 const PROMPT_ATTEMPTS: u32 = 2;
+/// Enough for this node, a stale hint, each of three holders, and the hint of the last.
+const BRIEF_ATTEMPTS: u32 = 6;
 const MAX_PAUSE: Duration = Duration::from_millis(50);
 /// A request that is safe to repeat first gives up on another node after this long: it may be paused.
 const FIRST_PATIENCE: Duration = Duration::from_millis(750);
@@ -26,6 +28,7 @@ pub(crate) struct RedirectPolicy {
     /// Whether some copy may have written. After that, no refusal is the truth about the call.
     in_doubt: bool,
     attempts: u32,
+    max_attempts: u32,
     /// It doubles whenever a copy goes unanswered, since the leader may only be slow.
     patience: Duration,
 }
@@ -34,7 +37,13 @@ impl RedirectPolicy {
     pub(crate) fn new(request: &Request) -> RedirectPolicy {
         let repeatable = !request.writes() || !request.request_id.is_empty();
         let (writes, patience) = (request.writes(), FIRST_PATIENCE);
-        RedirectPolicy { repeatable, writes, in_doubt: false, attempts: 0, patience }
+        let (attempts, max_attempts) = (0, u32::MAX);
+        RedirectPolicy { repeatable, writes, in_doubt: false, attempts, max_attempts, patience }
+    }
+
+    /// For a call that may find a leader, but has no room to wait for one.
+    pub(crate) fn brief(request: &Request) -> RedirectPolicy {
+        RedirectPolicy { max_attempts: BRIEF_ATTEMPTS, ..RedirectPolicy::new(request) }
     }
 
     /// How long to wait for another node's answer, if not until the deadline.
@@ -63,7 +72,7 @@ impl RedirectPolicy {
         };
         let after = self.pause(refusal);
         // Giving up a little early lets the answer beat the caller's own timeout.
-        if worth_another && after * 2 < time_left {
+        if worth_another && self.attempts < self.max_attempts && after * 2 < time_left {
             return Step::Try { node: refusal.leader, after };
         }
         Step::Answer(match self.in_doubt || unanswered {
@@ -118,6 +127,21 @@ mod tests {
             assert_eq!(verdict(Op::delete("k"), "id", &[last], 0), Some(last));
             let attempts = [OutcomeUnknown, last, last, last, last];
             assert_eq!(verdict(Op::delete("k"), "id", &attempts, 20), Some(OutcomeUnknown));
+        }
+    }
+
+    #[test]
+    fn a_brief_search_ends_early_and_stays_in_doubt() {
+        let ops = vec![Op::delete("k")];
+        let request = Request { ops, request_id: "id".into(), ..Request::default() };
+        for first in [NotLeader, OutcomeUnknown] {
+            let mut redirect_policy = RedirectPolicy::brief(&request);
+            let mut next = |why| redirect_policy.next(Refusal::new(why, "").into(), Duration::MAX);
+            for reason in [first, NotLeader, NotLeader, NotLeader, NotLeader] {
+                assert!(matches!(next(reason), Step::Try { .. }));
+            }
+            let Step::Answer(reply) = next(NotLeader) else { panic!("it goes on") };
+            assert_eq!(reply.refusal().map(Refusal::reason), Some(first));
         }
     }
 

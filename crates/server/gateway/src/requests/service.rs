@@ -3,10 +3,10 @@
 use crate::{
     Backend, Options,
     peers::Peers,
+    requests::search_room::SearchRoom,
     shared::{Shared, pool::Pool},
 };
 use std::sync::Arc;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) struct LedgerService<B> {
@@ -14,8 +14,7 @@ pub(crate) struct LedgerService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) pipelines: Arc<Pool>,
-    /// Bytes, for calls that are looking for a leader and so hold no credits.
-    pub(crate) redirecting: Semaphore,
+    pub(super) search_room: SearchRoom,
     pub(crate) closing: CancellationToken,
 }
 
@@ -32,7 +31,7 @@ impl<B: Backend> LedgerService<B> {
             shared,
             peers,
             pipelines: Pool::new(options.pipelines as u64),
-            redirecting: Semaphore::new(options.credits.node_bytes as usize),
+            search_room: SearchRoom::new(options.credits.node_bytes),
             closing,
         }
     }

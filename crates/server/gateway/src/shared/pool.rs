@@ -83,6 +83,20 @@ impl Pool {
         leaf.evicted = Some(evicted.clone());
         Lease { pool: self.clone(), path }
     }
+
+    /// A lease of `amount`, for a pool whose leases are never evicted. The reserve is only for callers
+    /// that hold much less than another.
+    pub(crate) fn try_lease(self: &Arc<Pool>, owner: Owner, amount: u64) -> Option<Lease> {
+        let lease = self.lease(owner, &CancellationToken::new());
+        let mut root = self.root.lock();
+        let held = root.held + amount;
+        let is_granted = held <= self.limit
+            && (held <= self.ample || root.heavier_than(&lease.path, amount).is_some())
+            && root.change(&lease.path, amount as i64);
+        // Dropping the lease takes the lock.
+        drop(root);
+        is_granted.then_some(lease)
+    }
 }
 
 impl Lease {
@@ -205,6 +219,16 @@ mod tests {
         let evicted: Vec<_> = greedy.iter().map(|it| it.1.is_cancelled()).collect();
         assert_eq!(evicted, [true, false, false, false]);
         assert!(!greedy[0].0.try_grow(0) && take(&pool, [1, 1, 1], 1).is_none());
+    }
+
+    #[test]
+    fn without_eviction_the_reserve_goes_to_light_callers_and_the_limit_holds() {
+        let pool = Pool::with_reserve(12, 4);
+        let heavy: Vec<_> = (0..99).filter_map(|_| pool.try_lease([1, 1, 0], 1)).collect();
+        let light: Vec<_> = (1..99).filter_map(|it| pool.try_lease([1, 1, it], 1)).collect();
+        assert_eq!((heavy.len(), light.len(), pool.held()), (8, 4, 12));
+        drop((heavy, light));
+        assert!(pool.root.lock().branches.is_empty());
     }
 
     #[test]

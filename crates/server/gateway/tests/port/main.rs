@@ -10,4 +10,5 @@ mod operators;
 mod pipeline;
 mod stood_still;
 mod strangers;
+mod waiting;
 mod wire;

@@ -1,0 +1,37 @@
+# 263. Calls that waited for stopped groups made a node refuse to forward for sound ones
+
+**Status:** fixed.
+
+**Found by:** a tester of the clients. It is the gateway's twin of [bug 105](105-stranded-entries.md).
+
+## How it showed
+
+Two of five nodes with 8 GiB each were killed. Callers left about 4,000 small `Execute` writes open on node 1, for groups without a majority.
+Node 1 then answered `BUSY` to 20 of 20 writes for sound groups that another node led, though they came on a connection of their own. So it went in three runs of three. No answer was wrong.
+
+## Cause
+
+A call that looks for a leader holds no credits, so it takes room of another kind, 64 MiB in all. It kept that until its deadline, and the room went to whoever came first.
+A call that found none was served only if this very node led its group.
+
+## Fix
+
+The room is shared out in two ways (`gateway/src/requests/search_room.rs`).
+
+- Its last quarter is only for callers that hold much less than another: by certificate, then host, then connection. So a light caller can still wait for an election.
+- A call that finds no room to wait makes up to six attempts, and then gets `BUSY`. Such calls have room of their own, a quarter as large and shared out alike.
+  So a sound group is served even on a connection that carries the waiting calls, or if each of those has a connection to itself.
+
+Both limits are strict. No call is evicted, since its write may be under way. A share for each group would not do, since two dead nodes can stop thousands of groups.
+
+## Test
+
+The three tests in `gateway/tests/port/waiting.rs` fail without the fix. They also check that the room is bounded.
+The case above was run again on real nodes, once: 20 of 20 writes were done, while 3,038 calls waited.
+
+## Cost
+
+Up to 16 MiB more of such calls may be open. They count against the memory for open calls too, whose limit is the same. One caller alone can have about 3,000 small calls waiting, not 4,000, and 750 more on a brief search.
+Each `Execute` call takes a lock three times, where it took a semaphore. That was not measured. A brief search for a write with an id can end as `OUTCOME_UNKNOWN` before its deadline, if an attempt went unanswered. No format changed.
+
+The limits of overload remain. A brief search lasts as long as its attempts, so enough calls to nodes that are silent can fill that room too. A connection whose calls hold as much memory as they may is refused for every group.
