@@ -32,7 +32,7 @@ A retirement can now wait for an operator's `discard-shelved`, and its waiting g
 ## Review
 
 A tester who did not write the fix broke it on real nodes. The wait ended if the node was restarted or paused, and did not begin if the node came back with the rebalancer on: [bug 256](256-retirement-misses-the-shelf.md), which is fixed.
-The wait also held up that group's repair: [bug 257](257-retirement-holds-up-a-repair.md), which is fixed.
+The wait also held up that group's repair: [bug 257](257-retirement-holds-up-a-repair.md), which is fixed unless that node's disk is full.
 
 The new step of `chaos` was staged from outside a run, by pausing a node and condemning other copies of its groups. It had 11 shelved copies when it was retired, and kept them until `chaos` discarded them, 33 s later.
 The retirement ended 5 s after that, and the run passed.

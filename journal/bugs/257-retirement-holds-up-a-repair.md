@@ -1,6 +1,6 @@
 # 257. A retirement that waits for a shelved copy holds up that group's repair
 
-**Status:** fixed. It came with [the fix of bug 246](246-retirement-drops-the-shelf.md). No data is lost, and no answer is wrong.
+**Status:** open if the retiring node's disk is full, and otherwise fixed. It came with [the fix of bug 246](246-retirement-drops-the-shelf.md). No data is lost, and no answer is wrong.
 
 **Found by** a tester of that fix, on five real nodes.
 
@@ -31,8 +31,20 @@ Each time the group had three copies, the shelved one was still there 25 s later
 ## Cost
 
 The map does not know of shelved copies, so every retirement's move is put off in this way. It takes one more move, and a snapshot that a dropped newcomer had is sent again.
-An operator's `Move` of such a group off the retiring node ends as `ABORTED`, with a message that blames its target.
+An operator's `Move` of such a group off the retiring node ends as `ABORTED`.
 
 With no further node to go to, the group now stays on the retiring node with three copies. It used to leave it, and have two.
 
 A replica on a full disk is not called back, since it may have been voted out already, and could not catch up. So if the retiring node is full as well, the repair still waits for `discard-shelved`, or for room.
+
+## Review
+
+A tester who did not write the fix did not lose the shelved copy. The first script passed. On seven real nodes, with writes going on, both other members were destroyed in turn, so that a newcomer led.
+In three more runs, nodes were killed, paused, wiped and destroyed at random for 70 s. Each time the group had three copies at the end, the shelved one was still there, `discard-shelved` ended the retirement, and no acknowledged write was missing.
+
+The planner was given over 15,000 random histories that began with a retirement. It never looped, all work ended, and it never took a retiring voter out without a new replica. Three further series stopped early, at a drained node that was given a replica. By reading, that is [bug 211](211-drained-node-takes-a-seat.md).
+
+The message of an aborted `Move` blamed its target alone. It now names a repair too.
+
+**The full disk is a real gap.** The group had two copies after 30 s in three runs of three, and refused new data, as any with a full voter does. With room, or with no retirement, it was repaired within seconds. `discard-shelved` ended the wait.
+`known-issues/plain/full_retirement_holds_up_a_repair.py` is expected to fail. No fix was built. By reading, calling a full replica back would also keep groups with no shelved copy on that disk for one more move, and unable to write, since the map cannot tell them apart.

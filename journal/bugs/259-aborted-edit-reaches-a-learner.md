@@ -1,6 +1,6 @@
 # 259. An edit that aborts on the metadata group's damaged voter stays in a learner's copy
 
-**Status:** fixed. It is what remained of [bug 252](252-mend-skips-a-learner.md).
+**Status:** open for a learner that runs an earlier release, and otherwise fixed. It is what remained of [bug 252](252-mend-skips-a-learner.md).
 
 **Found by:** a developer, in the review of that fix, on real nodes. Its author had foreseen it.
 
@@ -20,7 +20,7 @@ Each copy judges the edit's condition for itself, so only the learner stored it.
 The write that mends the version now removes both (`coordinator/metadata/layout.rs`).
 
 - It deletes the deltas around the last sound version. That version is read from the copy's last delta and its head, so it needs no memory of an earlier boot or leap.
-- It has the leap's version as its `restore_epoch`. In the metadata group, such a write sets the count to its epoch (`ledger/lib.rs`). No other write to that group has one.
+- It has the voter's next count as its `restore_epoch`. In the metadata group, such a write sets the count to its epoch (`ledger/lib.rs`). No other write to that group has one.
 
 Deleting the deltas alone was tried, and left the copies different.
 
@@ -31,7 +31,16 @@ Deleting the deltas alone was tried, and left the copies different.
 
 ## Cost
 
-The mend takes one more read. No format has changed, but the meaning of that one entry has. By reading, a learner that runs an earlier release does not set its count, so its copy then differs even if no edit was tried, and `keep-copy` must settle that.
+The mend takes one more read. No format has changed, but the meaning of that one entry has. A learner that runs an earlier release does not set its count. So its copy still differs if an edit was tried, and `keep-copy` must settle that.
 So run one release on all nodes before such a `recover`.
 
 If the record that holds the copy's head is damaged too, and no edit has followed the last leap, a learner's delta can still be missed.
+
+## Review
+
+A tester who did not write the fix reran the first script, which passed. Then two more disks were destroyed, the former learner was revived, and it was damaged twice and killed just after each `recover`. Each kill called for another, as it does without the fix. The three copies ended alike, and without the fix they did not.
+
+**The fix had made a mixed cluster worse.** Its epoch was the leap's version, which a learner on 401f03b1 did not take as its count. So the copies differed even if no edit was tried, in two runs of two on real nodes, where they had been alike before. `keep-copy` settled it.
+The reviewer made the epoch the voter's next count, which such a learner reaches by counting on. `a_learner_of_an_earlier_release_counts_the_mend_as_its_voter_does` fails without that. This change has had no second reading, and the simulator's seeds were not run again for it.
+
+If that learner did take an edit, it stays one ahead, as it did before the fix. `an_edit_that_only_a_learner_of_an_earlier_release_took_leaves_no_trace` is expected to fail. It stands in for that release with a data group's ledger.

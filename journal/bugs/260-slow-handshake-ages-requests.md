@@ -37,4 +37,6 @@ The tests in `stood_still.rs` passed in ten runs of ten. Without the fix, the on
 
 **The fix had one fault, which only tests could meet.** It polled a timer on the thread for handshakes, and a timer panics once its runtime has ended. A node's runtimes for connections never end, but a test's does.
 So a test that ended during a handshake could kill that thread, and fail every later test of TLS in its process. That was forced, and did not happen by chance in some 280 runs.
-The reviewer moved the timer to the connection's own task. `a_port_that_ends_during_a_handshake_leaves_the_thread_for_handshakes_alive` fails without that. Two of the five runs above had this change, which has had no second reading.
+The reviewer moved the timer to the connection's own task. `a_port_that_ends_during_a_handshake_leaves_the_thread_for_handshakes_alive` fails without that. Two of the five runs above had this change.
+
+A second tester read it, and found no fault. Each poll registers its waker anew, and a wake that comes during a poll is kept, so no look is lost. The timer ends with the handshake. That tester did not run its tests.

@@ -1112,10 +1112,16 @@ The reader changed its timing. The first edit, which is meant to fail, took 30 s
 But the test was less strict than the script in its staging. Without the fix it passed in seven runs of twelve, while the script failed in four of four.
 It took two new versions of the map for the two admissions, but the version that it began from could still rise by one before either. In three more misses, of a trial build that printed the roles, one new node had no copy and the other was a learner.
 So this reader had it wait until both new disks hold replicas in the map. It then failed in eight runs of eight without the fix, and passed in six of six with it.
-With bug 259 fixed, it now demands three equal copies too, and passed in six more runs of six. These last two changes have had no second reading.
+With bug 259 fixed, it now demands three equal copies too, and passed in six more runs of six.
+
+**Second reading** of those two. Both only make it stricter: the wait ends when every node has a listed disk that is not destroyed, under the same limit, and the comparison is added. It passed in three runs of three.
 
 With [bug 259](../bugs/259-aborted-edit-reaches-a-learner.md), the expected failure `aborted_edit_reaches_a_learner.py` became `an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner`. Both damage the record and try an edit four times, and then demand three equal copies.
 The new one runs `recover` until that finds the damage, where the script read the log. It shares its first steps with the test of bug 252, which is otherwise as it was. The coordinator's harness now carries the ledger's summary from one request to the next.
 
+**Second reading.** As strict: it demands that each round's `recover` revives something, and that `cluster wait` ends, which the script did not. Like the script, it can miss the bug by timing, but the coordinator's test cannot. It passed in three runs of three.
+
 With [bug 257](../bugs/257-retirement-holds-up-a-repair.md), the expected failure `retirement_holds_up_a_repair.py` became `a_group_is_repaired_while_its_retirement_waits_for_a_shelved_copy`. The script counted copies for 30 s.
 The new one has the usual limit of a wait, but demands three voters, and that the shelved copy stay until it is discarded.
+
+**Second reading.** Its limit is longer, but the bug is a wait without end, so it is as strict. It and its twin on four nodes passed in three runs of three.

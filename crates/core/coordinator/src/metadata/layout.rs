@@ -77,12 +77,13 @@ fn last_edit_in(done: &Done) -> MapVersion {
 ///
 /// Each copy judges a condition for itself, so a learner's sound one may have taken one write that this
 /// one aborted. Hence this has no condition, and deletes every delta that such a write touches. Its
-/// epoch sets each copy's count of writes. The [`Rewrite`] that follows sees to the pages and the head.
-pub(crate) fn mend(map: &Map, read: &Done, unix_micros: u64) -> Request {
+/// epoch sets each copy's count of `writes` to this one's next, which is also where an earlier release
+/// gets by counting on. The [`Rewrite`] that follows sees to the pages and the head.
+pub(crate) fn mend(map: &Map, read: &Done, writes: u64, unix_micros: u64) -> Request {
     let last = last_edit_in(read);
     let deltas = (last.saturating_sub(lap(map))..=last.saturating_add(1)).map(delta_key);
     let ops = deltas.map(Op::delete).chain([put_version(map.version() - 1)]).collect();
-    Request { restore_epoch: map.version(), ..request(ops, unix_micros) }
+    Request { restore_epoch: writes + 1, ..request(ops, unix_micros) }
 }
 
 /// Appends `delta`, if the metadata group is still at `map`.

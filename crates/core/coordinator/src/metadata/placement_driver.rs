@@ -346,7 +346,9 @@ impl PlacementDriver {
             return;
         };
         match reply.outcome {
-            Some(reply::Outcome::Done(done)) => self.complete(step, &done, &mut desk),
+            Some(reply::Outcome::Done(done)) => {
+                self.complete(step, &done, reply.version, &mut desk)
+            }
             Some(reply::Outcome::Aborted(aborted)) => match (layout::version_in(&aborted), step) {
                 // Whatever it said is before the leap, and there is no other copy to replace this one.
                 (Err(Damaged), Step::Round { version, .. }) if self.leap == Some(version) => {
@@ -375,7 +377,8 @@ impl PlacementDriver {
         }
     }
 
-    fn complete(&mut self, step: Step, done: &Done, desk: &mut Desk) {
+    /// `writes` is the ledger's count of them, which is not the map's version.
+    fn complete(&mut self, step: Step, done: &Done, writes: u64, desk: &mut Desk) {
         match step {
             Step::Round { delta, version, results } => {
                 (self.leads, self.leap, self.has_met_damage) = (true, None, false);
@@ -396,7 +399,8 @@ impl PlacementDriver {
             }
             Step::Upgrade => self.caught_up(true, desk.now),
             Step::ReadLastEdit if self.leap == Some(desk.map_store.version()) => {
-                self.send(Step::Upgrade, layout::mend(&desk.map(), done, desk.unix_micros), desk);
+                let mend = layout::mend(&desk.map(), done, writes, desk.unix_micros);
+                self.send(Step::Upgrade, mend, desk);
             }
             Step::ReadLastEdit => self.caught_up(false, desk.now),
             Step::CheckBehind(found) => match layout::deltas_in(done).as_deref() {

@@ -54,6 +54,8 @@ pub(crate) struct Cluster {
     pub(crate) sound_metadata: Option<MemoryData>,
     /// A copy that runs the same requests as the leader's, and judges their conditions for itself.
     pub(crate) learners_metadata: Option<MemoryData>,
+    /// The same, kept as group 0. That counts every write as one, as an earlier release did in any group.
+    pub(crate) older_learners_metadata: Option<MemoryData>,
     pub(crate) answers: BTreeMap<u64, Result<Committed, CommandError>>,
 }
 
@@ -81,6 +83,7 @@ impl Cluster {
             metadata: MemoryData::default(),
             sound_metadata: None,
             learners_metadata: None,
+            older_learners_metadata: None,
             answers: BTreeMap::new(),
         }
     }
@@ -402,8 +405,9 @@ impl Cluster {
             return Refusal::not_leader(leader).into();
         }
         let batch = Batch::new(self.now.0, vec![request]);
-        self.learners_metadata.iter().for_each(|copy| _ = apply(copy, &batch));
-        let reply = apply(&self.metadata, &batch);
+        self.learners_metadata.iter().for_each(|copy| _ = apply(copy, METADATA_GROUP, &batch));
+        self.older_learners_metadata.iter().for_each(|copy| _ = apply(copy, 0, &batch));
+        let reply = apply(&self.metadata, METADATA_GROUP, &batch);
         match self.random.random_bool(self.unreliability) {
             true => Refusal::new(Reason::OutcomeUnknown, "").into(),
             false => reply,
@@ -412,11 +416,11 @@ impl Cluster {
 }
 
 /// Runs a `batch` of one request on a `copy` of the metadata group.
-fn apply(copy: &MemoryData, batch: &Batch) -> Reply {
+fn apply(copy: &MemoryData, group: u64, batch: &Batch) -> Reply {
     let mut reply = Reply::default();
     let mut cache = quillmark_ledger::Cache::default();
-    let summary = copy.applied(METADATA_GROUP).map(|it| it.summary).unwrap_or_default();
-    let mut ledger = Ledger::open(copy, METADATA_GROUP, CopyId::BOOTSTRAP, &summary, &mut cache);
+    let summary = copy.applied(group).map(|it| it.summary).unwrap_or_default();
+    let mut ledger = Ledger::open(copy, group, CopyId::BOOTSTRAP, &summary, &mut cache);
     ledger.apply(batch, |it| reply = it.unwrap());
     let (summary, changes) = ledger.close();
     let applied = Applied {
@@ -426,7 +430,7 @@ fn apply(copy: &MemoryData, batch: &Batch) -> Reply {
         membership: Membership::bootstrap(Default::default()),
         summary,
     };
-    copy.write(METADATA_GROUP, &applied, &changes);
+    copy.write(group, &applied, &changes);
     reply
 }
 

@@ -79,7 +79,9 @@ impl Call {
         // Last, since it ends the call.
         if is_over && !called_off.is_empty() {
             let (count, named) = (called_off.len(), &called_off[..called_off.len().min(MAX_NAMED)]);
-            let reason = format!("{count} groups stay, as their target was lost: {named:?}");
+            let reason = format!(
+                "{count} groups stay, as their target was lost or a repair comes first: {named:?}"
+            );
             room.send(Err(Status::aborted(reason)));
         }
         !is_over
