@@ -42,7 +42,7 @@ A replica on a full disk is not called back, since it may have been voted out al
 A tester who did not write the fix did not lose the shelved copy. The first script passed. On seven real nodes, with writes going on, both other members were destroyed in turn, so that a newcomer led.
 In three more runs, nodes were killed, paused, wiped and destroyed at random for 70 s. Each time the group had three copies at the end, the shelved one was still there, `discard-shelved` ended the retirement, and no acknowledged write was missing.
 
-The planner was given over 15,000 random histories that began with a retirement. It never looped, all work ended, and it never took a retiring voter out without a new replica. Three further series stopped early, at a drained node that was given a replica. By reading, that is [bug 211](211-drained-node-takes-a-seat.md).
+The planner was given 36,000 random histories that began with a retirement. It never looped, all work ended, and it never took a retiring voter out without a new replica. Three earlier series had stopped at [a fault in that test's own rule](../checks/changed-tests.md) for drained nodes.
 
 The message of an aborted `Move` blamed its target alone. It now names a repair too.
 

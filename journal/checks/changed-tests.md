@@ -1125,3 +1125,7 @@ With [bug 257](../bugs/257-retirement-holds-up-a-repair.md), the expected failur
 The new one has the usual limit of a wait, but demands three voters, and that the shelved copy stay until it is discarded.
 
 **Second reading.** Its limit is longer, but the bug is a wait without end, so it is as strict. It and its twin on four nodes passed in three runs of three.
+
+`the_rules_hold_under_any_commands` could fail by chance. In one long run it did so after 9,186 cases, and an ordinary run has 256. It lets a drained node take a seat in the metadata group for a suspect disk, which is [bug 211](../bugs/211-drained-node-takes-a-seat.md).
+But it looked for that disk only after a whole batch of commands. In the case that was traced, one command seated a node, and the next gave up on it, so that it left no trace.
+A batch of several commands now has that exception too if it suspects or gives up on a node, or begins with a suspect member. That is looser. Single commands, the rebalancer's steps and data groups are judged as before, and `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` still bounds it. This has had no second reading.

@@ -113,7 +113,15 @@ fn propose(cluster: &mut Cluster, event: &Event) -> (Option<Delta>, Vec<Command>
     }
 }
 
-fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, resumes: bool) {
+/// Whether the metadata group may have listed a suspect disk between two of these commands.
+fn may_hide_a_suspect(old: &Map, commands: &[Command]) -> bool {
+    let is_suspect = |disk| old.state_of(disk) == Some(DiskState::Suspect);
+    let suspects = |it: &Command| matches!(it, Command::Suspect(_) | Command::GiveUp(_));
+    let mut disks = old.metadata().replicas().filter_map(|id| old.disk_of(id));
+    commands.len() > 1 && (commands.iter().any(suspects) || disks.any(is_suspect))
+}
+
+fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, commands: &[Command]) {
     let (before, after) = (old.assignment(group).unwrap(), new.assignment(group).unwrap());
     let all = |assignment: &Assignment| assignment.replicas().collect::<BTreeSet<_>>();
     let wanted =
@@ -144,8 +152,11 @@ fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, resumes: bo
     let nodes: BTreeSet<_> = before.replicas().map(|id| id.node()).collect();
     let mut gainers = after.replicas().map(|id| id.node()).filter(|node| !nodes.contains(node));
     let is_suspect = |&disk| new.state_of(disk) == Some(DiskState::Suspect);
-    let frees_a_seat =
-        group == METADATA_GROUP && after.wanted.len() == 3 && disks.iter().any(is_suspect);
+    let frees_a_seat = group == METADATA_GROUP
+        && after.wanted.len() == 3
+        && (disks.iter().any(is_suspect) || may_hide_a_suspect(old, commands));
+    let resumes = |it: &Command| matches!(it, Command::Change { change: Change::Resume(_), .. });
+    let resumes = commands.iter().any(resumes);
     assert!(
         resumes || frees_a_seat || !gainers.any(|node| is_drained(old, node)),
         "a drained node was given a replica"
@@ -161,8 +172,6 @@ fn check_version(old: &Map, new: &Map, commands: &[Command]) {
     let reports: BTreeSet<_> = (commands.iter())
         .flat_map(|command| if let Command::Done(reports) = command { &reports[..] } else { &[] })
         .collect();
-    let resumes = |it: &Command| matches!(it, Command::Change { change: Change::Resume(_), .. });
-    let resumes = commands.iter().any(resumes);
     let changed: BTreeSet<GroupId> = new.changed_since(old).into_iter().flatten().collect();
     for group in (0..new.groups()).chain([METADATA_GROUP]) {
         let moving = old.assignment(group).unwrap().moving;
@@ -171,7 +180,7 @@ fn check_version(old: &Map, new: &Map, commands: &[Command]) {
             new,
             group,
             moving.is_some_and(|version| reports.contains(&(group, version))),
-            resumes,
+            commands,
         );
         let same = old.assignment(group) == new.assignment(group);
         assert!(group == METADATA_GROUP || same != changed.contains(&group));
