@@ -118,7 +118,7 @@ impl Coordinator {
                 }
             }
             (Body::Verdict(pending_id, verdict), _) => {
-                self.metadata_client.settle((from, way, pending_id), verdict, outbox);
+                self.metadata_client.settle((from, way, pending_id), verdict, now, outbox);
             }
             (Body::Redirect(pending_id, hint), _) => {
                 self.metadata_client.pending_requests.redirect(pending_id, from, hint, now);

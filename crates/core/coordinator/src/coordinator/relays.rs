@@ -14,28 +14,27 @@ use quillmark_model::NodeId;
 impl Coordinator {
     pub(super) fn relay(&mut self, from: NodeId, mut relayed: Relayed) {
         relayed.passed.push(from);
-        let next = if relayed.ahead.is_empty() {
+        if relayed.ahead.is_empty() {
             match codec::decode::<Note>(&relayed.note) {
                 Some((_, Body::MetadataRequest(..), ..)) if !self.placement_driver.leads() => {
-                    self.next_step(&relayed.passed)
+                    relayed.ahead = self.way_on(&relayed.passed);
                 }
                 Some((_, Body::MetadataRequest(..) | Body::Verdict(..), ..)) => {
                     let way = way_back(&relayed.passed);
                     return self.read_note(relayed.passed[0], &way, &relayed.note);
                 }
-                _ => None,
+                _ => {}
             }
-        } else {
-            Some(relayed.ahead.remove(0))
-        };
+        }
+        let next = (!relayed.ahead.is_empty()).then(|| relayed.ahead.remove(0));
         if let Some(next) = next.filter(|&it| it != self.disk.node) {
             self.outbox.send(next, Body::Relayed(relayed));
         }
     }
 
-    fn next_step(&mut self, passed: &[NodeId]) -> Option<NodeId> {
-        let world = (&**self.map_store.durable()?, &self.monitor);
+    fn way_on(&mut self, passed: &[NodeId]) -> Vec<NodeId> {
+        let Some(map) = self.map_store.durable() else { return Vec::new() };
         let detours = &mut self.metadata_client.pending_requests.detours;
-        detours.next_step(passed, self.placement_driver.other_leader(), world)
+        detours.way_on(passed, self.placement_driver.other_leader(), (map, &self.monitor), self.now)
     }
 }

@@ -136,9 +136,10 @@ impl MetadataClient {
         &mut self,
         (from, way, pending_id): (NodeId, &[NodeId], PendingId),
         verdict: Result<Committed, Refused>,
+        now: Moment,
         outbox: &mut Actions,
     ) {
-        match self.pending_requests.finish(pending_id, from, way) {
+        match self.pending_requests.finish(pending_id, from, way, now) {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }

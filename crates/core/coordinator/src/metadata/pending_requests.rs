@@ -59,6 +59,8 @@ struct PendingRequest {
     /// The node whose answer is awaited.
     asked: Option<NodeId>,
     redirections: u32,
+    /// Whether a copy may have gone through other nodes.
+    is_relayed: bool,
 }
 
 impl PendingRequests {
@@ -94,6 +96,7 @@ impl PendingRequests {
             send_at,
             asked: None,
             redirections: 0,
+            is_relayed: false,
         };
         self.open.insert(pending_id, pending_request);
     }
@@ -114,6 +117,7 @@ impl PendingRequests {
         pending_id: PendingId,
         leader: NodeId,
         way: &[NodeId],
+        now: Moment,
     ) -> Option<Purpose> {
         // A direct answer ends the detour, even if it comes second.
         if way.is_empty() || self.open.contains_key(&pending_id) {
@@ -121,6 +125,12 @@ impl PendingRequests {
         }
         let pending_request = self.open.remove(&pending_id)?;
         self.leader = leader;
+        // A relayed copy is answered directly too, perhaps over a link that works only that way.
+        if !way.is_empty() {
+            self.detours.prove(way, now);
+        } else if !pending_request.is_relayed {
+            self.detours.prove(&[leader], now);
+        }
         Some(pending_request.purpose)
     }
 
@@ -165,10 +175,11 @@ impl PendingRequests {
             // A leader of an earlier release forgets its refusals, and could obey a later copy.
             if !matches!(pending_request.purpose, Purpose::Operator(_)) {
                 if pending_request.asked.is_some() || pending_request.redirections == 0 {
-                    self.detours.follow(request, outbox);
+                    pending_request.is_relayed |= self.detours.follow(request, outbox);
                 }
                 if let Some(silent) = pending_request.asked {
                     self.detours.search((request, silent), (map, monitor), now, outbox);
+                    pending_request.is_relayed = true;
                 }
             }
             if pending_request.asked == Some(self.leader) || map.node(self.leader).is_none() {

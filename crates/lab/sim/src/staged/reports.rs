@@ -23,6 +23,15 @@ impl Simulation {
         self.begin_absence(Absence::partition(&[node], far));
     }
 
+    /// Cuts all but the last node of `chain` off from everything but the nodes beside them there.
+    fn leave_only(&mut self, chain: &[NodeId]) {
+        for (place, &node) in chain[..chain.len() - 1].iter().enumerate() {
+            let near = &chain[place.saturating_sub(1)..=place + 1];
+            let far = self.nodes().filter(|it| !near.contains(it));
+            self.begin_absence(Absence::partition(&[node], far));
+        }
+    }
+
     fn demand_steady_writes(&mut self, group: GroupId, needed: NodeId) {
         assert!(self.takes_write(group, 0, 15 * SECOND), "the group stays down");
         for _ in 0..20 {
@@ -105,11 +114,7 @@ fn two_members_serve_at_the_end_of_a_chain_of_ten_nodes() {
         let group = simulation.group_where(|nodes| nodes[0] > 5 && nodes[1] > 5);
         let mut chain = simulation.nodes_of(group)[..2].to_vec();
         assert!(lengthen(&mut chain, 10, simulation.latest_map()));
-        for (place, &node) in chain[..9].iter().enumerate() {
-            let near = &chain[place.saturating_sub(1)..=place + 1];
-            let far = simulation.nodes().filter(|it| !near.contains(it));
-            simulation.begin_absence(Absence::partition(&[node], far));
-        }
+        simulation.leave_only(&chain);
         simulation.run_for(10 * SECOND);
         assert!(simulation.takes_write(group, 0, 30 * SECOND), "the group has stopped");
     }
@@ -140,8 +145,26 @@ fn two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends() {
                 .begin_absence(Absence::partition(&[node], simulation.nodes().filter(is_far)));
         }
         simulation.run_for(10 * SECOND);
-        // No time is promised. In one seed the chain's end has no link left that heartbeats show.
-        let serves = (0..15).any(|_| simulation.takes_write(group, 0, 60 * SECOND));
-        assert!(serves, "the group has stopped");
+        // In one seed the chain's end has no link left that heartbeats show.
+        simulation.demand_steady_writes(group, chain[0]);
+    }
+}
+
+/// Bug 262. The map crosses that link too, in time, and would bring the fence.
+#[test]
+fn two_members_serve_though_their_only_way_out_is_a_link_without_heartbeats() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 20, 100);
+        let group = simulation.group_where(|nodes| nodes[0] > 5 && nodes[1] > 5);
+        let mut chain = simulation.nodes_of(group)[..2].to_vec();
+        assert!(lengthen(&mut chain, [2, 8][seed as usize / 2 % 2], simulation.latest_map()));
+        let near = simulation.latest_map().neighbours(chain[chain.len() - 1]);
+        // It leads to a member of the metadata group in half of the runs.
+        let mut exits = [2..=5, 6..=20][seed as usize % 2].clone();
+        let exit = exits.find(|it| !near.contains(it) && !chain.contains(it));
+        chain.push(exit.expect("some node is no neighbour"));
+        simulation.leave_only(&chain);
+        simulation.run_for(20 * SECOND);
+        simulation.demand_steady_writes(group, chain[0]);
     }
 }
