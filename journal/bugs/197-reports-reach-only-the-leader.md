@@ -1,6 +1,6 @@
 # 197. A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader
 
-**Status:** fixed. Longer chains took [bug 208](208-requests-reach-only-the-leader.md), and a change to its walks.
+**Status:** fixed. Longer chains took [bug 208](208-requests-reach-only-the-leader.md), a change to its walks, and [bug 262](262-long-ways-take-minutes.md).
 
 **Found by:** a tester of the core, on real processes, with random cuts of links.
 
@@ -33,7 +33,7 @@ It now has no fixed bound, backs out of dead ends, and seldom risks such a link 
 
 `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` was expected to fail, and now passes. `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` has chains of 10 and 15 nodes.
 In five of its eight seeds the group served 10 s after the cuts, and in two about 20 s later. In the last, where the only way on was a link without heartbeats, it took over a minute more.
-That test first allowed 60 s, and now only demands that the wait ends. Chains were first staged only in the simulator, of which 3,150 seeds also held.
+That test first allowed 60 s, and then only demanded that the wait ends, until bug 262. Chains were first staged only in the simulator, of which 3,150 seeds also held.
 
 ## Cost
 
@@ -56,5 +56,5 @@ Another tester staged the longer walks on 16 and 21 real nodes. Both tests of ch
 | 12 nodes, whose only way on has no heartbeats, two runs | 166 s, and over 106 s | over 70 s |
 | 10 nodes and 4 dead ends, with the metadata group on the last release | 169 s | not measured |
 
-So the slow seed is no accident of the simulator. A walk seldom risks a link without heartbeats, and a way that needs one at its far end takes minutes to find, as the guarantees say.
+So the slow seed is no accident of the simulator. A walk seldom risks a link without heartbeats, and a way that needs one at its far end took minutes to find. That is [bug 262](262-long-ways-take-minutes.md), which is fixed.
 With no metadata leader and two restarted nodes, the 21 nodes used 0.44 cores, against 0.46 before any fault.

@@ -37,7 +37,7 @@ The tester's staging held in one run, with the seven groups serving after 1.6 s.
 ## Cost
 
 One more note in protocol 7. A node of protocol 6 ignores it, so a detour needs the new version at every node on it.
-A node whose requests meet silence begins at most ten walks a second, of at most eight notes each, also when there is no leader to find. [They have since become longer](197-reports-reach-only-the-leader.md#longer-chains). On a detour, each request and verdict is sent twice.
+A node whose requests meet silence begins at most ten walks a second, of at most eight notes each, also when there is no leader to find. [They have since become longer](197-reports-reach-only-the-leader.md#longer-chains), and [more](262-long-ways-take-minutes.md#cost). On a detour, each request and verdict is sent twice.
 A fenced node that is cut off from the leader, but that most neighbours hear, is now let in even if no group needs it.
 
 ## Review

@@ -1129,3 +1129,5 @@ The new one has the usual limit of a wait, but demands three voters, and that th
 `the_rules_hold_under_any_commands` could fail by chance. In one long run it did so after 9,186 cases, and an ordinary run has 256. It lets a drained node take a seat in the metadata group for a suspect disk, which is [bug 211](../bugs/211-drained-node-takes-a-seat.md).
 But it looked for that disk only after a whole batch of commands. In the case that was traced, one command seated a node, and the next gave up on it, so that it left no trace.
 A batch of several commands now has that exception too if it suspects or gives up on a node, or begins with a suspect member. That is looser. Single commands, the rebalancer's steps and data groups are judged as before, and `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` still bounds it. This has had no second reading.
+With [bug 262](../bugs/262-long-ways-take-minutes.md), `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` is stricter. It allowed 15 minutes for one write. It now allows 15 s, and then demands 20 s of writes with no fence. Its seeds and cuts are the same.
+The cuts of `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` moved into a function, unchanged.

@@ -1,0 +1,57 @@
+# 262. A group stopped for minutes, if its majority reached the metadata group only by a long way
+
+**Status:** fixed.
+
+**Found by** testers, in the review of [bug 197](197-reports-reach-only-the-leader.md#review) and in [the ninth check](../checks/promises/ninth-check.md).
+
+## How it showed
+
+Links were cut, so that two members of a group reached the other nodes only over a chain of ten or twelve. They were fenced, and the map brought them that news over the chain.
+The group then took no write until their reports found the metadata group's leader. That took from 3 s to 166 s on real nodes.
+
+The simulator showed a worse case. If the chain's only way on was a link to a node that was neither a neighbour nor a member of the metadata group, the group stopped for good.
+
+## Cause
+
+Each node searched on its own, by random walks. A walk had to cover the whole chain, and seldom risked a link without heartbeats, though the nodes further on had long found their ways.
+
+And no walk ever went to a node that was neither a neighbour nor a member. The map does, as each node asks all the others for it in turn. So the fence crossed that link, and the reports never did.
+
+## Fix
+
+Both parts are in `coordinator/metadata/detours.rs`.
+
+- A node that has had a verdict in the last 2 s sends walks on by the way that its own request took. Each node beside a cut link reports every second, so a way spreads from the leader outwards.
+  One walk in four still takes a random step, in case that way has broken.
+- A search also begins walks at two of the other nodes, in turn. It does so less often in a large cluster, since each may cost a connection.
+
+The notes and the rules for fences are as they were.
+
+In the simulator, chains of 10 to 30 nodes with dead ends were staged. In half of the runs the far end had lost its other neighbours too. The times are from the cuts to the last write that failed, and a run ended at 200 s.
+
+| Nodes | Runs | Over 10 s, before | Longest, before | Longest, after |
+|---|---|---|---|---|
+| 20 | 24 | 18 | 200 s | 8 s |
+| 21 | 24 | 12 | 200 s | 6 s |
+| 60 | 8 | 5 | 200 s | 8 s |
+
+The simulator was widened for the last row, and that change was not kept.
+
+REAL
+
+## Test
+
+In `sim/staged/reports.rs`, these fail without the fix:
+
+- `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends`, which had no limit worth the name, and [now has one](../checks/changed-tests.md)
+- `two_members_serve_though_their_only_way_out_is_a_link_without_heartbeats`
+
+2,000 seeds of the simulator held.
+
+## Cost
+
+A search has up to six walks, where it had four. On 60 simulated nodes with no metadata leader, relayed notes rose from 950 to 1,480 a second, and all packets by 11%.
+While no leader is found, the nodes together dial up to 125 others a second.
+
+The group can still stop for some seconds, between the fence and its lifting. By calculation, one turn through all the other nodes takes about 30 s on 60 nodes, and a walk that is lost costs another.
+No format changed. A node of the last release passes on a walk that has been given a way, but offers no way of its own, so a chain of such nodes is as slow as before.
