@@ -16,12 +16,16 @@ pub(crate) const REPORT_LIFE: Duration = ABSENCE_INTERVAL.saturating_mul(MISSED_
 /// How long links and reports are given to settle when most of this node's neighbours were away, and
 /// begin to return.
 const REUNION: Duration = Duration::from_secs(2);
+/// How long after the first report of a missing node the others are given to arrive.
+pub(super) const GATHER: Duration = Duration::from_millis(150);
 
 /// The latest report of each node that misses a neighbour.
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
     reports: BTreeMap<NodeId, (Absent, Moment, PendingId)>,
     needs: BTreeMap<NodeId, (Needs, Moment)>,
+    /// Until when each node that has just been missed, and not early, may still send a report of its own.
+    expected: BTreeMap<NodeId, Moment>,
     /// Since when each node has been found down without a break, and when it last was.
     down: BTreeMap<NodeId, (Moment, Moment)>,
     /// How many neighbours this node itself missed at the last look.
@@ -48,9 +52,22 @@ impl Absences {
         report: Absent,
         now: Moment,
     ) -> bool {
-        let is_news = report.down.iter().any(|&node| !self.misses(reporter, node));
+        let mut is_news = report.down.iter().any(|&node| !self.misses(reporter, node));
         let is_latest = self.reports.get(&reporter).is_none_or(|&(_, _, known)| known <= id);
         if is_latest && map.node(reporter).is_some() {
+            for node in long_missed_in(&report) {
+                let names_it = |(it, ..): &(Absent, _, _)| long_missed_in(it).any(|it| it == node);
+                if !self
+                    .reports
+                    .get(&reporter)
+                    .into_iter()
+                    .chain(self.reports.values())
+                    .any(names_it)
+                {
+                    self.expected.insert(node, now + GATHER);
+                    is_news = true;
+                }
+            }
             self.reports.insert(reporter, (report, now, id));
         }
         is_news
@@ -78,9 +95,15 @@ impl Absences {
         self.reports.keys().any(|&reporter| self.misses(reporter, node))
     }
 
+    /// When the reports that the last findings still expected will have had their time.
+    pub(crate) fn gathers_until(&self) -> Option<Moment> {
+        self.expected.values().copied().max()
+    }
+
     pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Findings {
         self.reports.retain(|_, (_, at, _)| now - *at <= REPORT_LIFE);
         self.needs.retain(|_, (_, at)| now - *at <= REPORT_LIFE);
+        self.expected.retain(|_, until| now < *until);
         let earlier = std::mem::take(&mut self.down);
         let mut findings = Findings::default();
         if now < self.reunited_at {
@@ -90,12 +113,12 @@ impl Absences {
         let suspects: BTreeSet<_> = reports.flat_map(|(it, ..)| &it.down).copied().collect();
         // A neighbour is live if it reports, or if nobody misses it.
         let is_live = |node: NodeId| self.reports.contains_key(&node) || !suspects.contains(&node);
-        // One that is missed only early has not had to report yet. The reporter may be the one that is cut off.
-        let reports = self.reports.values();
-        let long_missed =
-            reports.flat_map(|(it, ..)| it.down.iter().filter(|node| !it.early.contains(node)));
-        let long_missed: BTreeSet<_> = long_missed.copied().collect();
-        let has_say = |node: NodeId| is_live(node) || !long_missed.contains(&node);
+        // One that is missed only early or just now has not had to report yet. The reporter may be the one that is cut off.
+        let long_missed: BTreeSet<_> =
+            self.reports.values().flat_map(|(it, ..)| long_missed_in(it)).collect();
+        let has_say = |node: NodeId| {
+            is_live(node) || !long_missed.contains(&node) || self.expected.contains_key(&node)
+        };
         let mut overdue = BTreeSet::new();
         for (node, neighbours) in neighbours_of(&suspects, map) {
             let Some(record) = map.node(node) else { continue };
@@ -179,6 +202,10 @@ impl Absences {
     fn misses(&self, reporter: NodeId, node: NodeId) -> bool {
         self.reports.get(&reporter).is_some_and(|(report, ..)| report.down.contains(&node))
     }
+}
+
+fn long_missed_in(report: &Absent) -> impl Iterator<Item = NodeId> {
+    report.down.iter().copied().filter(|node| !report.early.contains(node))
 }
 
 fn is_shut_out(record: &NodeRecord) -> bool {

@@ -8,7 +8,7 @@ use crate::{
     Action, Committed, Computed, Job,
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
-    metadata::absences::{Absences, Findings, REPORT_LIFE},
+    metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE},
     metadata::job::{Output, Work, attempt_at, round_size},
     metadata::layout::{self, Damaged, Found, Reading, Rewrite},
     outbox::Actions,
@@ -23,8 +23,6 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// How often an idle member finds out whether it leads, and looks for missing nodes.
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long after the first report of a missing node the others are given to arrive.
-const GATHER: Duration = Duration::from_millis(150);
 /// How long a stream of metadata requests may keep the rebalancer waiting.
 const REBALANCE_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_WAITING: usize = 4096;
@@ -253,8 +251,8 @@ impl PlacementDriver {
         }
         let map = desk.map();
         if routine {
-            self.next_routine = now + ROUTINE_INTERVAL;
             self.findings = self.absences.judge(&map, now);
+            self.next_routine = self.absences.gathers_until().unwrap_or(now + ROUTINE_INTERVAL);
         }
         let version = map.version();
         if self.leads {
