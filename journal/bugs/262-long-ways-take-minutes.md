@@ -25,7 +25,7 @@ Both parts are in `coordinator/metadata/detours.rs`.
   One walk in four still takes a random step, in case that way has broken.
 - A search also begins walks at two of the other nodes, in turn. It does so less often in a large cluster, since each may cost a connection.
 
-The notes and the rules for fences are as they were.
+The notes are as they were.
 
 In the simulator, chains of 10 to 30 nodes with dead ends were staged. In half of the runs the far end had lost its other neighbours too. The times are from the cuts to the last write that failed, and a run ended at 200 s.
 
@@ -37,7 +37,20 @@ In the simulator, chains of 10 to 30 nodes with dead ends were staged. In half o
 
 The simulator was widened for the last row, and that change was not kept.
 
-REAL
+On 20 real nodes under a recorded load, a chain of ten ended in a link without heartbeats. That is one run each, of 60 s, on a very busy machine. No answer was wrong.
+
+| That link led to | The nodes ran | No write was taken |
+|---|---|---|
+| A member of the metadata group | 8e6a2685, without the fix | from 3 s to 57 s after the cuts |
+| A member | the fix | from 3 s to 5 s |
+| Another node | the fix, but 401f03b1 off the chain and at its middle | from 7 s to 12 s |
+
+## A race that the fix showed
+
+With the new walks, `a_node_that_is_stopped_as_it_is_cut_off_from_its_peers_has_none_of_them_fenced` failed. The stopping node's report now reached the leader, just as a routine round judged.
+The peers that it named had not yet reported, and so did not count as live. Its word alone had a sound node fenced. By reading, a report that came directly could always do so.
+
+A node now keeps its say for 150 ms after it is first named, and the reports are judged again then (`coordinator/metadata/absences.rs`). That test passes, unchanged. The figures above are from before this part.
 
 ## Test
 
@@ -52,6 +65,8 @@ In `sim/staged/reports.rs`, these fail without the fix:
 
 A search has up to six walks, where it had four. On 60 simulated nodes with no metadata leader, relayed notes rose from 950 to 1,480 a second, and all packets by 11%.
 While no leader is found, the nodes together dial up to 125 others a second.
+
+A fence can come 150 ms or so later, if it depends on another node that has just gone missing.
 
 The group can still stop for some seconds, between the fence and its lifting. By calculation, one turn through all the other nodes takes about 30 s on 60 nodes, and a walk that is lost costs another.
 No format changed. A node of the last release passes on a walk that has been given a way, but offers no way of its own, so a chain of such nodes is as slow as before.

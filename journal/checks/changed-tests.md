@@ -1131,3 +1131,6 @@ But it looked for that disk only after a whole batch of commands. In the case th
 A batch of several commands now has that exception too if it suspects or gives up on a node, or begins with a suspect member. That is looser. Single commands, the rebalancer's steps and data groups are judged as before, and `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` still bounds it. This has had no second reading.
 With [bug 262](../bugs/262-long-ways-take-minutes.md), `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` is stricter. It allowed 15 minutes for one write. It now allows 15 s, and then demands 20 s of writes with no fence. Its seeds and cuts are the same.
 The cuts of `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` moved into a function, unchanged.
+
+With the same fix, `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` failed in seed 7 with "wrote neither", though the mark was written 6 s in. The test looked for it only among the writes that wait, and so missed one that found the log idle.
+It now sees those too, but does not count such a seed as one with a queue. Its seeds, load and limits are the same, and so is the log's own check. That change has had no second reading.

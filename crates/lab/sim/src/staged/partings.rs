@@ -100,6 +100,10 @@ fn neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups() {
             let is_queued = |it: &Simulation| {
                 it.running(STOPPED).unwrap().log.waiting.iter().any(|job| is_mark(&job.write))
             };
+            // If the log is idle just then, it is written without waiting.
+            let is_begun = |it: &Simulation| {
+                it.running(STOPPED).unwrap().log.syncing.iter().any(|job| is_mark(&job.write))
+            };
             for round in 0.. {
                 assert!(round < 300, "seed {seed} wrote neither");
                 for &group in &groups {
@@ -109,13 +113,14 @@ fn neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups() {
                         simulation.attempt(write, node);
                     }
                 }
-                if simulation.run_until(100 * MILLISECOND, is_queued) {
+                if simulation.run_until(100 * MILLISECOND, |it| is_queued(it) || is_begun(it)) {
                     break;
                 }
             }
+            let has_waited = is_queued(&simulation);
             let waiting = simulation.process(STOPPED).log.waiting.iter();
             let hot = waiting.filter(|job| job.owner().is_some() && job.urgency == Urgency::Hot);
-            queues += u64::from(hot.count() > 1);
+            queues += u64::from(has_waited && hot.count() > 1);
             simulation.run_for(3 * SECOND);
         }
         assert!(queues >= SEEDS / 2, "only {queues} seeds had a queue");
