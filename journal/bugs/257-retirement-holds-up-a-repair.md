@@ -46,5 +46,5 @@ The planner was given 36,000 random histories that began with a retirement. It n
 
 The message of an aborted `Move` blamed its target alone. It now names a repair too.
 
-**The full disk is a real gap.** The group had two copies after 30 s in three runs of three, and refused new data, as any with a full voter does. With room, or with no retirement, it was repaired within seconds. `discard-shelved` ended the wait.
+**The full disk is a real gap.** The group had two copies after 30 s in three runs of four, and in four of four once the script gave the news of that disk time to spread. It refused new data, as any with a full voter does. With room, or with no retirement, it was repaired within seconds. `discard-shelved` ended the wait.
 `known-issues/plain/full_retirement_holds_up_a_repair.py` is expected to fail. No fix was built. By reading, calling a full replica back would also keep groups with no shelved copy on that disk for one more move, and unable to write, since the map cannot tell them apart.

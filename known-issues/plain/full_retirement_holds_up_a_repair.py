@@ -54,6 +54,9 @@ def run():
             with open(c.data(witness) / "ballast", "wb") as ballast:
                 os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(c.data(witness)).free - 95 * MIB)
             until("its disk is full", lambda: c.node_status(witness).disk_full)
+            until("its leader knows that", lambda: (it := c.ask(account, put(b"key", b"value"))) and is_disk_full(None, it))
+            # The leader of the metadata group must have heard of it too.
+            time.sleep(3)
         c.stop(doomed)
         command("destroyed", doomed, "--yes")
         end = time.time() + 30
