@@ -266,3 +266,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed |
 | 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | fixed |
 | 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed |
+| 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed |

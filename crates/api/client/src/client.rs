@@ -178,7 +178,8 @@ impl Client {
 
     /// Sends `request` without blocking, from any thread, and calls `done` once with the answer.
     ///
-    /// A missing deadline is filled in, and so is a write's missing `request_id`. The answer
+    /// A missing deadline is filled in, and so is a write's missing `request_id`. An id of the caller's
+    /// own needs a deadline of its own, since a resend is only known by both. The answer
     /// echoes the request's `tag`, and comes no later than about 75 ms past the deadline. A refusal
     /// covers every copy that was sent, so anything but `OUTCOME_UNKNOWN` means that nothing was
     /// written. `NOT_LEADER` means that no leader answered in time.
@@ -219,9 +220,9 @@ impl Client {
         }
     }
 
-    /// Gives `request` a deadline if it has none, and returns the time left until it.
+    /// Gives `request` a deadline if it has neither that nor an id, and returns the time left until it.
     fn settle_deadline(&self, request: &mut Request, now_unix_micros: u64) -> Duration {
-        if request.deadline_unix_micros == 0 {
+        if request.deadline_unix_micros == 0 && request.request_id.is_empty() {
             let timeout = self.options.timeout.min(MAX_REQUEST_TIMEOUT).as_micros() as u64;
             request.deadline_unix_micros = now_unix_micros.saturating_add(timeout);
         }

@@ -292,6 +292,20 @@ async fn invalid_and_expired_requests_are_never_sent() {
 }
 
 #[tokio::test]
+async fn an_id_of_the_callers_own_needs_a_deadline_of_its_own() {
+    let (cluster, seen) = cluster(|_, _| Act::Commit);
+    let client = cluster.client(patient()).await;
+    let (ops, request_id) = (vec![Op::add("balance", 5, None)], vec![7; 16].into());
+    let write = Request { account: "alice".into(), ops, request_id, ..<_>::default() };
+    let (sender, submitted) = oneshot::channel();
+    client.submit(write.clone(), |reply| sender.send(reply).unwrap());
+    for reply in [submitted.await.unwrap(), client.request(write).await] {
+        assert_eq!(reply.refusal().map(Refusal::reason), Some(Reason::Invalid));
+    }
+    assert_eq!(seen.nodes(), []);
+}
+
+#[tokio::test]
 async fn large_requests_are_split_into_batches_that_fit() {
     let (cluster, _) = cluster(|_, _| Act::Commit);
     let client = cluster.client(Options { connections_per_node: 2, ..patient() }).await;
