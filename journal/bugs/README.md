@@ -258,6 +258,8 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed |
 | 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for damage that is overwritten during the backup |
 | 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | open |
+| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for a group that never rests |
+| 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | fixed |
 | 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed |
 | 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | open for a full disk |
 | 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | open for a learner of an earlier release |

@@ -1134,3 +1134,19 @@ The cuts of `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` moved into a 
 
 With the same fix, `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` failed in seed 7 with "wrote neither", though the mark was written 6 s in. The test looked for it only among the writes that wait, and so missed one that found the log idle.
 It now sees those too, but does not count such a seed as one with a queue. Its seeds, load and limits are the same, and so is the log's own check. That change has had no second reading.
+The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without. That change has had no second reading.
+
+## With bug 254
+
+A write is now answered only once [a second copy has had the same outcome](../bugs/254-backup-lacks-a-damaged-leaders-write.md).
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The expected failure `backup_lacks_a_damaged_leaders_write.py` became `a_debit_that_ran_only_on_a_damaged_leader_is_never_acknowledged`. | No. | Stricter. It demands an unknown outcome, for a resend too, and four backups that succeed. |
+| `sound_copies_are_read_though_a_guard_has_met_damage_on_the_leader` expects an unknown outcome of its guarded write, and no longer a success. | Yes. That success was the bug. | Yes. It now checks in the leader's copy that the write ran there. The rest is the same. |
+| `forgotten_by_its_leader`, in the replica's `forgetting.rs`, gives node 2 an earlier build. | No, but it withholds the news of the commit from node 2, so its write would never be answered. | Yes. The messages, the state that they stage and the assertions are the same. |
+| `a_learner_that_alone_holds_the_last_write_is_not_passed_over` keeps the end of joint consensus from the holder. | No, but during the added round trip the two nodes that are then destroyed could commit that entry, which no survivor had. | Yes. The assertions and seeds are the same, and it still catches `pass-over-learner`. |
+| The transport's tests spell the hello as 6 to 8, and take 9 to 10 for a range that is too new. | No. | Yes. |
+| `no_messages_cause_a_panic` also forges the two new messages. The simulator fails if two copies ever report different outcomes. | No. | Stricter. |
+
+These have had no second reading yet.

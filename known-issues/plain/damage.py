@@ -33,11 +33,6 @@ def garble_balance(c, node):
         until("the copy is damaged", lambda: '"101"' in copy_on(node))
 
 
-def debit(c):
-    """Only the damaged balance covers it."""
-    return c.cli("execute", "alice", "add", "balance", -101, "floor", 0)
-
-
 def restored_balance(location):
     with Cluster(groups=1) as c:
         staged(c.cli("restore", location, "--no-wait", seconds=100)[0] == 0, "the restore failed")

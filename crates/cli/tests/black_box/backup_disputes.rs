@@ -1,10 +1,10 @@
 //! Backups that can read only copies that differ.
 
 use crate::backup::{export, files, replace};
-use crate::harness::{Cluster, GROUPS, account_in, scratch};
+use crate::harness::{Cluster, GROUPS, account_in, find, pipeline, request, scratch};
 use crate::scrub::await_all_alike;
 use quillmark_client::{Error, Op};
-use quillmark_proto::InjectFaultRequest;
+use quillmark_proto::{InjectFaultRequest, Request, refusal::Reason};
 use std::fs;
 
 pub(crate) async fn start() -> Cluster {
@@ -122,13 +122,47 @@ pub(crate) async fn garble_balance(
     (group, sound)
 }
 
+/// Sends a write to node 1, until that takes it.
+async fn assert_outcome_is_unknown(cluster: &Cluster, write: Request) {
+    let node = cluster.connect(1).await;
+    let reason = find("node 1 takes the write", async || {
+        let reason = pipeline(&node, write.clone()).await.unwrap().refusal().map(|it| it.reason());
+        (!matches!(reason, Some(Reason::NotLeader | Reason::Busy))).then_some(reason)
+    })
+    .await;
+    assert_eq!(reason, Some(Reason::OutcomeUnknown));
+}
+
+#[tokio::test]
+async fn a_debit_that_ran_only_on_a_damaged_leader_is_never_acknowledged() {
+    let cluster = start().await;
+    let (group, sound) = garble_balance(&cluster, |nodes| nodes[0]).await;
+    let debit = request(&account_in(group, "shop"), [Op::add("balance", -101, Some(0))]);
+    for _ in 0..2 {
+        assert_outcome_is_unknown(&cluster, debit.clone()).await;
+    }
+    back_up_four_times(cluster, &sound).await;
+}
+
+#[tokio::test]
+async fn such_a_debit_has_its_group_scrubbed_and_its_client_is_told_the_majoritys_outcome() {
+    let cluster = Cluster::start_with(3, &["--allow-fault-injection"]).await;
+    let (group, sound) = garble_balance(&cluster, |nodes| nodes[0]).await;
+    let debit = vec![Op::add("balance", -101, Some(0))];
+    let outcome = cluster.client.execute(account_in(group, "shop"), debit).await;
+    assert!(matches!(outcome, Err(Error::Aborted { .. })), "{outcome:?}");
+    await_all_alike(&cluster, &[1, 2, 3], group).await;
+    assert_eq!(export(&cluster).await, sound);
+}
+
 #[tokio::test]
 async fn sound_copies_are_read_though_a_guard_has_met_damage_on_the_leader() {
     let cluster = start().await;
     let (group, sound) = garble_balance(&cluster, |nodes| nodes[0]).await;
-    let guarded =
-        format!("execute {} expect balance 101 put checked yes", account_in(group, "shop"));
-    cluster.shell(&guarded).await.succeeds();
+    let guarded = [Op::expect("balance", "101"), Op::put("checked", "yes")];
+    assert_outcome_is_unknown(&cluster, request(&account_in(group, "shop"), guarded)).await;
+    let copy = cluster.shell(&format!("export --group {group} --node 1")).await.succeeds();
+    assert!(copy.contains("checked"), "{copy}");
     for node in [2, 3] {
         let copy = cluster.shell(&format!("export --group {group} --node {node}")).await;
         assert_eq!(copy.succeeds().trim(), sound.trim());

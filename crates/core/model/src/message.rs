@@ -47,6 +47,10 @@ pub enum Body {
     NotLeading,
     /// Where the receiver's copy is to be read. It is for the receiver's node, and replicas ignore it.
     Landmarks(Vec<Landmark>),
+    /// The leader asks what came of the committed entry at `index`. It will ask about none before `oldest`.
+    AskOutcomes { index: u64, oldest: u64 },
+    /// The checksum of that entry's outcomes on the sender's copy, if it can tell.
+    Outcomes { index: u64, checksum: Option<u64> },
 }
 
 /// An index at which a caveat has a checksum, or is going to have one.

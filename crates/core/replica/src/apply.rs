@@ -1,10 +1,15 @@
 //! The half of a replica that touches data: applies committed entries and answers reads.
 
+mod outcomes;
 mod run;
 
+pub(crate) use outcomes::{Answer, REMEMBERED};
+pub use outcomes::{Audience, Outcomes, Question};
+
 use crate::{Budget, SnapshotOrder, consensus::memory_of};
+use outcomes::Checksums;
 use quillmark_ledger::{Batch, Cache, Ledger, Oversized};
-use quillmark_model::{Applied, Data, Entry, EntryKind, GroupId, MapVersion, ReplicaId};
+use quillmark_model::{Applied, Data, Entry, EntryKind, Envelope, GroupId, MapVersion, ReplicaId};
 use quillmark_proto::{Reply, Request};
 use run::{Context, Sweep, pass_over, run_together};
 use smallvec::SmallVec;
@@ -25,9 +30,11 @@ pub enum Task<T> {
         index: u64,
         /// The entry.
         entry: Entry,
-        /// On the leader that proposed it, whoever still waits for each of its requests.
-        tickets: Vec<Option<T>>,
+        /// Who waits for it.
+        audience: Audience<T>,
     },
+    /// Tell a leader what came of an entry.
+    Report(Box<Question>),
     /// Answer reads that a quorum has confirmed.
     Read(Vec<(Request, T)>),
     /// Passed on once the store holds everything before it.
@@ -62,6 +69,10 @@ impl<T> Task<T> {
 pub enum Outcome<T> {
     /// Requests' answers.
     Replies(Vec<(T, Reply)>),
+    /// To be returned to the replica as [`Input::Applied`](crate::Input::Applied).
+    Applied(Box<Outcomes>),
+    /// To be sent. See [`Task::Report`].
+    Report(Envelope),
     /// To be returned to the replica as [`Input::Charge`](crate::Input::Charge).
     Charge(usize),
     /// To be returned as [`Input::Oversized`](crate::Input::Oversized).
@@ -84,6 +95,7 @@ pub struct Applier {
     /// Read from the store when first needed.
     applied: Option<Box<Applied>>,
     cache: Cache,
+    checksums: Checksums,
     /// Entries are passed over until the copy is replaced or resumed. The log keeps them meanwhile.
     is_condemned: bool,
     /// The entries that have not reached the store for that reason. They are few, since a condemned
@@ -134,6 +146,9 @@ impl Applier {
                     let missed = self.resume(group, data, budget, emit);
                     self.run(context, missed.into_iter(), emit);
                 }
+                Task::Report(ref question) => {
+                    emit(self.report(group, question, task.cost(), budget))
+                }
                 Task::SendSnapshot(_) if self.is_condemned => {}
                 Task::SendSnapshot(order) => emit(Outcome::SendSnapshot(order)),
                 Task::Enforced(version) => emit(Outcome::Enforced(version)),
@@ -163,7 +178,8 @@ impl Applier {
                         entries.extend(task.entry());
                         (task, None)
                     });
-                    let sweep = run_together(context, applied, ledger, run, emit);
+                    let sweep =
+                        run_together(context, applied, ledger, &mut self.checksums, run, emit);
                     self.is_condemned = data.is_condemned(group, applied.copy);
                     if self.is_condemned {
                         self.missed.extend(entries);
@@ -175,6 +191,20 @@ impl Applier {
                 }
             }
         }
+    }
+
+    fn report<T>(
+        &mut self,
+        group: GroupId,
+        question: &Question,
+        cost: usize,
+        budget: &Budget,
+    ) -> Outcome<T> {
+        budget.finish_applying(cost);
+        if self.is_condemned {
+            self.checksums = Checksums::default();
+        }
+        Outcome::Report(self.checksums.answer(group, question))
     }
 
     fn condemn(&mut self, group: GroupId, data: &dyn Data) {
@@ -205,12 +235,12 @@ impl Applier {
         *self = Applier { applied: Some(applied.into()), has_resumed: true, ..Applier::default() };
         let tasks = missed.into_iter().map(|(index, entry)| {
             budget.begin_applying(memory_of(&entry));
-            Task::Apply { index, entry, tickets: Vec::new() }
+            Task::Apply { index, entry, audience: Audience::Nobody }
         });
         tasks.collect()
     }
 
-    /// Runs `task` if it is an entry or reads that need only memory, and otherwise gives it back.
+    /// Runs `task` if it is a report, or an entry or reads that need only memory, and otherwise gives it back.
     pub fn run_if_cached<T>(
         &mut self,
         group: GroupId,
@@ -219,6 +249,10 @@ impl Applier {
         budget: &Budget,
         emit: &mut dyn FnMut(Outcome<T>),
     ) -> Option<Task<T>> {
+        if let Task::Report(question) = &task {
+            emit(self.report(group, question, task.cost(), budget));
+            return None;
+        }
         let (Some(applied), false) = (&mut self.applied, self.is_condemned) else {
             return Some(task);
         };
@@ -243,7 +277,7 @@ impl Applier {
         let run = [(task, decoded)].into_iter();
         // The replica has only just handed it over, so it has had no time to expire.
         let context = Context { group, data, budget, unix_micros: &|| 0 };
-        let sweep = run_together(context, applied, ledger, run, emit);
+        let sweep = run_together(context, applied, ledger, &mut self.checksums, run, emit);
         self.is_condemned = data.is_condemned(group, applied.copy);
         self.missed.extend(entry.filter(|_| self.is_condemned));
         self.plan(sweep, emit);

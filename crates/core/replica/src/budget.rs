@@ -4,7 +4,10 @@
 use crate::headroom::Headroom;
 use quillmark_model::{GroupId, Moment, Strain};
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -98,6 +101,15 @@ pub(crate) struct LogBytes {
     pub(crate) stranded: usize,
 }
 
+/// Counts a reply against a [`Budget`] until it is dropped.
+pub(crate) struct HeldBytes(Arc<AtomicUsize>, usize);
+
+impl Drop for HeldBytes {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 /// One node's shared allowances.
 #[derive(Debug, Default)]
 pub struct Budget {
@@ -108,6 +120,8 @@ pub struct Budget {
     applying_bytes: AtomicUsize,
     /// Spooled entries from other nodes that are still in mailboxes.
     arriving_bytes: AtomicUsize,
+    /// Large replies that wait to be corroborated.
+    held_bytes: Arc<AtomicUsize>,
     index_bytes: AtomicUsize,
     /// How much of the limit on hot work is being withheld, in thousandths.
     hot_withheld: AtomicU64,
@@ -185,6 +199,13 @@ impl Budget {
         self.applying_bytes.fetch_sub(bytes, Relaxed);
     }
 
+    /// Counts a large reply that must wait to be corroborated, unless such replies take too much already.
+    pub(crate) fn hold_reply(&self, bytes: usize) -> Option<HeldBytes> {
+        let before = self.held_bytes.fetch_add(bytes, Relaxed);
+        let held = HeldBytes(self.held_bytes.clone(), bytes);
+        (before <= self.limits.entry_bytes / 2).then_some(held)
+    }
+
     pub(crate) fn may_retain(&self) -> bool {
         self.entry_bytes() < self.limits.retained_bytes
     }
@@ -203,13 +224,13 @@ impl Budget {
         !self.is_within(self.limits.entry_bytes)
     }
 
-    /// Whether the entries that cannot be dropped take less than `limit`. Stranded ones may stay for
+    /// Whether held replies and the entries that cannot be dropped take less than `limit`. Stranded ones may stay for
     /// any time, so they count for only so much. But each further loss of a majority can add to them, so
     /// what they take beyond one and a half times the memory for entries counts again.
     fn is_within(&self, limit: usize) -> bool {
         let most = self.limits.entry_bytes.saturating_add(self.limits.entry_bytes / 2);
         let excused = self.stranded_bytes.load(Relaxed).min(most).saturating_sub(limit - limit / 8);
-        self.needed_bytes().saturating_sub(excused) < limit
+        (self.needed_bytes() + self.held_bytes.load(Relaxed)).saturating_sub(excused) < limit
     }
 
     /// Whether to take a write that stores a large reply, which is copied several times on its way.

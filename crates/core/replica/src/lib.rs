@@ -20,7 +20,7 @@ mod status;
 mod turn;
 mod writes;
 
-pub use apply::{Applier, Outcome, Task};
+pub use apply::{Applier, Audience, Outcome, Outcomes, Question, Task};
 pub use budget::{Budget, Limits};
 pub use consensus::{is_loadable, memory_of};
 pub use replica::{Replica, redirect};

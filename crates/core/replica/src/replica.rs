@@ -202,6 +202,7 @@ impl<T> Replica<T> {
             (Input::Oversized(request, oversized, ticket), Occupant::Awake(member)) => {
                 member.enqueue(*request, Some(oversized), ticket, turn)
             }
+            (Input::Applied(outcomes), Occupant::Awake(member)) => member.hold(outcomes),
             (Input::Spooled(envelope, bytes), _) => {
                 turn.budget.finish_arriving(bytes as usize);
                 self.handle(Input::Message(envelope), turn);
@@ -246,7 +247,7 @@ impl<T> Replica<T> {
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
-            (Input::Resume(_) | Input::Backdate(_), _) => {}
+            (Input::Resume(_) | Input::Backdate(_) | Input::Applied(_), _) => {}
             (Input::SnapshotEnded(_) | Input::EntriesEnded(..) | Input::SweepAfter(_), _) => {}
             (Input::Charge(_) | Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }

@@ -1,10 +1,10 @@
 //! What goes into a replica's turn, and what comes out.
 
-use crate::{Budget, Delivery, Snapshot, SpoolTask, Task};
+use crate::{Budget, Delivery, Outcomes, Snapshot, SpoolTask, Task};
 use quillmark_ledger::Oversized;
 use quillmark_model::{
-    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, Position, ReadRound, ReplicaId,
-    Urgency, World,
+    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId, Position, ReadRound,
+    ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 
@@ -14,6 +14,8 @@ pub enum Input<T> {
     Request(Box<Request>, T),
     /// A write that has had no effect, since it needs a larger allowance for its reply.
     Oversized(Box<Request>, Oversized, T),
+    /// What came of an entry that this replica proposed.
+    Applied(Box<Outcomes>),
     /// A message from another replica.
     Message(Envelope),
     /// One that came from its spool, and the bytes given to [`Budget::begin_arriving`] for it.
@@ -89,6 +91,8 @@ pub struct Effects<T> {
     pub unwitnessed: Vec<(GroupId, ReadRound)>,
     /// Groups in which this node's floor has held up an election.
     pub obstructed: Vec<GroupId>,
+    /// Groups in which a write has had different outcomes on two copies.
+    pub contradicted: Vec<GroupId>,
     /// Received copies that were not needed.
     pub discarded: Vec<(GroupId, CopyId)>,
     /// Elections begun, pre-votes aside.
@@ -110,6 +114,7 @@ impl<T> Default for Effects<T> {
             sealed: Vec::new(),
             unwitnessed: Vec::new(),
             obstructed: Vec::new(),
+            contradicted: Vec::new(),
             discarded: Vec::new(),
             elections: 0,
             handovers: 0,
@@ -132,6 +137,8 @@ pub struct Turn<'a, T> {
     pub budget: &'a Budget,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,
+    /// Whether a node's build can be asked for an entry's outcomes.
+    pub can_corroborate: &'a dyn Fn(NodeId) -> bool,
     pub effects: &'a mut Effects<T>,
 }
 

@@ -1,10 +1,10 @@
 //! Where committed entries and confirmed reads are run, and where their outcomes go.
 
-use crate::{Handling, Io, Mail, Waiter, clients::reply, snapshots};
+use crate::{Handling, Io, Mail, Waiter, clients::reply, peers::send, snapshots};
 use quillmark_coordinator::Event;
-use quillmark_model::{Data, GroupId};
+use quillmark_model::{Data, GroupId, Urgency};
 use quillmark_proto::Reply;
-use quillmark_replica::{Applier, Input, Outcome, Task};
+use quillmark_replica::{Applier, Audience, Input, Outcome, Task};
 
 /// A task that costs more is never run by a worker, where it would hold up the rest of the batch.
 const MAX_SMALL_TASK_COST: usize = 2 << 10;
@@ -39,10 +39,11 @@ pub(crate) fn run_small_tasks<I: Io>(
     replies: &mut Vec<(Waiter<I::Ticket>, Reply)>,
 ) -> Vec<Mail<Task<Waiter<I::Ticket>>>> {
     let mut for_pool: Vec<Mail<_>> = Vec::new();
+    let (mut applied, mut reports) = (Vec::new(), Vec::new());
     for (group, task) in tasks {
         let (is_awaited, handling) = match &task {
-            Task::Apply { tickets, .. } if tickets.is_empty() => (false, Handling::Lazy),
-            Task::Apply { .. } | Task::Read(_) => (true, Handling::Prompt),
+            Task::Apply { audience: Audience::Nobody, .. } => (false, Handling::Lazy),
+            Task::Apply { .. } | Task::Read(_) | Task::Report(_) => (true, Handling::Prompt),
             _ => (false, Handling::Prompt),
         };
         let is_first = for_pool.last().is_none_or(|mail| mail.group != group);
@@ -56,7 +57,11 @@ pub(crate) fn run_small_tasks<I: Io>(
                     .and_then(|task| applier.run_if_cached(group, task, data, io.budget(), emit));
             });
             for outcome in outcomes {
-                pass_on(io, group, outcome, |more| replies.extend(more));
+                match outcome {
+                    Outcome::Applied(it) => applied.push(Mail::signal(group, Input::Applied(it))),
+                    Outcome::Report(envelope) => reports.push((envelope, Urgency::Quiet)),
+                    other => pass_on(io, group, other, |more| replies.extend(more)),
+                }
             }
         }
         // Entries are bounded by the node's budget, and reads by the gateway's credits.
@@ -65,6 +70,12 @@ pub(crate) fn run_small_tasks<I: Io>(
             handling,
             ..Mail::signal(group, message)
         }));
+    }
+    if !applied.is_empty() {
+        io.post(applied);
+    }
+    if !reports.is_empty() {
+        send(io, reports);
     }
     for_pool
 }
@@ -77,6 +88,8 @@ fn pass_on<I: Io>(
 ) {
     match outcome {
         Outcome::Replies(replies) => answer(replies),
+        Outcome::Applied(outcomes) => _ = io.post([Mail::signal(group, Input::Applied(outcomes))]),
+        Outcome::Report(envelope) => send(io, [(envelope, Urgency::Quiet)]),
         Outcome::Charge(bytes) => _ = io.post([Mail::signal(group, Input::Charge(bytes))]),
         Outcome::Oversized(request, oversized, waiter) => {
             io.post([Mail::signal(group, Input::Oversized(request, oversized, waiter))]);

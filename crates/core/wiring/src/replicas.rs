@@ -4,7 +4,7 @@ use crate::{
     AfterSync, Io, Job, Waiter, Write, appliers::run_small_tasks, clients::reply, peers::send,
 };
 use quillmark_coordinator::Event;
-use quillmark_model::{GroupId, Moment};
+use quillmark_model::{CORROBORATING_PROTOCOL, GroupId, Moment};
 use quillmark_replica::{Effects, Input, LogWrite, Replica, Turn};
 
 /// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
@@ -31,6 +31,7 @@ pub fn take_turn<I: Io>(
         world: &*view,
         budget,
         is_withdrawn,
+        can_corroborate: &|node| io.speaks(node, CORROBORATING_PROTOCOL),
         effects,
     };
     replica.turn(inputs.drain(..), &mut turn)
@@ -61,6 +62,9 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     }
     for group in effects.obstructed.drain(..) {
         io.tell(Event::Obstructed(group));
+    }
+    for group in effects.contradicted.drain(..) {
+        io.scrub_soon(group);
     }
     for (group, copy) in effects.discarded.drain(..) {
         io.discard(group, copy);

@@ -81,6 +81,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     if !node.settings.scrub_every.is_zero() {
         node.snapshots.runtime().spawn(crate::scrub::run(node.clone(), node.settings.scrub_every));
     }
+    node.snapshots.runtime().spawn(crate::scrub::contradictions::run(node.clone()));
     node.snapshots.runtime().spawn(crate::scrub::reread::run(node.clone()));
     node.snapshots.runtime().spawn(crate::scrub::vacate::run(node.clone()));
     let store = Arc::new(store);

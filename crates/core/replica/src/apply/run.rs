@@ -1,6 +1,9 @@
 //! Runs entries and reads against a group's ledger.
 
-use super::{Outcome, Task};
+use super::{
+    Audience, Outcome, Outcomes, Task,
+    outcomes::{Checksum, Checksums},
+};
 use crate::{
     Budget,
     consensus::{decode_membership, memory_of},
@@ -12,7 +15,7 @@ use quillmark_proto::{Refusal, Reply, refusal::Reason};
 use std::mem;
 
 /// Replies up to this size were paid for on the way in.
-const PREPAID_REPLY_BYTES: usize = 4 << 10;
+pub(super) const PREPAID_REPLY_BYTES: usize = 4 << 10;
 /// Replies count against no share of memory until they are passed on, so no more than this gathers.
 const GATHERED_REPLY_BYTES: usize = 1 << 20;
 
@@ -39,11 +42,12 @@ fn unknown_outcome() -> Refusal {
     Refusal::new(Reason::OutcomeUnknown, "the leader's copy is damaged")
 }
 
-/// Ends an entry or reads without the copy.
+/// Ends an entry or reads without the copy. A proposer gives up by itself, once it hears of the damage.
 pub(super) fn pass_over<T>(task: Task<T>, budget: &Budget) -> Vec<(T, Reply)> {
     match task {
-        Task::Apply { entry, tickets, .. } => {
+        Task::Apply { entry, audience, .. } => {
             budget.finish_applying(memory_of(&entry));
+            let Audience::Callers(tickets) = audience else { return Vec::new() };
             tickets.into_iter().flatten().map(|it| (it, unknown_outcome().into())).collect()
         }
         Task::Read(reads) => {
@@ -60,12 +64,13 @@ pub(super) fn run_together<T>(
     Context { group, data, budget, unix_micros }: Context<'_>,
     applied: &mut Applied,
     mut ledger: Ledger<'_>,
+    checksums: &mut Checksums,
     tasks: impl Iterator<Item = (Task<T>, Option<Batch>)>,
     emit: &mut dyn FnMut(Outcome<T>),
 ) -> Sweep {
     let (before, copy) = (applied.position, applied.copy);
     let is_condemned = || data.is_condemned(group, copy);
-    let (mut has_passed, mut oversized_bytes) = (false, 0);
+    let (mut has_passed, mut unsent_bytes) = (false, 0);
     let (mut replies, mut reply_bytes, mut passed_on_bytes) = (Vec::new(), 0, 0);
     let mut answer = |ticket: T, reply: Reply, failure: fn() -> Refusal| {
         let reply = if is_condemned() { failure().into() } else { reply };
@@ -79,7 +84,9 @@ pub(super) fn run_together<T>(
     for (task, decoded) in tasks {
         match task {
             _ if is_condemned() => emit(Outcome::Replies(pass_over(task, budget))),
-            Task::Apply { index, entry, tickets } => {
+            Task::Apply { index, entry, audience } => {
+                let is_proposer = matches!(audience, Audience::Proposer);
+                let tickets = if let Audience::Callers(it) = audience { it } else { Vec::new() };
                 assert_eq!(index, applied.position.index + 1, "group {group} skipped an entry");
                 applied.position = Position { index, term: entry.term };
                 budget.finish_applying(memory_of(&entry));
@@ -97,9 +104,17 @@ pub(super) fn run_together<T>(
                     continue;
                 };
                 has_passed |= batch.requests.is_empty();
-                let mut waiting = tickets.into_iter().zip(&batch.requests);
+                let (mut tickets, mut requests) = (tickets.into_iter(), batch.requests.iter());
+                let mut checksum = Checksum::new(applied.position);
+                let mut held = is_proposer.then(|| Box::new(Outcomes::new(applied.position)));
                 ledger.apply(&batch, |result| {
-                    let Some((Some(ticket), request)) = waiting.next() else { return };
+                    let request = requests.next().expect("each result is of a request");
+                    checksum.add(&result);
+                    if let Some(held) = &mut held {
+                        unsent_bytes += held.push(request, result, budget);
+                        return;
+                    }
+                    let Some(Some(ticket)) = tickets.next() else { return };
                     let outcome = match result {
                         Ok(reply) => answer(ticket, reply, unknown_outcome),
                         // It may have run on the sound copies.
@@ -107,12 +122,20 @@ pub(super) fn run_together<T>(
                             answer(ticket, Reply::default(), unknown_outcome)
                         }
                         Err(oversized) => {
-                            oversized_bytes += oversized.reply_bytes;
+                            unsent_bytes += oversized.reply_bytes;
                             Some(Outcome::Oversized(Box::new(request.clone()), oversized, ticket))
                         }
                     };
                     outcome.into_iter().for_each(&mut *emit);
                 });
+                match held {
+                    _ if batch.requests.is_empty() || is_condemned() => {}
+                    Some(mut held) => {
+                        (held.checksum, *checksums) = (checksum.sum, Checksums::default());
+                        emit(Outcome::Applied(held));
+                    }
+                    None => checksums.remember(index, checksum.sum),
+                }
             }
             Task::Read(reads) => {
                 for (request, ticket) in reads {
@@ -131,8 +154,8 @@ pub(super) fn run_together<T>(
     if !replies.is_empty() {
         emit(Outcome::Replies(replies));
     }
-    if reply_bytes + oversized_bytes > PREPAID_REPLY_BYTES {
-        emit(Outcome::Charge(reply_bytes + oversized_bytes));
+    if reply_bytes + unsent_bytes > PREPAID_REPLY_BYTES {
+        emit(Outcome::Charge(reply_bytes + unsent_bytes));
     }
     let sweep = Sweep { has_passed, after: ledger.sweep_after(), backdate: ledger.backdate() };
     if is_condemned() {

@@ -105,6 +105,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
         }
         Body::TimeoutNow => MessageType::MsgTimeoutNow,
         Body::Behind { .. } | Body::Doubt | Body::NotLeading | Body::Landmarks(_) => return None,
+        Body::AskOutcomes { .. } | Body::Outcomes { .. } => return None,
     };
     Some(message)
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod condition;
+mod corroboration;
 mod election;
 mod followers;
 mod intake;
@@ -21,7 +22,7 @@ mod voice;
 mod waiting;
 
 use crate::{
-    Delivery, Revival, Status, Task, Turn,
+    Audience, Delivery, Question, Revival, Status, Task, Turn,
     consensus::{Consensus, Dormant, memory_of},
     writes::Writes,
 };
@@ -41,6 +42,8 @@ pub(crate) struct Member<T> {
     consensus: Consensus,
     lasting: Lasting,
     requests: Requests<T>,
+    /// What a leader has asked about entries that have yet to go to the applier.
+    questions: Vec<Question>,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
@@ -113,6 +116,7 @@ impl Parked {
             consensus: consensus.wake(),
             lasting,
             requests: Requests::default(),
+            questions: Vec::new(),
             reviewing: false,
             has_turned_away: false,
             backdate: None,
@@ -208,7 +212,11 @@ impl<T> Member<T> {
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         self.hand_committed(writes.is_idle(), turn);
+        self.hand_questions(turn);
         self.requests.expire(&mut self.consensus, turn);
+        if self.consensus.is_leader() {
+            self.corroborate(turn);
+        }
         let reviewing = mem::take(&mut self.reviewing);
         if self.consensus.is_leader() || self.consensus.is_candidate() {
             self.lasting.election.stand();
@@ -235,8 +243,11 @@ impl<T> Member<T> {
             && let Some((index, entry)) = self.consensus.hand_next()
         {
             turn.budget.begin_applying(memory_of(&entry));
-            let tickets = self.requests.take_proposal(Position { index, term: entry.term });
-            turn.hand_to_applier(Task::Apply { index, entry, tickets });
+            let is_asked_for = self.questions.iter().any(|question| question.index >= index);
+            let audience = self.requests.commit(Position { index, term: entry.term }, turn);
+            let audience =
+                audience.unwrap_or(if is_asked_for { Audience::Leader } else { Audience::Nobody });
+            turn.hand_to_applier(Task::Apply { index, entry, audience });
         }
     }
 

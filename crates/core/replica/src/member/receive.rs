@@ -1,7 +1,7 @@
 //! What a member does with messages and snapshots from the others.
 
 use super::{Member, intake};
-use crate::{Snapshot, SnapshotOrder, Task, Turn, consensus::Dormant, writes::Writes};
+use crate::{Question, Snapshot, SnapshotOrder, Task, Turn, consensus::Dormant, writes::Writes};
 use quillmark_model::{
     Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
 };
@@ -24,6 +24,13 @@ impl<T> Member<T> {
         }
         match &envelope.body {
             Body::Doubt => return self.answer_doubt(from, term, turn),
+            &Body::AskOutcomes { index, oldest } => {
+                let question = Question { from, to: self.id(), term, index, oldest };
+                return self.note_question(question, turn);
+            }
+            &Body::Outcomes { index, checksum } => {
+                return self.note_report(from, index, checksum, turn.now);
+            }
             Body::NotLeading if term >= self.consensus.term() => {
                 return self.lasting.election.disown(from);
             }

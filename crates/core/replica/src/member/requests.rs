@@ -3,8 +3,10 @@
 //! A queued request or a read can always be refused, since it has had no effect. A proposed write
 //! cannot: if it must be given up, its outcome is unknown.
 
-use super::{intake, pace::Pace, sweep::entry_time, waiting::Waiting};
-use crate::{Task, Turn, consensus::Consensus};
+use super::{
+    corroboration::Uncorroborated, intake, pace::Pace, sweep::entry_time, waiting::Waiting,
+};
+use crate::{Audience, Task, Turn, apply::REMEMBERED, consensus::Consensus};
 use quillmark_ledger::Batch;
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, ReadRound};
 use quillmark_proto::{Refusal, Request, refusal::Reason};
@@ -21,6 +23,7 @@ const UNHEARD_AFTER: Duration = Duration::from_secs(4);
 pub(super) struct Requests<T> {
     queue: VecDeque<Waiting<T>>,
     proposals: VecDeque<Proposal<T>>,
+    pub(super) uncorroborated: Uncorroborated<T>,
     rounds: VecDeque<Round<T>>,
     /// No deadline is earlier.
     earliest_deadline: u64,
@@ -29,10 +32,10 @@ pub(super) struct Requests<T> {
     bulk_at: Option<Moment>,
 }
 
-struct Proposal<T> {
-    position: Position,
+pub(super) struct Proposal<T> {
+    pub(super) position: Position,
     deadlines: Vec<u64>,
-    tickets: Vec<Option<T>>,
+    pub(super) tickets: Vec<Option<T>>,
 }
 
 struct Round<T> {
@@ -52,6 +55,7 @@ impl<T> Default for Requests<T> {
         Requests {
             queue: VecDeque::new(),
             proposals: VecDeque::new(),
+            uncorroborated: Uncorroborated::default(),
             rounds: VecDeque::new(),
             earliest_deadline: u64::MAX,
             inspect_at: None,
@@ -62,11 +66,11 @@ impl<T> Default for Requests<T> {
 
 impl<T> Requests<T> {
     pub(super) fn is_empty(&self) -> bool {
-        self.queue.is_empty() && !self.is_in_flight()
+        self.has_only_proposals() && self.proposals.is_empty()
     }
 
-    pub(super) fn is_in_flight(&self) -> bool {
-        !self.proposals.is_empty() || !self.rounds.is_empty()
+    pub(super) fn is_in_flight(&self, now: Moment) -> bool {
+        !self.proposals.is_empty() || self.uncorroborated.has_recent(now) || !self.rounds.is_empty()
     }
 
     /// Whether a round of reads has found no quorum for longer than any working disk explains.
@@ -79,7 +83,7 @@ impl<T> Requests<T> {
     }
 
     pub(super) fn has_only_proposals(&self) -> bool {
-        self.queue.is_empty() && self.rounds.is_empty()
+        self.queue.is_empty() && self.uncorroborated.is_empty() && self.rounds.is_empty()
     }
 
     pub(super) fn timer(&self) -> Option<Moment> {
@@ -106,6 +110,9 @@ impl<T> Requests<T> {
         }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;
         if self.queue.is_empty() || uncommitted + self.rounds.len() >= IN_FLIGHT {
+            return None;
+        }
+        if self.proposals.len() + self.uncorroborated.len() >= REMEMBERED {
             return None;
         }
         if let Some(until) = pace.held_until(turn.now).or_else(|| self.await_bulk_slot(turn)) {
@@ -202,10 +209,15 @@ impl<T> Requests<T> {
         });
     }
 
-    /// Those who wait for a committed entry. Its term tells it from another leader's at that index.
-    pub(super) fn take_proposal(&mut self, position: Position) -> Vec<Option<T>> {
-        let proposal = self.proposals.pop_front_if(|proposal| proposal.position == position);
-        proposal.map_or_else(Vec::new, |proposal| proposal.tickets)
+    /// Who waits for a committed entry, if it was proposed here. Its term tells it from another
+    /// leader's at that index.
+    pub(super) fn commit(&mut self, position: Position, turn: &Turn<'_, T>) -> Option<Audience<T>> {
+        let proposal = self.proposals.pop_front_if(|proposal| proposal.position == position)?;
+        if turn.group == METADATA_GROUP {
+            return Some(Audience::Callers(proposal.tickets));
+        }
+        self.uncorroborated.push(proposal, turn.now);
+        Some(Audience::Proposer)
     }
 
     fn ask_for_witness(&self, turn: &mut Turn<'_, T>) {
@@ -234,7 +246,7 @@ impl<T> Requests<T> {
         }
     }
 
-    /// Answers whatever is past its deadline, and asks again about reads that may have been lost.
+    /// Answers whatever is past its deadline, and repeats the questions that may have been lost.
     pub(super) fn expire(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {
         if self.is_empty() {
             (self.earliest_deadline, self.inspect_at) = (u64::MAX, None);
@@ -242,6 +254,7 @@ impl<T> Requests<T> {
         }
         if self.inspect_at.take_if(|at| *at <= turn.now).is_some() {
             self.drop_overdue(turn);
+            self.uncorroborated.ask_again();
             self.rounds.retain(|round| !round.needs_witness || !round.reads.is_empty());
             self.ask_for_witness(turn);
             if !self.rounds.is_empty() {
@@ -274,13 +287,14 @@ impl<T> Requests<T> {
             turn.refuse(waiting.ticket, expired());
         }
         self.queue = queue.into();
-        for proposal in &mut self.proposals {
+        let uncommitted = self.proposals.iter_mut().map(|it| (it, "not committed by its deadline"));
+        let late = "no second copy had reported its outcome by its deadline";
+        for (proposal, why) in
+            uncommitted.chain(self.uncorroborated.proposals().map(|it| (it, late)))
+        {
             for (ticket, &deadline) in proposal.tickets.iter_mut().zip(&proposal.deadlines) {
                 if let Some(ticket) = ticket.take_if(|_| overdue(deadline)) {
-                    turn.refuse(
-                        ticket,
-                        Refusal::new(Reason::OutcomeUnknown, "not committed by its deadline"),
-                    );
+                    turn.refuse(ticket, Refusal::new(Reason::OutcomeUnknown, why));
                 }
             }
         }
@@ -297,14 +311,12 @@ impl<T> Requests<T> {
 
     /// Gives up on what was started as leader.
     pub(super) fn abandon_in_flight(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
+        let unknown = |why| Refusal { leader, ..Refusal::new(Reason::OutcomeUnknown, why) };
+        for ticket in self.uncorroborated.abandon().flat_map(|it| it.tickets).flatten() {
+            turn.refuse(ticket, unknown("the leader lost its majority, or its copy is damaged"));
+        }
         for ticket in self.proposals.drain(..).flat_map(|proposal| proposal.tickets).flatten() {
-            turn.refuse(
-                ticket,
-                Refusal {
-                    leader,
-                    ..Refusal::new(Reason::OutcomeUnknown, "the leader lost its majority")
-                },
-            );
+            turn.refuse(ticket, unknown("the leader lost its majority"));
         }
         for (_, ticket) in self.rounds.drain(..).flat_map(|round| round.reads) {
             turn.refuse(ticket, Refusal::not_leader(leader));

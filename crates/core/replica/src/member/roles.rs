@@ -45,7 +45,7 @@ impl<T> Member<T> {
             is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);
         followers.announce(&self.consensus, retention.settled, reviewing, turn);
-        let in_flight = self.requests.is_in_flight();
+        let in_flight = self.requests.is_in_flight(turn.now);
         let leader_transfer = leader_transfer.tend(
             &self.consensus,
             followers,

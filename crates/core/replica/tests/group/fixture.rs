@@ -60,6 +60,10 @@ pub(crate) struct Group {
     pub(crate) boots: [Option<BootId>; NODES as usize + 1],
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
+    /// A node whose build cannot be asked for outcomes.
+    pub(crate) outdated: Option<NodeId>,
+    /// How often the copies were found to disagree about a write.
+    pub(crate) contradictions: usize,
     pub(crate) now: Moment,
     /// A step ahead of all clocks that is still on probation.
     pub(crate) step_micros: u64,
@@ -167,6 +171,8 @@ impl Group {
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
             boots: [Some(BootId(0)); _],
             full: None,
+            outdated: None,
+            contradictions: 0,
             now: Moment(0),
             step_micros: 0,
             in_flight: VecDeque::new(),
@@ -321,6 +327,7 @@ impl Group {
             world,
             budget,
             is_withdrawn: self.is_withdrawn,
+            can_corroborate: &|node| Some(node) != self.outdated,
             effects: &mut effects,
         };
         own.timer = own.replica.turn(inputs.into_iter(), &mut turn);
@@ -329,6 +336,7 @@ impl Group {
         self.in_flight.extend(effects.messages.into_iter().map(|(envelope, _)| envelope));
         self.replies.extend(effects.replies.into_iter().map(|((), reply)| reply));
         self.sealed.extend(effects.sealed);
+        self.contradictions += effects.contradicted.len();
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);
         let witnessed = effects.unwitnessed.into_iter().map(|(_, round)| Input::Witnessed(round));
         let mut returned: Vec<_> = witnessed.collect();
@@ -342,6 +350,8 @@ impl Group {
                 Outcome::Replies(replies) => {
                     self.replies.extend(replies.into_iter().map(|it| it.1))
                 }
+                Outcome::Applied(outcomes) => returned.push(Input::Applied(outcomes)),
+                Outcome::Report(envelope) => self.in_flight.push_back(envelope),
                 Outcome::SendSnapshot(order) => self.orders.push(order),
                 Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
                 Outcome::Oversized(request, by, ()) => {

@@ -2,6 +2,7 @@
 //! places where the Raft library is known to bite, and what a confused peer can send.
 
 mod answers;
+mod corroboration;
 mod fixture;
 mod forgetting;
 mod pace;

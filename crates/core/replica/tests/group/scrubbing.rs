@@ -9,7 +9,7 @@ use quillmark_model::{
 };
 use quillmark_proto::{Op, Request, refusal::Reason};
 use quillmark_replica::{
-    Applier, Budget, Input, Limits, Outcome, Role, Snapshot, Task, is_loadable,
+    Applier, Audience, Budget, Input, Limits, Outcome, Role, Snapshot, Task, is_loadable,
 };
 use std::{cell::Cell, collections::VecDeque, fmt::Debug, time::Duration};
 
@@ -439,7 +439,11 @@ fn a_worker_leaves_an_entry_to_the_appliers_if_a_snapshot_may_follow_it() {
         let requests = vec![Request { account: "account".into(), ops, ..Request::default() }];
         let batch = Batch::new(0, requests);
         let entry = Entry { term: 1, kind: EntryKind::Requests, data: batch.to_bytes() };
-        let task = Task::<()>::Apply { index: applied.position.index + 1, entry, tickets: vec![] };
+        let task = Task::<()>::Apply {
+            index: applied.position.index + 1,
+            entry,
+            audience: Audience::Nobody,
+        };
         applier.run_if_cached(0, task, data, &budget, &mut drop).is_none()
     };
     assert!(is_run_by_worker(&data.clone()));

@@ -61,6 +61,8 @@ fn body() -> impl Strategy<Value = Body> {
         ),
         2 => (any::<(bool, bool)>(), position())
             .prop_map(|((pre_vote, granted), commit)| Body::Vote { pre_vote, granted, commit }),
+        1 => (number(), number()).prop_map(|(index, oldest)| Body::AskOutcomes { index, oldest }),
+        1 => (number(), any::<Option<u64>>()).prop_map(|(index, checksum)| Body::Outcomes { index, checksum }),
         1 => Just(Body::TimeoutNow),
         1 => Just(Body::Doubt),
         1 => Just(Body::NotLeading),

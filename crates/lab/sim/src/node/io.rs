@@ -7,7 +7,9 @@ use crate::{
     world::{Step, Ticket, Waiter},
 };
 use quillmark_coordinator::{Event, Gate, View};
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
+use quillmark_model::{
+    BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, ProtocolVersion, Urgency,
+};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_wiring::{Io, Job, Mail, revival::Log};
@@ -127,6 +129,10 @@ impl Io for Host<'_> {
         }
     }
 
+    fn speaks(&self, _: NodeId, _: ProtocolVersion) -> bool {
+        true
+    }
+
     fn boot(&self) -> BootId {
         self.simulation().process(self.node).boot
     }
@@ -145,6 +151,11 @@ impl Io for Host<'_> {
         for (group, task) in tasks {
             self.simulation().hand_to_spool(self.node, group, task);
         }
+    }
+
+    /// No copy here is ever changed unnoticed.
+    fn scrub_soon(&self, group: GroupId) {
+        panic!("a write has had different outcomes on two copies of group {group}");
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

@@ -323,6 +323,10 @@ fn a_learner_that_alone_holds_the_last_write_is_not_passed_over() {
         simulation.run_for(20 * MILLISECOND);
         simulation.network.filters.clear();
         simulation.withhold(group, move |it| [1, laggard].contains(&it.to.node()));
+        // Nothing later may be committed while the write is being corroborated.
+        simulation.stop_before(group, holder, |it| {
+            it.outgoing.is_empty() && it.voters.iter().any(|id| id.node() == 1)
+        });
         simulation.await_state("it is acknowledged", |it| it.oracle.history.is_complete(write));
         simulation.lose(&[leader, holder]);
         simulation.run_for(SECOND);

@@ -9,7 +9,9 @@ use crate::{
 use arc_swap::Guard;
 use quillmark_coordinator::{Event, Gate, View};
 use quillmark_gateway::Ticket;
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
+use quillmark_model::{
+    BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, ProtocolVersion, Urgency,
+};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_scheduler::{Haste, Router};
@@ -111,6 +113,10 @@ impl Io for Node {
         self.wakeup.ring_for_output();
     }
 
+    fn speaks(&self, peer: NodeId, version: ProtocolVersion) -> bool {
+        self.transport.speaks(peer, version)
+    }
+
     fn boot(&self) -> BootId {
         self.boot
     }
@@ -131,6 +137,10 @@ impl Io for Node {
                 SpoolTask::Send(order) => snapshots::send(self, group, Order::Entries(order)),
             }
         }
+    }
+
+    fn scrub_soon(&self, group: GroupId) {
+        self.scrubber.contradictions.note(group);
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

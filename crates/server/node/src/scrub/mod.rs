@@ -7,10 +7,12 @@
 //! only if that cannot cost the group its last sound one. One that cannot be checked leaves `caveats`,
 //! which the nodes `settle` later, if need be by what a copy was at their `landmarks`.
 //! A copy that failed a read, and that none can replace, gets a `reread`.
+//! A group whose copies give a write different outcomes does not wait for its turn (`contradictions`).
 
 pub(crate) mod caveats;
 mod compare;
 pub(crate) mod condemn;
+pub(crate) mod contradictions;
 pub(crate) mod digest;
 pub(crate) mod elsewhere;
 mod gather;
@@ -36,6 +38,7 @@ use tokio::time::{Instant, sleep_until};
 pub(crate) struct Scrubber {
     peers: peers::Peers,
     pub(crate) doubts: condemn::Doubts,
+    pub(crate) contradictions: contradictions::Contradictions,
     findings: spread::Findings,
     unread: Arc<landmarks::Unread>,
 }

@@ -129,7 +129,7 @@ fn a_peer_that_also_speaks_other_versions_is_answered() {
 #[test]
 fn a_wrong_hello_is_not_answered() {
     let node = Node::start(2, Options::default());
-    let [older, newer] = [1..=5, 8..=9].map(|versions| hello_speaking(versions, 1, 2));
+    let [older, newer] = [1..=5, 9..=10].map(|versions| hello_speaking(versions, 1, 2));
     for greeting in [hello(1, 3), hello(0, 2), older, newer, b"GET / HTTP/1.1\r\n\r\n".to_vec()] {
         let mut socket = connect(&node);
         socket.write_all(&greeting).unwrap();

@@ -69,3 +69,22 @@ fn a_link_of_protocol_7_is_still_understood_and_each_peers_version_is_known() {
     socket.write_all(SAMPLE).unwrap();
     eventually(|| !node.transport.speaks(1, 7));
 }
+
+#[test]
+fn a_link_of_protocol_8_is_still_understood() {
+    let (node, mut expected) = (Node::start(2, Options::default()), every_message());
+    let bodies = [
+        Body::Landmarks(vec![Landmark { caveat: 13, index: 14 }]),
+        Body::AskOutcomes { index: 16, oldest: 15 },
+        Body::Outcomes { index: 17, checksum: Some(18) },
+        Body::Outcomes { index: 19, checksum: None },
+    ];
+    expected.extend(bodies.map(|body| Envelope { body, ..message(4_000_000, 3, 0) }));
+    let other = listener();
+    node.point_at(1, other.local_addr().unwrap());
+    let mut socket = connect(&node);
+    socket.write_all(include_bytes!("../samples/link-8")).unwrap();
+    let received = node.await_messages(expected.len()).into_iter().map(|(_, message)| message);
+    assert_eq!(received.collect::<Vec<_>>(), expected);
+    assert!(node.transport.speaks(1, 8));
+}
