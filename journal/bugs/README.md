@@ -269,3 +269,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | fixed |
 | 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed |
 | 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed |
+| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | open |

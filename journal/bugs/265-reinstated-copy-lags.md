@@ -1,0 +1,21 @@
+# 265. A reinstated copy that lags behind a condemned one does not serve
+
+**Status:** open.
+
+**Found by:** a tester of the operator's tools.
+
+## How it showed
+
+`keep-copy` on a busy group condemned two copies, a few entries apart. The kept disk was lost, and both other nodes restarted. `keep-copy --reinstate` on the copy that was behind exited 0, and 45 s after its restart the group was still stopped, in 3 runs of 3. With the copy that was further, it served in 13 s. No lost write or wrong answer was seen.
+
+## Cause
+
+From reading, not traced. `reinstate` (`node/src/scrub/condemn.rs`) ignores a condemned copy that is further. That one leads, has lost the missing entries in its restart, and may send no snapshot.
+
+## Fix
+
+None has been tried. A refusal alone would take the last resort away where it works now: without both restarts, a copy that lagged did recover.
+
+## Test
+
+`known-issues/plain/reinstated_copy_lags.py` is expected to fail.
