@@ -80,3 +80,15 @@ The mended fix was tried on real processes, by that developer alone:
 
 - With the damaged node, the two sound ones or all three on the last release, all six backups of a busy group restored 100.
 - Twelve backups of 200 sound busy groups, eight of them with a node paused or killed, were all confirmed, with no group disputed or uncompared. For half of them one node ran the last release, which also verified the last backup.
+
+Another tester, who had written neither fix, then tried the second on real processes, and did not break it.
+
+- The script of the third row restored 101 without the fix, and passed with it.
+- Sound clusters of 1 or 40 busy groups were backed up 57 times, while a node was killed, restarted, paused or retired, or with no fault. Two of those backups were killed and resumed. All were confirmed, none was uncompared, and the longest took 11 s.
+  Of them 32 were verified and restored. Each held every write confirmed before it began, and each group as of one moment. The program also had a draft of an unrelated change to the client.
+- With 3,000 busy groups, backups took 1.6 and 1.8 s, against 2.5 and 1.6 s without the fix. They also ended with a node paused or killed.
+- A node was killed, or paused for good, while it read 48 MB for a comparison. If it had the damaged copy, the backup restored 100. If it had a sound one, the group was disputed. None of the four hung.
+
+One new test failed by chance on a crowded machine, and [its limit was changed](../checks/changed-tests.md). It still needs nodes that answer within its `--timeout` of 2 s.
+
+Not tried: a cut network, S3, and a disk that hangs. By the code, a reading that such a disk holds up is given up only after ten minutes or more, and may be tried ten times.

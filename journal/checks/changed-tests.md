@@ -1088,6 +1088,13 @@ The stand-ins for a node in `backup/tests/unchanged.rs` and `black_box/own_reade
 With the second fix, `known-issues/plain/backup_of_a_busy_group.py` passes, and has gone. `a_backup_of_a_group_that_never_rests_does_not_rest_on_one_copy` has its case, and is stricter: the backup may not fail instead.
 The fix's second reader checked that. A new script stages what is left.
 
+**Review.** Agreed. With the program from before the second fix, the script and that test both restore 101.
+
+The reviewer changed one limit. `a_large_busy_group_is_compared_though_the_timeout_is_short` has 96 MB read four times and then restored, all at a governed pace. The harness took any command that ran for 55 s to hang.
+That backup took from 20 s to about 55 s on a crowded machine. With eight runs of these tests on two cores, it was cut off in five runs of eight, and in a later trial the restore was in one of four.
+So the limit had become a threshold on speed. It is now six times as long for `back_up_within` and `assert_each_restores_100` in `backup_busy.rs`, which other tests of that file share.
+The workload, the `--timeout` and the assertions are the same, and the test still restores 101 without the fix. This change has had no second reading.
+
 ## With bug 246
 
 A retirement now [waits for its node's shelved copies](../bugs/246-retirement-drops-the-shelf.md). So `quillmark chaos` runs `cluster discard-shelved` on that node, as an operator would, once half the time for a retirement has passed. The limit is the same.

@@ -5,12 +5,15 @@ use crate::backup_disputes::{garble_balance, start};
 use crate::backup_faults::{Running, id_in, verify};
 use crate::custody::{await_new_copy, condemn};
 use crate::harness::{
-    Cluster, Filling, FsyncFault, GROUPS, Load, account_in, quillmark, run, scratch,
+    Cluster, Filling, FsyncFault, GROUPS, Load, TIMEOUT, account_in, quillmark, run_within, scratch,
 };
 use crate::scrub::await_all_alike;
 use futures::future::join_all;
 use quillmark_proto::InjectFaultRequest;
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
+
+/// A damaged group is read and compared twice, and then restored, at a pace that falls on a crowded machine.
+const PACED_TIMEOUT: Duration = TIMEOUT.saturating_mul(6);
 
 /// Does `work` while the group is written to without a pause.
 async fn while_busy(cluster: &Cluster, group: u64, work: impl Future<Output = ()>) {
@@ -26,9 +29,8 @@ async fn while_busy(cluster: &Cluster, group: u64, work: impl Future<Output = ()
 /// Demands that it succeeds, with another timeout than the harness gives.
 async fn back_up_within(cluster: &Cluster, directory: &Path, timeout: &str) {
     let mut command = quillmark(&format!("backup --timeout {timeout}"));
-    run(command.arg(directory).arg("--cluster").arg(cluster.nodes.cluster_file_path()))
-        .await
-        .succeeds();
+    command.arg(directory).arg("--cluster").arg(cluster.nodes.cluster_file_path());
+    run_within(&mut command, PACED_TIMEOUT).await.succeeds();
 }
 
 async fn assert_each_restores_100(mut cluster: Cluster, group: u64, directory: &Path) {
@@ -36,7 +38,7 @@ async fn assert_each_restores_100(mut cluster: Cluster, group: u64, directory: &
         let id = entry.unwrap().file_name().into_string().unwrap();
         cluster = replace(cluster, 3, GROUPS).await;
         let restore = format!("restore --no-wait {} --id {id}", directory.display());
-        cluster.shell(&restore).await.succeeds();
+        run_within(&mut cluster.command(&restore), PACED_TIMEOUT).await.succeeds();
         let get = format!("get {} balance", account_in(group, "shop"));
         assert_eq!(cluster.shell(&get).await.succeeds().trim(), "100", "{id}");
     }

@@ -1,6 +1,7 @@
 //! Running programs as a person at a shell would.
 
 use super::{Cluster, TIMEOUT};
+use std::time::Duration;
 use tokio::process::Command;
 
 pub(crate) const QUILLMARK: &str = env!("CARGO_BIN_EXE_quillmark");
@@ -46,7 +47,12 @@ impl Output {
 }
 
 pub(crate) async fn run(command: &mut Command) -> Output {
-    let output = tokio::time::timeout(TIMEOUT, command.kill_on_drop(true).output()).await;
+    run_within(command, TIMEOUT).await
+}
+
+/// For a command whose work is paced, and may take longer than [`TIMEOUT`] without hanging.
+pub(crate) async fn run_within(command: &mut Command, limit: Duration) -> Output {
+    let output = tokio::time::timeout(limit, command.kill_on_drop(true).output()).await;
     let output = output.unwrap_or_else(|_| panic!("{command:?} did not end"));
     let output = output.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
