@@ -1156,4 +1156,18 @@ A write is now answered only once [a second copy has had the same outcome](../bu
 | The transport's tests spell the hello as 6 to 8, and take 9 to 10 for a range that is too new. | No. | Yes. |
 | `no_messages_cause_a_panic` also forges the two new messages. The simulator fails if two copies ever report different outcomes. | No. | Stricter. |
 
-These have had no second reading yet.
+**Second reading.** A developer who did not write them compared this list with the diff. Each is as strict, and none needed mending.
+
+- The list leaves out only what changes no assertion: the replica's fixture carries the new messages, and `scrubbing.rs` names the task's new field.
+- `forgotten_by_its_leader` now stages an upgrade, which is the only time that its state can arise. It still asserts that the write was acknowledged.
+- The script passed whenever the backup failed. Its successor does not.
+- In the simulator every node speaks protocol 8, so only the replica's tests cover a voter that cannot corroborate.
+
+## Tables that were not yet ingested
+
+`the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a_bad_block` could time out in its staging, before any damage was done. The test was wrong.
+It killed the node as soon as a table with the map's version appeared. But a flush's file gets its final name some syncs before the manifest lists it. The restart rightly deleted the file and replayed the log, and the test began again.
+With slow syncs it lost that race every time. On a loaded machine, such files were seen to go at seven restarts in a row, and 2 runs of 20 failed.
+
+It now waits until the file has been ingested, which its loss of its first name shows. Its limits, its damage and its assertions are the same. It then passed in 30 runs of 30.
+The same race was in `footers.rs`, `read_errors.rs`, `stuck_file.rs` and `data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy`. They now wait in the same way. That change has had no second reading.

@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Cluster, account_in, until},
-    read_errors::places,
+    read_errors::{is_any_ingested, places},
     scrub::{alter, await_all_alike},
 };
 use quillmark_client::Op;
@@ -26,7 +26,7 @@ async fn killed_cluster() -> (Cluster, Vec<Vec<u8>>) {
     }
     until("the values are in tables that outlast a restart", async || {
         let has_all = |cluster: &Cluster, node| {
-            values.iter().all(|value| !places(cluster, node, &value[100..]).is_empty())
+            values.iter().all(|value| is_any_ingested(&places(cluster, node, &value[100..])))
         };
         for node in NODES {
             until("the values are in tables", async || {

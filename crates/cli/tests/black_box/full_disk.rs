@@ -1,6 +1,7 @@
 //! Disks that fill up.
 
 use crate::harness::{Cluster, GROUPS, UNTHROTTLED, account_in, request, until};
+use crate::read_errors::is_any_ingested;
 use futures::future::join_all;
 use nix::{
     mount::{MntFlags, MsFlags, mount, umount2},
@@ -364,7 +365,7 @@ async fn data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy() {
         Vec::from_iter(files.filter(|it| it.extension() == Some("sst".as_ref())).filter_map(find))
     };
     for (node, state) in (1..).zip(&states) {
-        until("the value is in a table", async || !places(state).is_empty()).await;
+        until("the value is in a table", async || is_any_ingested(&places(state))).await;
         cluster.kill(node).await;
         for (table, place) in places(state) {
             let file = fs::File::options().write(true).open(table).unwrap();

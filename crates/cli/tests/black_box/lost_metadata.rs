@@ -3,6 +3,7 @@
 use crate::backup::{export, populate};
 use crate::backup_recovery::{declare_destroyed, destroy};
 use crate::harness::{Cluster, Move, TIMEOUT, account_in, find, run, until};
+use crate::read_errors::is_any_ingested;
 use crate::scrub::{alter, await_all_alike};
 use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
@@ -287,7 +288,7 @@ async fn the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a
         // For the flush that it brings.
         until("the version is in a table", async || {
             alter(&cluster, 3, 0).await;
-            !places_of_the_version(&cluster).is_empty()
+            is_any_ingested(&places_of_the_version(&cluster))
         })
         .await;
         cluster.restart(3).await;

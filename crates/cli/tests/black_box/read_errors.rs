@@ -6,7 +6,12 @@ use crate::{
 };
 use quillmark_client::Op;
 use quillmark_proto::ExamineCopyRequest;
-use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    time::Duration,
+};
 use tokio::time::timeout;
 
 /// Where the node's tables hold `value`.
@@ -17,6 +22,12 @@ pub(crate) fn places(cluster: &Cluster, node: u32, value: &[u8]) -> Vec<(PathBuf
         let place = fs::read(&table).ok()?.windows(32).position(|it| *it == value[..32])?;
         Some((table, place as u64))
     }))
+}
+
+/// Whether one of these tables would outlast a crash. A flush's file gets its final name before the
+/// store's manifest lists it, and loses its first name only afterwards.
+pub(crate) fn is_any_ingested(places: &[(PathBuf, u64)]) -> bool {
+    places.iter().any(|(table, _)| fs::metadata(table).is_ok_and(|it| it.nlink() == 1))
 }
 
 #[tokio::test]
@@ -35,7 +46,7 @@ async fn a_group_whose_three_copies_could_not_be_read_serves_again_once_they_can
             until("the value is in a table", async || {
                 // For the flush that it brings.
                 alter(&cluster, node, 1).await;
-                !places(&cluster, node, marker).is_empty()
+                is_any_ingested(&places(&cluster, node, marker))
             })
             .await;
         }

@@ -4,6 +4,7 @@ use crate::{
     full_disk::{VALUE_BYTES, put, start, unmount},
     full_disk_snapshots::free_mib,
     harness::{GROUPS, account_in, find, until},
+    read_errors::is_any_ingested,
 };
 use quillmark_client::Op;
 use quillmark_proto::{CondemnRequest, ExamineCopyRequest};
@@ -34,7 +35,7 @@ async fn a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room() {
             Some((table, place as u64))
         }))
     };
-    until("the values are in a table", async || !places(&values[2]).is_empty()).await;
+    until("the values are in a table", async || is_any_ingested(&places(&values[2]))).await;
     cluster.kill(3).await;
     // The first value of the first group begins its file.
     let damaged = places(&values[0]);
