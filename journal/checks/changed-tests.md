@@ -1161,6 +1161,7 @@ A write is now answered only once [a second copy has had the same outcome](../bu
 - The list leaves out only what changes no assertion: the replica's fixture carries the new messages, and `scrubbing.rs` names the task's new field.
 - `forgotten_by_its_leader` now stages an upgrade, which is the only time that its state can arise. It still asserts that the write was acknowledged.
 - The script passed whenever the backup failed. Its successor does not.
+- With `pass-over-learner` planted, the test of the learner still fails, with "lost entry 5".
 - In the simulator every node speaks protocol 8, so only the replica's tests cover a voter that cannot corroborate.
 
 ## Tables that were not yet ingested
