@@ -21,7 +21,7 @@ A leader tells a write's outcome only once it is *corroborated*: another voter h
 - A resent write is an entry like any other, so its stored outcome is compared too.
 - If every voter that is present reports another checksum, or cannot tell, the entry's writes end as `OUTCOME_UNKNOWN`. After the first such report, a voter that lags is awaited for a second. Deadlines hold as before.
 - A different checksum has the group scrubbed at once, unless the scrubber is off. The scrubber's rules still decide which copy goes. A client that resends is then told the majority's outcome.
-- A follower keeps the checksums of at most 16 entries, and of one in a quiet group. A leader has no more than 16 unanswered, so a question that was lost can be asked again.
+- A follower keeps the checksums of at most 16 entries. In a quiet group it keeps one, unless it is always too late to be asked: then it keeps all 16, in 256 bytes. A leader has no more than 16 unanswered, so a question that was lost can be asked again.
 
 These were judged by reading, and not built:
 
@@ -57,6 +57,7 @@ The storm has not been timed with it. These runs had three nodes, 4,000 groups a
 - The peer protocol is now 8. A build that speaks only 7 still links to this one, but cannot join a cluster that this one has founded.
 - With one member away, writes also wait for the other follower's state store. If that has stalled, they end as unknown. Reads wait too, once 16 entries are unanswered.
 - Once a damaged leader has run a write alone, its version differs, so all its group's writes end as unknown until its copy is replaced or another node leads. With a member away or in a dispute, the scrubber cannot do that.
+- The same holds if a damaged follower has had another outcome while the third member is away, though the leader is sound. The writes run all the same, and `status` counts the group as serving.
 - A write that is committed, and not yet corroborated when its leader is deposed, ends as unknown. It used to be answered.
 - Replies of over 4 KiB are held within half of the memory for entries. Beyond that their writes end as unknown.
 
@@ -66,3 +67,15 @@ The storm has not been timed with it. These runs had three nodes, 4,000 groups a
 - Two copies with the same damage corroborate each other, as when one was made from the other by a snapshot that could not be checked.
 - While a voter that speaks only protocol 7 is up, its groups' writes are answered as before.
 - The metadata group's edits are not corroborated. Its records have checksums of their own, and it must be able to work with one voter.
+
+## Review
+
+A tester who did not write the fix ran it on real nodes, on a machine that was several times overloaded. It should stay.
+
+- The script that first showed the bug fails on 8e6a2685, and passes with the fix.
+- Six runs of random faults under load, of about four minutes each and on 3 to 8 nodes, broke no promise. They had kills, pauses, cuts, lossy links, power cuts, old and empty disks, moves and resends. No leader logged a difference between copies.
+- Drains, a clean stop and a retirement under load left no outcome unknown. Nor did an upgrade from 401f03b1, in which one node went back and forth: all 84,104 writes ran once.
+- A full disk, `recover`, and a follower whose state store had stalled, with the third member up and then killed, showed nothing new. Floods of writes with replies of up to 480 kB ended, with memory near that of 8e6a2685, though fewer of them succeeded.
+- One cost had not been named, and is now above: a damaged follower while the third member is away. In three runs of three, every later write ended as unknown, where 8e6a2685 answered them all.
+  In the run that started the third again, the copy was replaced and writes were answered within seconds. Two copies cannot tell which of them is sound, so to answer would bring the bug back.
+- That a follower which is never asked keeps 16 checksums was found by reading, and not measured. The storm and large clusters were not run.

@@ -1172,3 +1172,4 @@ With slow syncs it lost that race every time. On a loaded machine, such files we
 
 It now waits until the file has been ingested, which its loss of its first name shows. Its limits, its damage and its assertions are the same. It then passed in 30 runs of 30.
 The same race was in `footers.rs`, `read_errors.rs`, `stuck_file.rs` and `data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy`. They now wait in the same way. That change has had no second reading.
+A tester read these changes, and found each as strict as before. The replica's `group` tests passed. The simulator's and the transport's were not run.
