@@ -17,7 +17,7 @@ const BARRIERS_IN_FLIGHT: usize = 32;
 /// Work is given up after this many timeouts without progress.
 const TIMEOUTS_TO_GIVE_UP: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// For this long after a node has failed, other replicas are preferred.
+/// For at least this long after a node has failed, other replicas are preferred.
 const AVOIDANCE: Duration = Duration::from_secs(10);
 
 /// A connection to a cluster, for listing, export, backup and restore.
@@ -106,7 +106,8 @@ impl Reader {
     /// `avoided`. Of those, the later ones are avoided more.
     pub(crate) fn node_for(&self, group: u64, avoided: &[u32]) -> u32 {
         let (map, failures) = (self.client.map(), self.failures.lock());
-        let failed_at = |node: &u32| failures.get(node).filter(|at| at.elapsed() < AVOIDANCE);
+        let avoidance = avoidance(self.timeout);
+        let failed_at = |node: &u32| failures.get(node).filter(|at| at.elapsed() < avoidance);
         let rank = |node: &u32| (failed_at(node), avoided.iter().rposition(|it| it == node));
         map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
     }
@@ -141,6 +142,12 @@ impl Reader {
     }
 }
 
+/// How long a node that has failed is avoided. That must outlast the wait for the next one, or two
+/// silent nodes would take turns, and the third would never be asked.
+fn avoidance(timeout: Duration) -> Duration {
+    AVOIDANCE.max(timeout.saturating_mul(2))
+}
+
 fn probes(groups: u64) -> Vec<u32> {
     let (mut probes, mut missing) = (vec![0; groups as usize], groups);
     for number in 1..=u32::MAX {
@@ -153,4 +160,16 @@ fn probes(groups: u64) -> Vec<u32> {
         }
     }
     panic!("there are too many groups to find an account in each");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_node_is_still_avoided_when_the_next_has_timed_out() {
+        for timeout in [1, 5, 10, 12, 600].map(Duration::from_secs) {
+            assert!(avoidance(timeout) > timeout + RETRY_PAUSE, "{timeout:?}");
+        }
+    }
 }
