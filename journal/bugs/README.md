@@ -271,3 +271,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed |
 | 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | open |
 | 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed |
+| 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed |

@@ -128,6 +128,23 @@ impl Target {
         Ok(answer.ok().with_context(|| format!("node {node} did not answer"))??.into_inner())
     }
 
+    /// The same, for a call that changes something. Once it is sent, any failure but a refusal
+    /// leaves the outcome unknown.
+    pub(crate) async fn order<T>(
+        &self,
+        client: &Client,
+        node: u32,
+        call: impl AsyncFnOnce(NodeConnection) -> Result<Response<T>, Status>,
+    ) -> Result<T> {
+        let is_sent = Cell::new(false);
+        let send = async |connection| {
+            is_sent.set(true);
+            call(connection).await
+        };
+        let answer = self.ask(client, node, send).await;
+        answer.map_err(|error| if is_sent.get() { unknown_unless_refused(error) } else { error })
+    }
+
     /// Makes one call to whichever node of the cluster is at `address`, within the timeout.
     pub(crate) async fn ask_at<T>(
         &self,
@@ -189,6 +206,11 @@ pub(crate) fn credentials(directory: &Path) -> Result<Credentials> {
 #[error("{0}")]
 pub(crate) struct Refused(String);
 
+/// The failure of a change that has been sent.
+fn unknown_unless_refused(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<Refused>() { error } else { exit::unknown(error) }
+}
+
 /// A gRPC status in words for a person.
 pub(crate) fn explain(status: Status) -> anyhow::Error {
     let message = if status.message().is_empty() {
@@ -213,6 +235,14 @@ pub(crate) fn explain(status: Status) -> anyhow::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_change_that_was_sent_has_an_unknown_outcome_unless_it_was_refused() {
+        let code = |error| exit::report(Err(unknown_unless_refused(error)));
+        assert_eq!(code(anyhow!("node 1 did not answer")), 4.into());
+        assert_eq!(code(explain(Status::unavailable("the node is stopping"))), 4.into());
+        assert_eq!(code(explain(Status::failed_precondition("it is not condemned"))), 1.into());
+    }
 
     #[test]
     fn a_move_that_was_called_off_is_not_asked_for_again() {

@@ -150,7 +150,7 @@ impl Dispute<'_> {
         confirm(&stakes, yes)?;
         let request = CondemnRequest { group, step: Step::Reinstate.into(), ..<_>::default() };
         let patient = self.target.with_timeout(PATIENCE);
-        patient.ask(&self.client, node, async |it| it.admin().condemn(request).await).await?;
+        patient.order(&self.client, node, async |it| it.admin().condemn(request).await).await?;
         println!("That takes effect when node {node} next starts. Restart it now.");
         Ok(())
     }
@@ -254,7 +254,7 @@ impl Dispute<'_> {
         // The verdict is stored by a flush, which may have to wait for another.
         let (node, patient) = (ReplicaId(replica).node(), self.target.with_timeout(STORE_TIMEOUT));
         patient
-            .ask(&self.client, node, async |it| it.admin().condemn(request).await)
+            .order(&self.client, node, async |it| it.admin().condemn(request).await)
             .await
             .map(drop)
     }

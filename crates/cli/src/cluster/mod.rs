@@ -125,7 +125,7 @@ async fn discard_shelved(node: u32, yes: bool, target: &Target) -> Result<()> {
     // Any replica of that node will do, and keeps another at its address from obeying.
     let (replica, step) = (ReplicaId::new(node, 1).0, Step::DiscardShelved.into());
     let request = CondemnRequest { replica, step, ..<_>::default() };
-    target.ask(&client, node, async |it| it.admin().condemn(request).await).await.map(drop)
+    target.order(&client, node, async |it| it.admin().condemn(request).await).await.map(drop)
 }
 
 /// Returns the version of the map that holds the change. Several nodes may be asked, and each
