@@ -6,7 +6,7 @@
 
 ## How it showed
 
-After `recover`, the map still listed two silent nodes for a group. `backup --timeout 12s` failed in 2 runs of 2. The default timeout worked.
+After `recover`, the map still listed two silent nodes for a group. `backup --timeout 12s` failed in 2 runs of 2, and again for a second reader. The default timeout worked.
 
 ## Cause
 
@@ -18,8 +18,11 @@ It is avoided for two timeouts, and at least 10 s (`backup/src/reader.rs`). `exp
 
 ## Test
 
-`a_silent_node_is_still_avoided_when_the_next_has_timed_out` checks that rule.
+`an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor` stages it on real nodes, and fails without the fix.
+`a_silent_node_is_still_avoided_when_the_next_has_timed_out` checks the rule.
 
 ## Cost
 
 With a timeout over 5 s, a node that has failed once is passed over for longer. Nothing changes at the default.
+
+A backup beside silent nodes is still slow. One of 12 groups took 82 s at the default timeout, before this change.

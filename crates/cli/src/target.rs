@@ -5,7 +5,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
 use quillmark_config::ClusterFile;
-use quillmark_proto::Credentials;
+use quillmark_proto::{Credentials, Refusal, refusal::Reason};
 use quillmark_tls::{Identity, Role};
 use std::{
     cell::Cell,
@@ -136,13 +136,13 @@ impl Target {
         node: u32,
         call: impl AsyncFnOnce(NodeConnection) -> Result<Response<T>, Status>,
     ) -> Result<T> {
-        let is_sent = Cell::new(false);
+        let is_open = Cell::new(false);
         let send = async |connection| {
-            is_sent.set(true);
-            call(connection).await
+            is_open.set(true);
+            call(connection).await.inspect_err(|status| is_open.set(!is_turned_away(status)))
         };
         let answer = self.ask(client, node, send).await;
-        answer.map_err(|error| if is_sent.get() { unknown_unless_refused(error) } else { error })
+        answer.map_err(|error| if is_open.get() { unknown_unless_refused(error) } else { error })
     }
 
     /// Makes one call to whichever node of the cluster is at `address`, within the timeout.
@@ -205,6 +205,11 @@ pub(crate) fn credentials(directory: &Path) -> Result<Credentials> {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct Refused(String);
+
+/// Whether the call was not even read, as when another node or cluster has taken the address.
+fn is_turned_away(status: &Status) -> bool {
+    Refusal::from(status.clone()).reason() == Reason::NotLeader
+}
 
 /// The failure of a change that has been sent.
 fn unknown_unless_refused(error: anyhow::Error) -> anyhow::Error {

@@ -2,7 +2,7 @@
 
 use crate::backup::{export, populate, replace};
 use crate::backup_faults::{Running, id_in};
-use crate::harness::{Cluster, GROUPS, Move, account_in, scratch, until};
+use crate::harness::{Cluster, GROUPS, Move, account_in, quillmark, run, scratch, until};
 use futures::future::try_join_all;
 
 pub(crate) async fn destroy(cluster: &mut Cluster, nodes: &[u32]) {
@@ -55,6 +55,23 @@ async fn backups_before_during_and_after_a_revival_each_restore_what_the_cluster
         cluster.shell(&restore).await.succeeds();
         assert!(export(&cluster).await == expected, "{said}");
     }
+}
+
+#[tokio::test]
+async fn an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor() {
+    let mut cluster = Cluster::start(3).await;
+    populate(&cluster).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let expected = export(&cluster).await;
+    let map = cluster.client.map();
+    assert!((0..GROUPS).any(|group| map.nodes_of(group)[2] == 3), "none asks node 3 last");
+    destroy(&mut cluster, &[1, 2]).await;
+    declare_destroyed(&cluster, &[1, 2]).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    // These take connections, and never answer.
+    let _silent = [1, 2].map(|node| std::net::TcpListener::bind(cluster.address(node)).unwrap());
+    let line = format!("export --timeout 11s --address {}", cluster.address(3));
+    assert!(run(&mut quillmark(&line)).await.succeeds() == expected);
 }
 
 #[tokio::test]

@@ -42,6 +42,17 @@ async fn an_unknown_outcome_and_a_missing_answer_have_exit_codes_of_their_own() 
     .await;
 }
 
+#[tokio::test]
+async fn an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal() {
+    let mut cluster = Cluster::start(3).await;
+    let line = format!("cluster discard-shelved 3 --yes --address {}", cluster.address(1));
+    cluster.pause(3).await;
+    run(&mut quillmark(&line)).await.exits_with(4, "node 3 did not answer");
+    // An order that could not be sent has changed nothing.
+    cluster.kill(3).await;
+    run(&mut quillmark(&line)).await.exits_with(1, "error");
+}
+
 #[test]
 fn a_get_that_has_no_descriptors_to_start_with_does_not_pass_for_a_missing_key() {
     for limit in 4..8 {
