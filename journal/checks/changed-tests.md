@@ -1143,6 +1143,10 @@ With the same fix, `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_gro
 It now sees those too, but does not count such a seed as one with a queue. Its seeds, load and limits are the same, and so is the log's own check. That change has had no second reading.
 The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without. That change has had no second reading.
 
+## With bug 265
+
+The expected failure `reinstated_copy_lags.py` ended at the first copy that served, and so missed the bug in 2 runs of 3. It now goes on, for up to six attempts. That is stricter. It has had no second reading yet.
+
 ## With bug 254
 
 A write is now answered only once [a second copy has had the same outcome](../bugs/254-backup-lacks-a-damaged-leaders-write.md).

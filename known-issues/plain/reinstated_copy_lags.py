@@ -3,7 +3,8 @@ With `control` after the program's path, it reinstates the copy that is further.
 import sys, re
 from harness import *
 def run():
-    for attempt in range(4):
+    served = 0
+    for attempt in range(6):
         with Cluster(3, 2) as c:
             a = c.account_in(0)
             c.send([request(a, [put(b"%d" % n, random.randbytes(60000))]) for n in range(500)], window=8); c.wait()
@@ -22,10 +23,10 @@ def run():
             if len(set(at.values())) < 2 or c.cli("get", a.decode(), "n")[0] == 0: say("not staged"); continue
             order = sorted(at, key=at.get, reverse="control" in sys.argv)
             def reinstate(i):
-                code, t = c.cli("cluster", "keep-copy", 0, "--node", i, "--reinstate", "--yes"); say("reinstate", i, code, t[-150:]); staged(code == 0, t)
+                code, t = c.cli("cluster", "keep-copy", 0, "--node", i, "--reinstate", "--yes"); say("reinstate", i, code, t); staged(code == 0, t)
                 c.stop(i, signal.SIGTERM); c.start(i); return c.cli("cluster", "wait", seconds=45)[0] == 0
-            if reinstate(order[0]): return
+            if reinstate(order[0]): served += 1; continue  # A copy that lags does not always stay stopped.
             say(c.cli("status", "--group", 0)[1]); say("with the other reinstated too it serves:", reinstate(order[1]))
             raise Broken("the reinstated copy did not serve within 45 s")
-    staged(False, "no attempt left two condemned copies at different indexes")
+    staged(served, "no attempt left two condemned copies at different indexes")
 main(run)

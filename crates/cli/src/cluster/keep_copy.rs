@@ -1,6 +1,6 @@
 //! `quillmark cluster keep-copy`
 
-use super::second_copy::check_room;
+use super::{lagging_copy::warn_if_behind, second_copy::check_room};
 use crate::{confirm::confirm, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -143,6 +143,7 @@ impl Dispute<'_> {
 
     async fn reinstate(&self, yes: bool) -> Result<()> {
         let (group, node) = (self.group, self.keeper);
+        warn_if_behind(self.target, &self.client, group, node).await;
         let stakes = format!(
             "The copy of group {group} on node {node} will be served again, and will replace the \
              others, though it was judged damaged. If a node that is away has a sound copy, wait for it."

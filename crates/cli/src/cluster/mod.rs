@@ -4,6 +4,7 @@ mod add;
 mod destroyed;
 mod follow;
 mod keep_copy;
+mod lagging_copy;
 mod reach;
 mod recover;
 mod second_copy;
