@@ -6,7 +6,7 @@ use std::{fmt, sync::Arc, time::Duration};
 /// Settings for a [`Client`](crate::Client).
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// The time allowed to connect, and to a request that names no deadline (55 s at most).
+    /// The time allowed to connect, and to a request that names neither a deadline nor an id (55 s at most).
     pub timeout: Duration,
     /// Each is served by its own task. One group's requests always share a connection.
     pub connections_per_node: usize,

@@ -113,15 +113,40 @@ fn propose(cluster: &mut Cluster, event: &Event) -> (Option<Delta>, Vec<Command>
     }
 }
 
-/// Whether the metadata group may have listed a suspect disk between two of these commands.
-fn may_hide_a_suspect(old: &Map, commands: &[Command]) -> bool {
-    let is_suspect = |disk| old.state_of(disk) == Some(DiskState::Suspect);
-    let suspects = |it: &Command| matches!(it, Command::Suspect(_) | Command::GiveUp(_));
-    let mut disks = old.metadata().replicas().filter_map(|id| old.disk_of(id));
-    commands.len() > 1 && (commands.iter().any(suspects) || disks.any(is_suspect))
+/// The nodes that took a seat in the metadata group so that a suspect disk could leave it. Each
+/// command is judged by itself, since a later one can remove all trace of that disk.
+fn seated_for_a_suspect(old: &Map, cluster: &Cluster, commands: &[Command]) -> BTreeSet<NodeId> {
+    let mut maps = vec![old.clone(); commands.len().max(1)];
+    for (count, map) in maps.iter_mut().enumerate().skip(1) {
+        if let (Some(delta), _) = plan(old, &commands[..count], &cluster.conditions) {
+            map.apply(&delta).unwrap();
+        }
+    }
+    maps.push(cluster.map.clone());
+    let nodes = |map: &Map| BTreeSet::from_iter(map.metadata().replicas().map(|id| id.node()));
+    let mut seated = BTreeSet::new();
+    for (before, after) in maps.iter().zip(&maps[1..]) {
+        // A replica that was never published leaves at once, and its disk is then fenced.
+        let unpublished = before.metadata().replicas().filter(|id| id.version() > old.version());
+        let mut states = (unpublished.chain(after.metadata().replicas()))
+            .filter_map(|id| after.state_of(after.disk_of(id)?));
+        if after.metadata().wanted.len() == 3
+            && states.any(|it| matches!(it, DiskState::Suspect | DiskState::Fenced(_)))
+        {
+            seated.extend(&nodes(after) - &nodes(before));
+        }
+    }
+    seated
 }
 
-fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, commands: &[Command]) {
+fn check_group(
+    old: &Map,
+    new: &Map,
+    group: GroupId,
+    reported: bool,
+    resumes: bool,
+    seated: &BTreeSet<NodeId>,
+) {
     let (before, after) = (old.assignment(group).unwrap(), new.assignment(group).unwrap());
     let all = |assignment: &Assignment| assignment.replicas().collect::<BTreeSet<_>>();
     let wanted =
@@ -151,14 +176,9 @@ fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, commands: &
         |map: &Map, node| map.node(node).is_some_and(|it| it.standing == NodeState::Drained);
     let nodes: BTreeSet<_> = before.replicas().map(|id| id.node()).collect();
     let mut gainers = after.replicas().map(|id| id.node()).filter(|node| !nodes.contains(node));
-    let is_suspect = |&disk| new.state_of(disk) == Some(DiskState::Suspect);
-    let frees_a_seat = group == METADATA_GROUP
-        && after.wanted.len() == 3
-        && (disks.iter().any(is_suspect) || may_hide_a_suspect(old, commands));
-    let resumes = |it: &Command| matches!(it, Command::Change { change: Change::Resume(_), .. });
-    let resumes = commands.iter().any(resumes);
+    let frees_a_seat = |node| group == METADATA_GROUP && seated.contains(&node);
     assert!(
-        resumes || frees_a_seat || !gainers.any(|node| is_drained(old, node)),
+        resumes || !gainers.any(|node| is_drained(old, node) && !frees_a_seat(node)),
         "a drained node was given a replica"
     );
     let is_fenced = |&disk| matches!(new.state_of(disk), Some(DiskState::Fenced(_)));
@@ -168,10 +188,13 @@ fn check_group(old: &Map, new: &Map, group: GroupId, reported: bool, commands: &
     );
 }
 
-fn check_version(old: &Map, new: &Map, commands: &[Command]) {
+fn check_version(old: &Map, cluster: &Cluster, commands: &[Command]) {
+    let (new, seated) = (&cluster.map, seated_for_a_suspect(old, cluster, commands));
     let reports: BTreeSet<_> = (commands.iter())
         .flat_map(|command| if let Command::Done(reports) = command { &reports[..] } else { &[] })
         .collect();
+    let resumes = |it: &Command| matches!(it, Command::Change { change: Change::Resume(_), .. });
+    let resumes = commands.iter().any(resumes);
     let changed: BTreeSet<GroupId> = new.changed_since(old).into_iter().flatten().collect();
     for group in (0..new.groups()).chain([METADATA_GROUP]) {
         let moving = old.assignment(group).unwrap().moving;
@@ -180,7 +203,8 @@ fn check_version(old: &Map, new: &Map, commands: &[Command]) {
             new,
             group,
             moving.is_some_and(|version| reports.contains(&(group, version))),
-            commands,
+            resumes,
+            &seated,
         );
         let same = old.assignment(group) == new.assignment(group);
         assert!(group == METADATA_GROUP || same != changed.contains(&group));
@@ -222,6 +246,20 @@ fn check_recovery(mut cluster: Cluster) {
     assert_eq!(map.metadata().wanted.len(), if staying < 5 { 3 } else { 5 });
 }
 
+/// Random commands seldom come to this.
+#[test]
+fn the_rules_hold_if_a_suspect_disk_comes_and_goes_within_a_batch() {
+    let mut cluster = Cluster::new(4, 1, 0);
+    cluster.join(5);
+    cluster.run(Change::Drain(5).into()).unwrap();
+    let commands = [command(&cluster, &Request::Destroy(1, 0)), Command::Suspect(4)];
+    let old = cluster.map.clone();
+    cluster.run_all(&commands);
+    let listed: BTreeSet<_> = cluster.map.metadata().replicas().map(|id| id.node()).collect();
+    assert_eq!(listed, [1, 2, 3, 5].into());
+    check_version(&old, &cluster, &commands);
+}
+
 proptest! {
     #[test]
     fn the_rules_hold_under_any_commands(
@@ -232,7 +270,7 @@ proptest! {
             if let (Some(delta), commands) = propose(&mut cluster, event) {
                 let old = cluster.map.clone();
                 cluster.commit(&delta);
-                check_version(&old, &cluster.map, &commands);
+                check_version(&old, &cluster, &commands);
             }
         }
         check_recovery(cluster);
