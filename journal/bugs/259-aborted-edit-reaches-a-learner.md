@@ -41,6 +41,8 @@ If the record that holds the copy's head is damaged too, and no edit has followe
 A tester who did not write the fix reran the first script, which passed. Then two more disks were destroyed, the former learner was revived, and it was damaged twice and killed just after each `recover`. Each kill called for another, as it does without the fix. The three copies ended alike, and without the fix they did not.
 
 **The fix had made a mixed cluster worse.** Its epoch was the leap's version, which a learner on 401f03b1 did not take as its count. So the copies differed even if no edit was tried, in two runs of two on real nodes, where they had been alike before. `keep-copy` settled it.
-The reviewer made the epoch the voter's next count, which such a learner reaches by counting on. `a_learner_of_an_earlier_release_counts_the_mend_as_its_voter_does` fails without that. With it, the real copies were alike in two runs of two, and the first script and the second loss passed again. This change has had no second reading, and the simulator's seeds were not run again for it.
+The reviewer made the epoch the voter's next count, which such a learner reaches by counting on. `a_learner_of_an_earlier_release_counts_the_mend_as_its_voter_does` fails without that. With it, the real copies were alike in two runs of two, and the first script and the second loss passed again. The simulator's seeds were not run again for this change.
+
+Another tester has read it (c83da058) and found no fault, by reading only. One lead was not checked: a write that commits between the read and the mend would leave a learner of an earlier release one ahead.
 
 If that learner did take an edit, it stays one ahead, as it did before the fix. `an_edit_that_only_a_learner_of_an_earlier_release_took_leaves_no_trace` is expected to fail. It stands in for that release with a data group's ledger.

@@ -23,3 +23,7 @@ The client fills in no deadline for a request that has an id (`client/src/client
 ## Cost
 
 A program that sets ids of its own must set deadlines too. No format changed.
+
+## Review
+
+Another tester has read the fix (4908fca0) and found no fault, by reading only.

@@ -1093,7 +1093,11 @@ The fix's second reader checked that. A new script stages what is left.
 The reviewer changed one limit. `a_large_busy_group_is_compared_though_the_timeout_is_short` has 96 MB read four times and then restored, all at a governed pace. The harness took any command that ran for 55 s to hang.
 That backup took from 20 s to about 55 s on a crowded machine. With eight runs of these tests on two cores, it was cut off in five runs of eight, and in a later trial the restore was in one of four.
 So the limit had become a threshold on speed. It is now six times as long for `back_up_within` and `assert_each_restores_100` in `backup_busy.rs`, which other tests of that file share.
-The workload, the `--timeout` and the assertions are the same, and the test still restores 101 without the fix. This change has had no second reading.
+The workload, the `--timeout` and the assertions are the same, and the test still restores 101 without the fix.
+
+**Second reading,** of the code alone. It is as strict about wrong values, and less strict about time: a command may now take 330 s. For the large group that is right. The old limit cut off sound work, and a hang still fails.
+But the change is wider than its reason. The restores of three small tests have the longer limit too, and so do the backups of `sound_busy_groups_are_all_compared_while_a_node_is_paused_or_down`.
+That test would no longer notice a backup that a paused node held up for between 55 s and 330 s. This was left as it is.
 
 ## With bug 246
 
@@ -1135,7 +1139,13 @@ The new one has the usual limit of a wait, but demands three voters, and that th
 
 `the_rules_hold_under_any_commands` could fail by chance. In one long run it did so after 9,186 cases, and an ordinary run has 256. It lets a drained node take a seat in the metadata group for a suspect disk, which is [bug 211](../bugs/211-drained-node-takes-a-seat.md).
 But it looked for that disk only after a whole batch of commands. In the case that was traced, one command seated a node, and the next gave up on it, so that it left no trace.
-A batch of several commands now has that exception too if it suspects or gives up on a node, or begins with a suspect member. That is looser. Single commands, the rebalancer's steps and data groups are judged as before, and `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` still bounds it. This has had no second reading.
+A batch of several commands now has that exception too if it suspects or gives up on a node, or begins with a suspect member. That is looser. Single commands, the rebalancer's steps and data groups are judged as before, and `a_drained_node_takes_no_seat_if_it_is_down_or_another_can` still bounds it.
+
+**Second reading.** The test was wrong, but that exception was wider than bug 211. Any `Suspect` or `GiveUp` in a batch earned it, even one that was refused or named an unrelated node.
+So the reader replaced it. The test now plans each prefix of a batch. It excuses only a node that was seated by a command which left three wanted members, and a suspect disk that is listed or was dropped unpublished.
+For a single command or a step of the rebalancer, that is the first rule. `the_rules_hold_if_a_suspect_disk_comes_and_goes_within_a_batch` stages the rare case.
+The test passed 16,000 cases, and 60,000 of a trial build with fewer nodes and more drains. That build failed after 42 cases once the planner was made to seat drained nodes with no suspect disk. The replacement has had no second reading.
+
 With [bug 262](../bugs/262-long-ways-take-minutes.md), `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` is stricter. It allowed 15 minutes for one write. It now allows 15 s, and then demands 20 s of writes with no fence. Its seeds and cuts are the same.
 The cuts of `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` moved into a function, unchanged.
 
@@ -1175,5 +1185,8 @@ It killed the node as soon as a table with the map's version appeared. But a flu
 With slow syncs it lost that race every time. On a loaded machine, such files were seen to go at seven restarts in a row, and 2 runs of 20 failed.
 
 It now waits until the file has been ingested, which its loss of its first name shows. Its limits, its damage and its assertions are the same. It then passed in 30 runs of 30.
-The same race was in `footers.rs`, `read_errors.rs`, `stuck_file.rs` and `data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy`. They now wait in the same way. That change has had no second reading.
+The same race was in `footers.rs`, `read_errors.rs`, `stuck_file.rs` and `data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy`. They now wait in the same way.
+
+**Second reading,** of the code alone. All five are as strict. Each new condition implies the old one, and no limit, damage or assertion has changed.
+The sign is sound: the store ingests with `move_files`, and RocksDB removes the first name only after the ingestion has succeeded. A merge's output has one name before it is listed, but the value is then in a listed input.
 A tester read these changes, and found each as strict as before. The replica's `group` tests passed. The simulator's and the transport's were not run.
