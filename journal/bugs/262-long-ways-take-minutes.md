@@ -70,3 +70,24 @@ A fence can come 150 ms or so later, if it depends on another node that has just
 
 The group can still stop for some seconds, between the fence and its lifting. By calculation, one turn through all the other nodes takes about 30 s on 60 nodes, and a walk that is lost costs another.
 No format changed. A node of the last release passes on a walk that has been given a way, but offers no way of its own, so a chain of such nodes is as slow as before.
+
+## Review
+
+A tester ran b91b6c4d, which has both parts of the fix, beside 8e6a2685 on real nodes under a recorded load. The machine was very busy. No answer was wrong, and no write was lost.
+
+**One of the tests above failed in a full run of CI.** `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` ended with "node 21 is fenced". The tester built nothing, and did not find the cause.
+
+Chains of ten were staged on 20 nodes, for 45 s each. They ended in a link without heartbeats.
+
+| That link led to | Longest time without a write, before | With the fix |
+|---|---|---|
+| A member of the metadata group | 42 s, to the end of the run | 2.7 s and 2.4 s |
+| Another node | 3.1 s and 2.3 s | 9.4 s, 3.1 s, 2.7 s, and under 2 s |
+
+- In the second row, the chain never heard of a fence without the fix, and went on serving. With the fix it heard in all four runs. So in that case the fix can bring a short stop that would have come later, if at all.
+- In one of the six runs with the fix, the map began to change again 37 s after the cuts, and writes stopped for 6.6 s. Starved nodes may explain that. The same chain was steady when it was staged again.
+- **Failover.** A node of seven was killed 12 times, at the same moments in both programs. Its groups served again within 0.52 s with the fix, and 0.57 s without. The map changed after 2.2 to 2.6 s, and 2.3 to 2.4 s. Two of four earlier kills, which were not paired, took over 5 s with the fix. The slowest without it took 2.9 s.
+- **Needless fences.** On 21 nodes, a node was stopped just as it was cut off from its peers, 12 times. No other node said that it was fenced, and the map changed at most once each time. One link that flapped changed nothing.
+- **Notes.** No storm was seen. With three members of the metadata group dead, 20 nodes sent 1,280 to 1,370 packets a second to peer ports, against 1,040 to 1,180 without the fix. A calm cluster sent about 1,200.
+
+The race itself was not shown on real nodes without the fix. Chains with dead ends, larger clusters and mixed releases were not run.

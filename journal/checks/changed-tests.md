@@ -1150,7 +1150,12 @@ With [bug 262](../bugs/262-long-ways-take-minutes.md), `two_members_serve_at_the
 The cuts of `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` moved into a function, unchanged.
 
 With the same fix, `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` failed in seed 7 with "wrote neither", though the mark was written 6 s in. The test looked for it only among the writes that wait, and so missed one that found the log idle.
-It now sees those too, but does not count such a seed as one with a queue. Its seeds, load and limits are the same, and so is the log's own check. That change has had no second reading.
+It now sees those too, but does not count such a seed as one with a queue. Its seeds, load and limits are the same, and so is the log's own check.
+
+**Second reading** of bug 262's three changes, of the code alone. The chain of ten has the same cuts. The test of longer chains is stricter, but it [failed in a full run of CI](../bugs/262-long-ways-take-minutes.md#review), where the other two passed.
+Its 15 s are for the first write only. That write can be taken before the chain hears of its fence, and the fence must then be gone a second later.
+The test of marks was wrong: it looks every 10 ms, and a mark that finds the log idle waits for less. It now ends its load at the first mark that it sees, so a seed may miss a later one that queues.
+Such a seed does not count, and half of the seeds must still have a queue, so it demands as much as before.
 The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without. That change has had no second reading.
 
 ## With bug 265
