@@ -43,7 +43,9 @@ The script that first showed the bug now finds that the promise holds. Three nod
 ## Cost
 
 **Every write takes one more round trip between nodes,** with no sync in it, and followers apply at once what they used to apply at leisure. That puts [the fourth promise](../../docs/guarantees.md#4-quiet-writes-stay-fast) further out of reach.
-The storm has not been timed with it. These runs had three nodes, 4,000 groups and their data in memory. Each pair ran side by side on a machine that was several times overloaded, so only the ratios mean anything.
+[In the short storm](../checks/cost-of-the-fixes.md#corroborated-writes-against-the-first-build), b91b6c4d held that promise in two runs of three. Its quiet p99 in the wave was 8.96 to 9.98 ms, against 6.08 and 7.17 in undisturbed runs of 7c70588, and it took about 13% more CPU. That is the cost of all the fixes up to this one.
+
+The runs below compare it with a recent build. They had three nodes, 4,000 groups and their data in memory. Each pair ran side by side on a machine that was several times overloaded, so only the ratios mean anything.
 
 | Load | Figure | Before (8e6a2685) | After |
 |---|---|---|---|

@@ -87,3 +87,27 @@ A star marks the run that waited 68 s for its host. The first run of 03d86532 wa
 Each build held the fourth promise in two runs of three. The second run of 03d86532 went over 10 ms, and the benchmark did not judge it, because the machine's own limit measured 58.88 ms. That run did not wait long for its host, and the cause is not known.
 In the wave, all three runs of 03d86532 had a higher p99 than the two undisturbed runs of 7c70588, and the hot groups got a half to two thirds as much. The whole run took about 6% more CPU, by the medians.
 Three runs cannot say how often either build misses, how much the p99 has risen, or which fix is the cause. Later fixes were not timed.
+
+## Corroborated writes, against the first build
+
+b91b6c4d ends with the fix of [bug 254](../bugs/254-backup-lacks-a-damaged-leaders-write.md), which adds a round trip to every write. It took turns with 7c70588, so this too compares all the fixes up to it.
+A star marks the run that waited 86 s for its host. The first run of b91b6c4d waited 14 s, and the others about 2 s or less.
+
+| | 7c70588 | b91b6c4d |
+|---|---|---|
+| Quiet p99 on the stressed node, calm, ms | 6.40\*, 4.86, 4.48 | 6.21, 6.40, 6.02 |
+| The same beside the hot groups | 8.70\*, **31.49**, 5.57 | 7.36, **20.99**, 6.59 |
+| The same in the wave | **12.03**\*, 7.17, 6.08 | 8.96, 9.98, 9.60 |
+| The same in the cleanup | **10.62**\*, 5.89, 5.57 | 7.74, 7.68, 7.68 |
+| The fourth promise | **missed**\*, **missed**, held | held, **missed**, held |
+| The machine's own limit, p99, ms | 3.49\*, 2.78, 2.98 | 5.18, 2.88, 2.75 |
+| The wave's length, s | 6.2\*, 5.0, 5.3 | 5.7, 5.8, 5.7 |
+| The hot groups' writes a second in the wave, thousands | 30\*, 62, 62 | 26, 29, 37 |
+| CPU for a calm write, µs | 279\*, 263, 264 | 303, 302, 291 |
+| CPU for the whole run, s | 820\*, 801, 796 | 915, 907, 882 |
+| Wrong answers, of about 2.7 to 3.3 million in each run | 0, 0, 0 | 0, 0, 0 |
+
+b91b6c4d held the fourth promise in two runs of three, and 7c70588 in one. The second run of each missed it beside the hot groups, with a worst second of 54 ms. Neither waited long for its host, and the cause is not known.
+**The later build is slower all the same.** Against the two undisturbed runs of 7c70588, its p99 was about 1.5 ms higher in the calm, 2 in the cleanup and 3 in the wave, where that leaves about 1 ms of room or less.
+The hot groups got 42 to 60% as much in the wave. The whole run took about 13% more CPU, by the medians, where the last section had 6%.
+b91b6c4d did not take turns with the build just before it, so these runs do not show how much of that is due to bug 254's fix. Three runs cannot say how often either build misses. Later fixes were not timed.
