@@ -32,7 +32,7 @@ In `liveness/tests/clocks.rs`, these fail without the fix:
 - `a_node_does_not_follow_its_own_clock_through_small_steps_that_are_far_apart`
 - `a_node_that_was_alone_has_saved_up_no_allowance_for_a_neighbours_steps`
 
-`a_clock_that_is_believed_for_keeping_its_time_may_drift_against_the_monotonic_one` still guards the allowance. 2,000 seeds of the simulator held. The staging was not repeated on real nodes.
+`a_clock_that_is_believed_for_keeping_its_time_may_drift_against_the_monotonic_one` still guards the allowance. 2,000 seeds of the simulator held.
 
 ## Cost
 
@@ -40,3 +40,10 @@ A right clock that is kept so by small steps, and not slewed, stops counting as 
 
 Without a majority, a node cannot tell a neighbour's clock that is slewed away from one that drifts. And it still believes any clock that is within a second of its agreed time, which may itself be a second off.
 Both take a wrong clock on half of the nodes that it hears, which [the guarantees](../../docs/guarantees.md) except.
+
+## Review
+
+A tester who did not write the fix repeated the staging on three real nodes: 0.9 s back, 0.2 s more once alone, and a start 130 s later.
+On 8e6a2685 the node that started went by the wrong clock, in three runs of three. Each time it let in 4 of 12 writes that were 0.4 s past their deadline, though no group had a majority to run them.
+With the fix it refused all 12 as `BUSY`, in three runs of three, and `status` reported a dispute in the one run that asked.
+Without the second step it reported none, and refused them as `EXPIRED`, in one run. No fault was found. The two other faults were not staged.

@@ -1,6 +1,6 @@
 # 263. Calls that waited for stopped groups made a node refuse to forward for sound ones
 
-**Status:** fixed.
+**Status:** fixed for calls that only wait, and open for [a caller that goes on sending](#review).
 
 **Found by:** a tester of the clients. It is the gateway's twin of [bug 105](105-stranded-entries.md).
 
@@ -35,3 +35,16 @@ Up to 16 MiB more of such calls may be open. They count against the memory for o
 Each `Execute` call takes a lock three times, where it took a semaphore. That was not measured. A brief search for a write with an id can end as `OUTCOME_UNKNOWN` before its deadline, if an attempt went unanswered. No format changed.
 
 The limits of overload remain. A brief search lasts as long as its attempts, so enough calls to nodes that are silent can fill that room too. A connection whose calls hold as much memory as they may is refused for every group.
+
+## Review
+
+A tester who did not write the fix ran the first case again on five real nodes. 8e6a2685 answered `BUSY` to 20 of 20 writes. With the fix all 20 were done, and so they were with the two nodes paused instead. That is one run of each.
+
+**A caller that goes on sending fills the room for brief searches too.** Six connections opened 3,000 small writes for stopped groups, and then sent up to 500 more a second. About 3,700 calls or more stayed open, which is both rooms.
+On one of those connections, 39 or 40 of 40 writes for sound groups got `BUSY`, in three runs of three with paused nodes. With killed nodes 28 and 38 did, so the nodes need not be silent.
+The leader served all 40 each time. With as many calls a second, but deadlines of a second, all were done, in one run. No answer was seen to be wrong.
+
+A caller on a connection of its own got no `BUSY` in those five runs, but between 1 and 23 of its 40 writes had no answer within 10 s.
+The machine had over five times as much work as cores, which slows every attempt. On an idle one it may take many more calls a second, which was not tried. Streams of larger writes brought few such refusals or none.
+
+No fix has been tried. `known-issues/plain/stream_fills_the_brief_search.py` is the expected failure.

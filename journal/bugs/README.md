@@ -266,7 +266,7 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 258 | [A node that started took up a clock that had left the others in two small steps](258-two-small-steps.md) | fixed |
 | 260 | [A slow TLS handshake aged the requests that came with its last message](260-slow-handshake-ages-requests.md) | fixed |
 | 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed |
-| 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | fixed |
+| 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | open for a caller that goes on sending |
 | 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed |
 | 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed |
 | 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | open |
