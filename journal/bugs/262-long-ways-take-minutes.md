@@ -75,7 +75,7 @@ No format changed. A node of the last release passes on a walk that has been giv
 
 A tester ran b91b6c4d, which has both parts of the fix, beside 8e6a2685 on real nodes under a recorded load. The machine was very busy. No answer was wrong, and no write was lost.
 
-**One of the tests above failed in a full run of CI.** `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` ended with "node 21 is fenced". The tester built nothing, and did not find the cause.
+**One of the tests above failed in a full run of CI.** `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` ended with "node 21 is fenced". The tester built nothing, and did not find the cause. [The test was wrong](../checks/changed-tests.md#a-chain-that-begins-with-all-three-members).
 
 Chains of ten were staged on 20 nodes, for 45 s each. They ended in a link without heartbeats.
 

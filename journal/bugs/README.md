@@ -272,3 +272,4 @@ how it was fixed, which tests show that, and what the fix cost. Those that are s
 | 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | open |
 | 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed |
 | 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed |
+| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | open |

@@ -1195,3 +1195,11 @@ The same race was in `footers.rs`, `read_errors.rs`, `stuck_file.rs` and `data_t
 **Second reading,** of the code alone. All five are as strict. Each new condition implies the old one, and no limit, damage or assertion has changed.
 The sign is sound: the store ingests with `move_files`, and RocksDB removes the first name only after the ingestion has succeeded. A merge's output has one name before it is listed, but the value is then in a listed input.
 A tester read these changes, and found each as strict as before. The replica's `group` tests passed. The simulator's and the transport's were not run.
+
+## A chain that begins with all three members
+
+Once the fix of bug 254 had shifted the simulator's timing, `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` failed in seed 2, with "node 21 is fenced". The test was wrong.
+It takes the chain's first node to be needed by the group. In that seed the chain begins 21, 16, 11, which are all three members. Nodes 16 and 11 are a connected majority, and no other group can need node 21, so it may be fenced.
+A trace of 120 s showed that it stayed fenced, and that the group took every write.
+
+In such a seed the test now demands that the second node is not fenced, since the group does need that one. The seeds, the cuts, the limits and the demand for writes are the same.

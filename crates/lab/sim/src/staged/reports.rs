@@ -146,7 +146,9 @@ fn two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends() {
         }
         simulation.run_for(10 * SECOND);
         // In one seed the chain's end has no link left that heartbeats show.
-        simulation.demand_steady_writes(group, chain[0]);
+        // In another it begins with all three members. The first may then be fenced, but not the second.
+        let has_all_members = simulation.nodes_of(group)[2] == chain[2];
+        simulation.demand_steady_writes(group, chain[usize::from(has_all_members)]);
     }
 }
 
