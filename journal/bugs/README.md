@@ -3,273 +3,273 @@
 A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Numbers 119 and 174 are unused. Each file says how the bug showed, what caused it,
 how it was fixed, which tests show that, and what the fix cost. Those that are still open have [an expected failure](../../known-issues/README.md).
 
-| Bug | What happened | Status |
-|---|---|---|
-| 1 | [Stored replies filled every disk, and no node could start again](01-stored-replies.md) | fixed |
-| 2 | [A replica that came as a snapshot could come back empty, and answer](02-lost-ingestion.md) | fixed |
-| 3 | [A node and its clone each formed a majority](03-clone-forms-a-majority.md) | fixed |
-| 4 | [After `recover`, a destroyed disk that returned overwrote the map, or ran on](04-destroyed-disk-returns.md) | fixed |
-| 5 | [An old copy of the survivor's disk voted and answered without asking anyone](05-old-copy-of-the-survivor.md) | fixed |
-| 6 | [`recover` revived a stale copy of a group that still had its majority](06-stale-copy-revived.md) | fixed |
-| 7 | [`recover` revived a group's last copy, and the revived map then deleted it](07-revived-copy-deleted.md) | fixed |
-| 8 | [`recover` succeeded and left groups dead](08-groups-left-out.md) | fixed |
-| 9 | [`recover` could not reach survivors that had moved twice](09-survivors-that-moved.md) | fixed |
-| 10 | [A revived group acknowledged writes on one disk](10-write-on-one-disk.md) | fixed |
-| 11 | [After two failed mounts, majorities ended up on the interim directories](11-provisional-disks.md) | fixed |
-| 12 | [One failed sync of the manifest, or one torn record, cost the whole store](12-manifest-sync-or-tear.md) | fixed |
-| 13 | [`cluster destroyed` destroyed a running disk, or when repeated the replacement](13-destroyed-hits-a-sound-disk.md) | fixed |
-| 14 | [A restart during or just after a repair put the damaged copy back in service](14-damaged-copy-returns.md) | fixed |
-| 15 | [A condemned copy was still sent to new replicas, backups and exports](15-condemned-copy-is-sent.md) | fixed |
-| 16 | [Two moves replaced both sound copies with a damaged one](16-two-moves.md) | fixed |
-| 17 | [`keep-copy` succeeded while the bad copies stayed, or condemned all three](17-keep-copy.md) | fixed |
-| 18 | [A removed replica served its data through `Archive.ReadGroups`](18-removed-replica-is-read.md) | fixed |
-| 19 | [Freeing space as documented made later backups unrestorable](19-pruning-breaks-backups.md) | fixed |
-| 20 | [A backup of the replacement cluster became the latest](20-backup-of-a-replacement.md) | fixed |
-| 21 | [`--resume` beside a slow first command ruined the backup](21-resume-beside-the-original.md) | fixed |
-| 22 | [A damaged value stayed in every later backup](22-damage-outlives-its-repair.md) | fixed |
-| 23 | [A backup was complete though a node's mount had gone](23-parts-written-elsewhere.md) | fixed |
-| 24 | [A paused restore undid acknowledged deletes](24-paused-restore.md) | fixed |
-| 25 | [`restore` succeeded with keys missing](25-restore-skips-keys.md) | fixed |
-| 26 | [Another cluster acknowledged a client's writes](26-another-cluster.md) | fixed |
-| 27 | [The example of a transfer lost money](27-transfer-loses-money.md) | fixed |
-| 28 | [The repair after a restore did not see the example's transfers](28-two-conventions.md) | fixed |
-| 29 | [A write ran after its gRPC deadline, though it had been cancelled](29-late-write.md) | fixed |
-| 30 | [The command line exited alike for a refusal and for an unknown outcome, and changed the values that it printed](30-exit-codes.md) | fixed |
-| 31 | [`quillmark certs` overwrote the authority's only key](31-authority-key-overwritten.md) | fixed |
-| 32 | [Forwarding made valid requests `INVALID`](32-forwarding-invalid.md) | fixed |
-| 33 | [A plain `GetMap` showed groups on nodes that never had them](33-approximate-map.md) | fixed |
-| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed |
-| 35 | [A command that had succeeded took effect twice](35-late-copy-of-a-command.md) | fixed |
-| 36 | [`up` said Ready of another cluster, and could not start some directories again](36-up-and-other-clusters.md) | fixed |
-| 37 | [With one node dead, `Execute` failed on most others](37-execute-follows-a-dead-node.md) | fixed |
-| 38 | [A node whose store had stalled kept its groups, and every health check passed](38-stalled-store.md) | fixed |
-| 39 | [A few seconds of large reads ran up a debt that stopped other groups](39-debt-of-large-reads.md) | fixed |
-| 40 | [Expired outcomes stayed in memory for ever, and every restart loaded them again](40-outcomes-stay.md) | fixed |
-| 41 | [A failed link between zones had running nodes fenced, and stopped groups](41-fence-stops-a-majority.md) | fixed |
-| 42 | [On slow disks, elections and moves never ended](42-slow-disks.md) | fixed |
-| 43 | [One bad block made flushes fatal](43-bad-block-stops-flushes.md) | fixed |
-| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed |
-| 45 | [Data that was set aside filled the disk, so the rebuild never ended](45-set-aside-fills-the-disk.md) | fixed |
-| 46 | [Deleting data left the disk full](46-deletes-leave-the-disk-full.md) | fixed |
-| 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed |
-| 48 | [A bulk load overran a small disk's reserve](48-burst-overruns-the-reserve.md) | fixed |
-| 49 | [Nodes ran out of file descriptors, and exited together](49-descriptors.md) | fixed |
-| 50 | [Repair sent a dead node's groups to a full disk, and nothing could call that off](50-repair-to-a-full-disk.md) | fixed |
-| 51 | [When the network returned, the cluster gave up on running nodes](51-network-returns.md) | fixed |
-| 52 | [A silent newcomer blocked the metadata group and the fence](52-silent-metadata-newcomer.md) | fixed |
-| 53 | [A node that had just become a dead node's peer was killed, and its group stopped for good](53-new-peer-of-a-dead-node.md) | fixed |
-| 54 | [One wrong clock stops that node's groups, or runs writes late, and nothing reports it](54-wrong-clock.md) | fixed |
-| 55 | [The Python client stopped serving healthy groups while a node was paused](55-python-and-a-paused-node.md) | fixed |
-| 56 | [The blocking Python client hung after `close` or a fork](56-python-hangs.md) | fixed |
-| 57 | [Both clients kept a node's old address if another node had taken it](57-old-address.md) | fixed |
-| 58 | [`Accounts.List` failed after certificates were renewed](58-listing-after-renewal.md) | fixed |
-| 59 | [A backup hung with one node's mount](59-backup-hangs-with-a-mount.md) | fixed |
-| 60 | [A backup gave up at the second fault within one large group](60-second-fault-in-a-group.md) | fixed |
-| 61 | [One small request of scans over deleted keys stopped its group](61-scans-over-deleted-keys.md) | fixed |
-| 62 | [The scrubber's digest stopped a hot group for the length of a flush](62-digest-pauses-hot-group.md) | fixed |
-| 63 | [After drain, restart and resume, the metadata group's majority stayed in one zone](63-metadata-group-after-drain.md) | fixed |
-| 64 | [Damage to the last commit, with a power cut, left a node that panicked at every start](64-lost-tombstone.md) | fixed |
-| 65 | [An election defeated the protection against a second jump of the clock](65-election-forgets-the-time.md) | fixed |
-| 66 | [A revoked certificate got back in under its other signature](66-revoked-under-another-signature.md) | fixed |
-| 67 | [A revoked node was still dialled and believed, and could crash every other node](67-revoked-node-believed.md) | fixed |
-| 68 | [One read-only connection took a node far past `--memory`](68-reader-exhausts-memory.md) | fixed |
-| 69 | [A web page could write to, and administer, a plain cluster on loopback](69-calls-from-web-pages.md) | fixed |
-| 70 | [Refused commands filled the data disk through the audit log](70-audit-flood.md) | fixed |
-| 71 | [`--revoke` silently failed on a list with no final newline](71-revoked-list-without-newline.md) | fixed |
-| 72 | [Silent connections with no certificate locked out all new clients](72-strangers-lock-out.md) | fixed |
-| 73 | [1 MB/s of TLS hellos from a stranger stalled quiet writes](73-handshake-flood.md) | fixed |
-| 74 | [A backup's destination was not audited, was sent the node's token, and could crash it](74-backup-destination.md) | fixed |
-| 75 | [A reader could take every pipeline and every backup slot](75-reader-takes-every-place.md) | fixed |
-| 76 | [`Revive` with the last term crashed the survivors at every start](76-revival-in-the-last-term.md) | fixed |
-| 77 | [An old copy on a drained node never caught up in idle groups](77-old-copy-on-a-drained-node.md) | fixed |
-| 78 | [A fenced survivor could never be read, once the metadata group had no copy left](78-fenced-survivor.md) | fixed |
-| 79 | [A new node that crashed while it stored its first map could never start again](79-stray-pages.md) | fixed |
-| 80 | [A clean stop just after a zone has failed leaves without its marks](80-clean-stop-as-a-zone-fails.md) | fixed in part |
-| 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed |
-| 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | fixed |
-| 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed |
-| 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | fixed |
-| 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed |
-| 86 | [An earlier build did not refuse a directory that this one had written](86-old-build-opens-new-directory.md) | fixed |
-| 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed |
-| 88 | [A group was down for a client that could not reach its leader](88-leader-out-of-reach.md) | fixed |
-| 89 | [Any writer could stop all backups](89-writer-blocks-backups.md) | fixed |
-| 90 | [The data directory and the audit log were readable by all](90-readable-by-all.md) | fixed |
-| 91 | [A very long duration crashed the command](91-endless-durations.md) | fixed |
-| 92 | [`move` asked again for a move that had been called off](92-move-hides-its-reason.md) | fixed |
-| 93 | [A client that met no setback never learnt of new nodes](93-client-outlives-its-map.md) | fixed |
-| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | fixed |
-| 95 | [A damaged record of the metadata group was adopted, or stopped its reader](95-damaged-metadata.md) | fixed |
-| 96 | [A group over 57 GB was never scrubbed](96-large-group-is-never-scrubbed.md) | fixed |
-| 97 | [A condemned leader stalled a group whose entries it could have passed on](97-condemned-leader-stalls.md) | fixed |
-| 98 | [Copies that cannot be compared are replaced by a damaged one](98-laggard-gets-a-damaged-copy.md) | fixed |
-| 99 | [A listing's token could go backwards](99-listing-goes-back.md) | fixed |
-| 100 | [`recover` asked for a backup when only the metadata group was lost](100-recover-asks-for-a-backup.md) | fixed |
-| 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed |
-| 102 | [A compaction could take the last of the disk, and end the process](102-compaction-has-no-floor.md) | fixed |
-| 103 | [A restarted node took its groups back before its store could serve them](103-node-leads-before-it-is-warm.md) | fixed, not measured at full size |
-| 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed |
-| 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed |
-| 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed |
-| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | fixed for jumps of under a minute, as far as memory allows; no complete fix is possible |
-| 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed |
-| 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed |
-| 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed |
-| 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed |
-| 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | fixed |
-| 113 | [`status` and `/healthz` took moving groups for an outage](113-moves-pass-for-an-outage.md) | fixed |
-| 114 | [One lost disk stops the metadata group, just after it has promoted a newcomer without a copy](114-empty-voter.md) | fixed |
-| 115 | [A node that started with a wrong clock kept it, if it found no majority or its links were slow](115-wrong-clock-is-believed-at-a-start.md) | fixed |
-| 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed |
-| 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed |
-| 118 | [Writers and readers together took a small node past `--memory`](118-every-share-at-once.md) | fixed |
-| 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | fixed |
-| 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed |
-| 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed |
-| 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed |
-| 124 | [Over slow links, two wrong clocks outvoted three right ones](124-few-wrong-clocks-outvote.md) | fixed |
-| 125 | [A data group with an empty voter stayed stopped after another loss, and `recover` called it sound](125-empty-voter-in-a-data-group.md) | fixed |
-| 126 | [The metadata group took in a node that had been given up on, and dropped it, for ever](126-seat-for-a-node-given-up-on.md) | fixed |
-| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | fixed |
-| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | fixed |
-| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | fixed |
-| 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed |
-| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed |
-| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed |
-| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed in part |
-| 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed |
-| 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed |
-| 136 | [`keep-copy` on a laggard condemned the only copies that held the writes](136-laggard-is-kept.md) | fixed |
-| 137 | [After a node took another's old address, moves never ended and damage went unnoticed](137-comparisons-go-to-an-old-address.md) | fixed |
-| 138 | [A cluster that was restored and abandoned could take a series of backups back](138-abandoned-heir.md) | fixed |
-| 139 | [After a restore, repeating the example's transfer reported a credit that was missing](139-repeat-skips-the-credit.md) | fixed |
-| 140 | [A write with the default deadline ran 15 s late, behind replies that its client had not read](140-late-behind-unread-replies.md) | fixed |
-| 141 | [Tens of thousands of recent commands stalled every node's heartbeats](141-many-commands-stall-heartbeats.md) | fixed |
-| 142 | [Under overload the Python client gave unknown outcomes, and never `Busy`](142-python-collapses-behind-a-window.md) | fixed |
-| 143 | [Where a commit took a second, writes ran and were never acknowledged](143-slow-commits-are-never-acknowledged.md) | fixed |
-| 144 | [A node deleted files of a disk that was mounted over its directory](144-late-mount.md) | fixed |
-| 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed |
-| 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed |
-| 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed |
-| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed |
-| 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed |
-| 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed |
-| 151 | [After two failed mounts, `status` gave a count that was about to rise, and then named no way out](151-second-interim-disk.md) | fixed |
-| 152 | [A value that began with `-h` made a write print help and exit 0](152-help-for-a-write.md) | fixed |
-| 153 | [A retired node's relay could give a valid client `DENIED`](153-relay-of-a-retired-node.md) | fixed |
-| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed |
-| 155 | [`recover` reported success for a group that it had revived from a condemned copy](155-condemned-survivor-beside-a-sound-one.md) | fixed |
-| 156 | [After a jump of the clocks, writes with short deadlines were refused until the true time got there](156-short-deadlines-after-a-jump.md) | fixed |
-| 157 | [A bad block beside a sound file stopped all cleanup for good](157-files-that-share-a-key.md) | fixed |
-| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed |
-| 159 | [A second of read errors on three disks stopped a group until a restart](159-passing-read-errors.md) | fixed |
-| 160 | [A node never saw the disk of `state/` or `log/` fill, if that was a disk of its own](160-part-on-its-own-disk.md) | fixed |
-| 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed |
-| 162 | [Small groups that arrived one at a time made a nearly empty node count as full](162-small-tables.md) | fixed |
-| 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed |
-| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | open |
-| 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed |
-| 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed |
-| 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | fixed |
-| 168 | [A large record of the map could be neither sent nor read](168-large-record-of-the-map.md) | fixed |
-| 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed |
-| 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed |
-| 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed |
-| 172 | [After several short jumps of the clocks, one more could stop a group's writes with ids](172-short-jumps-close-the-gap.md) | fixed |
-| 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed |
-| 175 | [A failed sync of the log's directory was a panic](175-sync-of-the-directory.md) | fixed |
-| 176 | [The repair of a node went on after it had returned, and was then undone](176-repair-outlasts-the-absence.md) | fixed |
-| 177 | [A drained node was given replicas](177-drained-node-gets-replicas.md) | fixed |
-| 178 | [After two failed mounts, the advice went round in a loop](178-advice-goes-round.md) | fixed |
-| 179 | [`cluster wait` hid groups that had stopped](179-wait-hides-stopped-groups.md) | fixed |
-| 180 | [A crash just after `keep-copy` left acknowledged writes only in condemned copies](180-condemned-ahead-of-the-kept-copy.md) | fixed |
-| 181 | [`restore` went by its own clock, so a resent write ran twice](181-restore-goes-by-its-own-clock.md) | fixed |
-| 182 | [A value that one backup read from damaged memory stayed in every later backup](182-backup-keeps-damage-from-the-cache.md) | fixed |
-| 183 | [After `keep-copy`, a node with slow links never won the lead](183-handover-over-a-slow-link.md) | fixed |
-| 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed |
-| 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed |
-| 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed |
-| 187 | [After a cut, comparisons waited on a dead connection, though its node was heard](187-dead-connection-for-comparing.md) | fixed |
-| 188 | [A busy group with large values could not be compared](188-large-values-are-not-compared.md) | fixed |
-| 189 | [No request was forwarded to a node that was over 250 ms away](189-far-nodes-are-not-forwarded-to.md) | fixed |
-| 190 | [`keep-copy` stopped a group whose other nodes had no room for a second copy](190-keep-copy-without-room.md) | fixed |
-| 191 | [An old mark could hide the floors in a parting](191-mark-hides-a-parting.md) | fixed |
-| 192 | [`move` could exit 1 while an earlier copy of it was pending](192-move-fails-too-surely.md) | fixed |
-| 193 | [`cluster add` could leave `cluster.toml` empty](193-add-truncates-the-file.md) | fixed |
-| 194 | [A move off a full disk could delete a group's last independent copy uncompared](194-move-deletes-the-last-witness.md) | fixed |
-| 195 | [Under a long gRPC timeout, a write without a deadline could wait for over a minute and still run](195-limit-on-a-long-timeout.md) | fixed |
-| 196 | [`get` exited as for a missing key if it had no file descriptors](196-get-without-descriptors.md) | fixed |
-| 197 | [A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader](197-reports-reach-only-the-leader.md) | fixed |
-| 198 | [A node whose client port nobody could reach went on leading](198-leader-without-a-client-port.md) | fixed |
-| 199 | [The manual's steps after failed mounts destroyed the only disks that held acknowledged writes](199-manual-destroys-interim-disks.md) | fixed |
-| 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed |
-| 201 | [`recover` asked for a backup when the metadata group had only empty members left](201-metadata-group-of-empty-members.md) | fixed |
-| 202 | [A dead node was never fenced if the only spare node was drained or full](202-no-seat-no-fence.md) | fixed |
-| 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed |
-| 204 | [After a cut, a client took up to 27 s to leave the same node in the next](204-failover-after-a-second-cut.md) | fixed |
-| 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed |
-| 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed |
-| 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed |
-| 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed |
-| 209 | [An interrupted restore could not be finished beside a node that had been cut off since it started](209-resumed-restore-beside-a-doubtful-clock.md) | fixed |
-| 210 | [A whole ledger could not be read, if the metadata group was lost and no other group was](210-no-last-leap.md) | fixed |
-| 211 | [A drained node can be given a replica of the metadata group](211-drained-node-takes-a-seat.md) | open |
-| 212 | [A damaged last copy of the metadata group left a whole ledger unreadable](212-damaged-last-copy-of-the-map.md) | fixed |
-| 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed |
-| 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed |
-| 215 | [In a rolling restart, a backup still took a damaged copy that two others contradicted](215-dissenter-decides-a-backup.md) | fixed |
-| 216 | [An unreachable leader went on leading while its own scrubber called it](216-scrubber-counts-as-a-caller.md) | fixed |
-| 217 | [An unreachable leader kept a group whose other live member was being moved away](217-unreachable-leader-and-leaving-member.md) | fixed |
-| 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed |
-| 219 | [Under short deadlines, an unreachable leader kept a group whose other live member was drained](219-hasty-calls-beside-a-drained-member.md) | fixed |
-| 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed |
-| 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | fixed in part |
-| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | fixed |
-| 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed |
-| 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | fixed |
-| 225 | [An operator's command that was refused could take effect later](225-refusal-leaves-no-trace.md) | fixed |
-| 226 | [The launcher could empty `cluster.toml` just as a node read it](226-launcher-rewrites-the-file.md) | fixed |
-| 227 | [After a fork, the asynchronous Python client gave the parent the child's answers](227-forked-async-client.md) | fixed |
-| 228 | [Two examples said that a posting had not been made, though it had](228-examples-deny-an-earlier-run.md) | fixed |
-| 234 | [Callers that left early did not have an unreachable leader hand over](234-caller-leaves-before-the-complaint.md) | fixed |
-| 235 | [An unreachable node that had listed accounts took its groups back now and then](235-lister-counts-as-a-caller.md) | fixed |
-| 236 | [A leader that reached no client port let a move delete the last witness](236-leader-overlooks-its-caveats.md) | fixed |
-| 229 | [`keep-copy` failed after two nodes had swapped addresses](229-command-keeps-a-stale-map.md) | fixed |
-| 230 | [`quillmark certs` took an empty or truncated certificate for done](230-certificate-cut-short.md) | fixed |
-| 233 | [A crash just after a verdict turned a repairable damage into a dispute](233-crash-forgets-agreed-copies.md) | fixed |
-| 231 | [A bad block in the metadata group's last copy left a whole ledger unreadable](231-last-map-is-unreadable.md) | fixed |
-| 232 | [A node could not start if its log had forgotten all of a group that its data had not](232-log-forgets-a-whole-group.md) | fixed |
-| 240 | [A node listed another cluster's accounts](240-own-reader-joins-a-stranger.md) | fixed |
-| 241 | [A revoked certificate got back in when the list was a link whose target was missing](241-link-to-a-missing-list.md) | fixed |
-| 243 | [A reload that failed on another file skipped new revocations](243-failed-reload-skips-revocations.md) | fixed |
-| 242 | [Once anything was revoked, the Python client could not start through a load balancer](242-python-behind-a-balancer.md) | fixed |
-| 244 | [A forwarder with a wrong clock had writes run after their timeout](244-forwarder-with-a-wrong-clock.md) | fixed |
-| 237 | [Once a guard had met damage on the leader, the sound copies could be neither exported nor compared](237-sound-copies-count-as-behind.md) | fixed |
-| 238 | [Every second backup took a damaged follower's copy, with a debit that had been refused](238-backup-holds-a-refused-debit.md) | fixed |
-| 239 | [An aborted write let a follower's damaged copy into the next backup, uncompared](239-aborted-write-prevents-comparison.md) | fixed |
-| 245 | [A member that refused clients for lack of memory did not campaign for them](245-busy-member-does-not-campaign.md) | fixed |
-| 246 | [`cluster retire` dropped a shelved copy that had the last right value](246-retirement-drops-the-shelf.md) | fixed |
-| 247 | [`sh finish.sh` exited 0 though a missing leg had not been made](247-finish-hides-failures.md) | fixed |
-| 248 | [An application's certificate could not be renewed as the manual says](248-renewal-refused.md) | fixed |
-| 249 | [A write with no deadline ran however late, if its paused node got newer bytes on that connection](249-late-behind-newer-bytes.md) | fixed |
-| 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed |
-| 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | fixed |
-| 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed |
-| 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed |
-| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for damage that is overwritten during the backup |
-| 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | open |
-| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | open for a group that never rests |
-| 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | fixed |
-| 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed |
-| 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | open for a full disk |
-| 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | open for a learner of an earlier release |
-| 258 | [A node that started took up a clock that had left the others in two small steps](258-two-small-steps.md) | fixed |
-| 260 | [A slow TLS handshake aged the requests that came with its last message](260-slow-handshake-ages-requests.md) | fixed |
-| 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed |
-| 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | open for a caller that goes on sending |
-| 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed |
-| 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed |
-| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | open |
-| 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed |
-| 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed |
-| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | open |
+The table names one test and the chief cost of each, and the file has the rest. "Format" and "Protocol" mean that one changed. [What the fixes cost the storm](../checks/cost-of-the-fixes.md) was measured for all of them together.
+
+| Bug | What happened | Status, or what was tried | One of its tests | The chief cost |
+|---|---|---|---|---|
+| 1 | [Stored replies filled every disk, and no node could start again](01-stored-replies.md) | fixed | `small_writes_with_large_replies_stop_no_node` | Format; a write with a large reply is committed twice |
+| 2 | [A replica that came as a snapshot could come back empty, and answer](02-lost-ingestion.md) | fixed | `a_state_store_from_before_a_copy_that_the_log_names_is_reported` | Format |
+| 3 | [A node and its clone each formed a majority](03-clone-forms-a-majority.md) | fixed | `a_member_that_was_fenced_learns_of_the_clone_with_the_map_that_lets_it_in` | Protocol; each start costs every node a sync |
+| 4 | [After `recover`, a destroyed disk that returned overwrote the map, or ran on](04-destroyed-disk-returns.md) | fixed | `destroyed_disks_that_return_with_a_later_map_stop_and_change_nothing` | Protocol; `recover` needs every node to run or be declared destroyed |
+| 5 | [An old copy of the survivor's disk voted and answered without asking anyone](05-old-copy-of-the-survivor.md) | fixed | `a_copy_of_the_survivor_from_before_or_after_its_revival_is_silent_until_the_new_members_answer` | One more wait after a restart |
+| 6 | [`recover` revived a stale copy of a group that still had its majority](06-stale-copy-revived.md) | fixed | `recover_waits_for_a_node_whose_map_is_old` | `recover` fails while a node is cut off from the newest map |
+| 7 | [`recover` revived a group's last copy, and the revived map then deleted it](07-revived-copy-deleted.md) | fixed | `an_edit_that_no_survivor_has_seen_does_not_drop_a_revived_copy` | An edit that no survivor's map shows is lost |
+| 8 | [`recover` succeeded and left groups dead](08-groups-left-out.md) | fixed | `one_recover_revives_a_group_that_loses_its_majority_only_by_its_next_election` | `recover` waits for elections |
+| 9 | [`recover` could not reach survivors that had moved twice](09-survivors-that-moved.md) | fixed | `survivors_are_found_at_addresses_that_no_map_has` | A timeout for each address that hangs |
+| 10 | [A revived group acknowledged writes on one disk](10-write-on-one-disk.md) | fixed | `a_revived_group_takes_no_write_alone_even_in_its_first_turn_after_a_restart` | None |
+| 11 | [After two failed mounts, majorities ended up on the interim directories](11-provisional-disks.md) | fixed | `two_interim_directories_that_were_rebuilt_can_be_discarded_together` | Replacing a disk ends with `cluster destroyed` |
+| 12 | [One failed sync of the manifest, or one torn record, cost the whole store](12-manifest-sync-or-tear.md) | fixed | `a_failed_sync_of_the_manifest_costs_only_a_restart` | The manifest is read twice at a start |
+| 13 | [`cluster destroyed` destroyed a running disk, or when repeated the replacement](13-destroyed-hits-a-sound-disk.md) | fixed | `a_disk_that_returns_while_the_question_is_open_is_not_destroyed` | A node's second lost disk must be named |
+| 14 | [A restart during or just after a repair put the damaged copy back in service](14-damaged-copy-returns.md) | fixed | `a_restart_keeps_a_repair_at_the_index_of_the_copy_that_it_replaces` | Format; a flush for each verdict |
+| 15 | [A condemned copy was still sent to new replicas, backups and exports](15-condemned-copy-is-sent.md) | fixed | `a_copy_that_is_condemned_while_it_is_being_exported_is_not_sent_to_its_end` | A small read for each block of a backup |
+| 16 | [Two moves replaced both sound copies with a damaged one](16-two-moves.md) | fixed | `a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept` | A move may first read two copies |
+| 17 | [`keep-copy` succeeded while the bad copies stayed, or condemned all three](17-keep-copy.md) | fixed | `keep_copy_returns_only_when_every_copy_equals_the_one_that_was_named` | `keep-copy` lasts as long as the repair |
+| 18 | [A removed replica served its data through `Archive.ReadGroups`](18-removed-replica-is-read.md) | fixed | `a_removed_replica_shows_nothing_after_its_disk_has_gone_back` | A replica that waits cannot be read |
+| 19 | [Freeing space as documented made later backups unrestorable](19-pruning-breaks-backups.md) | fixed | `what_comes_before_a_full_backup_can_be_deleted_though_another_ran_beside_it` | A backup reads the earlier plans |
+| 20 | [A backup of the replacement cluster became the latest](20-backup-of-a-replacement.md) | fixed | `a_new_cluster_joins_a_series_only_once_it_has_been_restored` | `restore` writes one file to the location |
+| 21 | [`--resume` beside a slow first command ruined the backup](21-resume-beside-the-original.md) | fixed | `a_backup_that_was_resumed_is_not_spoilt_when_its_first_command_wakes` | The location needs hard links or conditional writes |
+| 22 | [A damaged value stayed in every later backup](22-damage-outlives-its-repair.md) | fixed | `what_a_damaged_copy_sent_is_not_kept_once_a_repair_or_a_restart_has_mended_it` | Backups read more groups |
+| 23 | [A backup was complete though a node's mount had gone](23-parts-written-elsewhere.md) | fixed | `the_share_of_a_node_whose_parts_do_not_reach_the_location_is_relayed` | Two look-ups for each part |
+| 24 | [A paused restore undid acknowledged deletes](24-paused-restore.md) | fixed | `a_paused_restore_does_not_put_back_keys_that_were_deleted_after_another_had_finished` | Format; a restore that takes over waits 15 s |
+| 25 | [`restore` succeeded with keys missing](25-restore-skips-keys.md) | fixed | `a_restore_does_not_skip_keys_because_a_client_has_written_the_first_of_them` | A restore reads the cluster once more |
+| 26 | [Another cluster acknowledged a client's writes](26-another-cluster.md) | fixed | `no_write_is_acknowledged_by_another_cluster_at_a_dead_nodes_address` | Clients must be restarted after a restore |
+| 27 | [The example of a transfer lost money](27-transfer-loses-money.md) | fixed | `no_names_make_two_transfers_one_or_strand_any` | One more request for each transfer |
+| 28 | [The repair after a restore did not see the example's transfers](28-two-conventions.md) | fixed | `the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_lost` | None |
+| 29 | [A write ran after its gRPC deadline, though it had been cancelled](29-late-write.md) | fixed | `a_cancelled_write_is_refused_unless_it_was_proposed_already` | A round trip for an `Execute` with no deadline |
+| 30 | [The command line exited alike for a refusal and for an unknown outcome, and changed the values that it printed](30-exit-codes.md) | fixed | `an_unknown_outcome_and_a_missing_answer_have_exit_codes_of_their_own` | Exit codes changed |
+| 31 | [`quillmark certs` overwrote the authority's only key](31-authority-key-overwritten.md) | fixed | `the_authoritys_key_is_never_replaced` | A lone key must be deleted by hand |
+| 32 | [Forwarding made valid requests `INVALID`](32-forwarding-invalid.md) | fixed | `forwarding_keeps_a_request_valid_and_its_deadline_the_same` | Protocol |
+| 33 | [A plain `GetMap` showed groups on nodes that never had them](33-approximate-map.md) | fixed | `a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them` | Very large maps must be asked for in pages |
+| 34 | [`cluster add` handed out a running node's id, and said Done](34-add-reuses-an-id.md) | fixed | `an_old_copy_of_the_file_does_not_hand_out_the_id_of_a_running_node` | Protocol; `cluster add` may need `--id` |
+| 35 | [A command that had succeeded took effect twice](35-late-copy-of-a-command.md) | fixed | `a_late_copy_of_a_command_does_not_undo_a_later_one` | A field in the API |
+| 36 | [`up` said Ready of another cluster, and could not start some directories again](36-up-and-other-clusters.md) | fixed | `up_changes_nothing_if_its_ports_or_its_directory_are_in_use` | None |
+| 37 | [With one node dead, `Execute` failed on most others](37-execute-follows-a-dead-node.md) | fixed | `a_node_that_holds_no_replica_tries_each_holder_when_its_guess_is_dead` | None |
+| 38 | [A node whose store had stalled kept its groups, and every health check passed](38-stalled-store.md) | fixed | `a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so` | Bulk loads on slow disks may get `BUSY` |
+| 39 | [A few seconds of large reads ran up a debt that stopped other groups](39-debt-of-large-reads.md) | fixed | `a_debt_is_owed_by_its_own_group_and_holds_up_the_node_only_briefly` | Fast readers of many groups get `BUSY` |
+| 40 | [Expired outcomes stayed in memory for ever, and every restart loaded them again](40-outcomes-stay.md) | fixed | `an_idle_group_forgets_its_outcomes_whoever_leads_it_and_then_rests` | More entries, to forget outcomes |
+| 41 | [A failed link between zones had running nodes fenced, and stopped groups](41-fence-stops-a-majority.md) | fixed | `every_group_serves_while_two_zones_have_lost_each_other` | Protocol; a needed node is not repaired |
+| 42 | [On slow disks, elections and moves never ended](42-slow-disks.md) | fixed | `a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has` | A slow disk that hangs is noticed later |
+| 43 | [One bad block made flushes fatal](43-bad-block-stops-flushes.md) | fixed | `a_flush_that_begins_in_a_bad_block_goes_above_it` | A few syncs beside a bad block |
+| 44 | [One bad block filled the disk, cost the whole store, or condemned every later copy](44-bad-block-costs-too-much.md) | fixed | `runs_above_a_damaged_level_are_still_merged_for_room` | A salvage holds up flushes |
+| 45 | [Data that was set aside filled the disk, so the rebuild never ended](45-set-aside-fills-the-disk.md) | fixed | `data_that_was_set_aside_makes_way_for_the_rebuild` | A small disk gives up its damaged store early |
+| 46 | [Deleting data left the disk full](46-deletes-leave-the-disk-full.md) | fixed | `a_few_large_values_among_many_small_ones_are_freed` | More rewriting on a full disk |
+| 47 | [A full node that had been away could never be emptied](47-full-node-returns.md) | fixed | `a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes` | Format; a group can have two copies for a while |
+| 48 | [A bulk load overran a small disk's reserve](48-burst-overruns-the-reserve.md) | fixed | `a_write_that_has_waited_is_refused_if_a_disk_has_filled_meanwhile` | Bursts get `BUSY` near the reserve |
+| 49 | [Nodes ran out of file descriptors, and exited together](49-descriptors.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | Fewer clients under a low limit on files |
+| 50 | [Repair sent a dead node's groups to a full disk, and nothing could call that off](50-repair-to-a-full-disk.md) | fixed | `repair_does_not_wait_for_a_full_disk` | Protocol |
+| 51 | [When the network returned, the cluster gave up on running nodes](51-network-returns.md) | fixed | `no_node_is_fenced_or_given_up_on_when_the_network_returns_link_by_link` | A repair begins after 6 s at the earliest |
+| 52 | [A silent newcomer blocked the metadata group and the fence](52-silent-metadata-newcomer.md) | fixed | `a_silent_newcomer_to_the_metadata_group_holds_up_no_fence` | A newcomer can vote before it has its copy |
+| 53 | [A node that had just become a dead node's peer was killed, and its group stopped for good](53-new-peer-of-a-dead-node.md) | fixed | `a_node_that_has_just_become_a_dead_nodes_peer_serves_at_once_after_a_kill` | None |
+| 54 | [One wrong clock stops that node's groups, or runs writes late, and nothing reports it](54-wrong-clock.md) | fixed | `a_node_whose_clock_jumps_runs_nothing_late_and_hands_its_groups_over` | Protocol |
+| 55 | [The Python client stopped serving healthy groups while a node was paused](55-python-and-a-paused-node.md) | fixed | `a_burst_of_calls_to_a_paused_node_does_not_jam_it` | None |
+| 56 | [The blocking Python client hung after `close` or a fork](56-python-hangs.md) | fixed | `no_call_hangs_after_it_is_closed_or_forked` | The Python client turns off gRPC's handlers for a fork |
+| 57 | [Both clients kept a node's old address if another node had taken it](57-old-address.md) | fixed | `a_client_follows_a_node_whose_old_address_another_has_taken` | None |
+| 58 | [`Accounts.List` failed after certificates were renewed](58-listing-after-renewal.md) | fixed | `accounts_are_listed_after_the_certificate_of_the_first_listing_has_ended` | That listing waits for a connection |
+| 59 | [A backup hung with one node's mount](59-backup-hangs-with-a-mount.md) | fixed | `the_share_of_a_node_whose_mount_hangs_is_relayed` | A slow node's share is relayed |
+| 60 | [A backup gave up at the second fault within one large group](60-second-fault-in-a-group.md) | fixed | `a_fault_after_progress_within_a_group_is_given_the_full_time_but_not_for_ever` | Up to eight more readings |
+| 61 | [One small request of scans over deleted keys stopped its group](61-scans-over-deleted-keys.md) | fixed | `the_scans_of_a_turn_step_over_each_deleted_key_only_once` | A scan's result is copied once more |
+| 62 | [The scrubber's digest stopped a hot group for the length of a flush](62-digest-pauses-hot-group.md) | fixed | `the_writer_of_a_hot_group_keeps_an_appointment_without_waiting_for_a_flush` | The applier may copy 24 MiB between writes |
+| 63 | [After drain, restart and resume, the metadata group's majority stayed in one zone](63-metadata-group-after-drain.md) | fixed | `the_metadata_group_returns_to_a_node_that_was_drained_restarted_and_resumed` | None |
+| 64 | [Damage to the last commit, with a power cut, left a node that panicked at every start](64-lost-tombstone.md) | fixed | `a_log_from_before_a_tombstone_that_was_carried_out_is_reported` | The format of bug 2 |
+| 65 | [An election defeated the protection against a second jump of the clock](65-election-forgets-the-time.md) | fixed | `an_election_does_not_make_a_group_forget_the_true_time` | The format of bug 1 |
+| 66 | [A revoked certificate got back in under its other signature](66-revoked-under-another-signature.md) | fixed | `a_revoked_certificate_stays_revoked_under_its_other_signature` | Two hashes in a handshake |
+| 67 | [A revoked node was still dialled and believed, and could crash every other node](67-revoked-node-believed.md) | fixed | `a_revoked_node_is_not_called_again` | The Rust client's API changed |
+| 68 | [One read-only connection took a node far past `--memory`](68-reader-exhausts-memory.md) | fixed | `replies_that_are_not_read_stay_within_memory` | A small node takes less at once |
+| 69 | [A web page could write to, and administer, a plain cluster on loopback](69-calls-from-web-pages.md) | fixed | `no_call_is_taken_from_a_web_page` | A proxy must send the right `Host` |
+| 70 | [Refused commands filled the data disk through the audit log](70-audit-flood.md) | fixed | `refused_commands_neither_fill_the_audit_log_nor_hide_those_of_others` | Refusals beyond a quota are only counted |
+| 71 | [`--revoke` silently failed on a list with no final newline](71-revoked-list-without-newline.md) | fixed | `a_certificate_is_revoked_though_the_list_lacks_its_last_newline` | None |
+| 72 | [Silent connections with no certificate locked out all new clients](72-strangers-lock-out.md) | fixed | `silent_strangers_give_way_to_a_client` | A full port cuts handshakes short |
+| 73 | [1 MB/s of TLS hellos from a stranger stalled quiet writes](73-handshake-flood.md) | fixed | `handshakes_are_not_computed_by_the_thread_that_serves_the_links` | Handshakes have one core |
+| 74 | [A backup's destination was not audited, was sent the node's token, and could crash it](74-backup-destination.md) | fixed | `a_destination_gets_no_secret_of_the_nodes_and_its_pages_do_not_reach_the_caller` | Some shares are relayed |
+| 75 | [A reader could take every pipeline and every backup slot](75-reader-takes-every-place.md) | fixed | `idle_pipelines_do_not_shut_out_a_writer` | The heaviest caller can lose a connection |
+| 76 | [`Revive` with the last term crashed the survivors at every start](76-revival-in-the-last-term.md) | fixed | `a_revival_in_the_last_term_is_refused` | None |
+| 77 | [An old copy on a drained node never caught up in idle groups](77-old-copy-on-a-drained-node.md) | fixed | `a_copy_of_a_drained_survivor_catches_up_though_nothing_is_written` | A few messages at a restart |
+| 78 | [A fenced survivor could never be read, once the metadata group had no copy left](78-fenced-survivor.md) | fixed | `a_fenced_survivor_can_be_read_though_the_metadata_group_is_beyond_help` | None |
+| 79 | [A new node that crashed while it stored its first map could never start again](79-stray-pages.md) | fixed | `pages_that_a_crash_left_without_a_head_do_not_spoil_the_bootstrap_map` | None |
+| 80 | [A clean stop just after a zone has failed leaves without its marks](80-clean-stop-as-a-zone-fails.md) | **Open** for slow syncs. Earlier fences and partings cured the rest. | `it_does_so_even_if_every_sync_takes_half_a_second`, expected to fail | Protocol and format |
+| 81 | [A member of the metadata group stayed one entry behind after a lost notice](81-lost-notice.md) | fixed | `a_member_of_the_metadata_group_that_missed_the_last_notice_asks_for_it` | Two messages a second for such a follower |
+| 82 | [A node that few can reach is given up on, and refilled, again and again](82-given-up-on-again-and-again.md) | fixed | `a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever` | Protocol; a cut link can keep a node empty |
+| 83 | [The metadata group swapped an absent voter for a newcomer that was only slow](83-voter-without-a-copy.md) | fixed | `a_newcomer_that_is_only_slow_takes_no_absent_voters_place_in_the_metadata_group` | Protocol |
+| 84 | [A group waits for a fenced member that is running, behind one cut link](84-fenced-behind-a-cut.md) | fixed | `a_fenced_member_that_holds_the_last_entry_is_let_in_behind_a_cut` | Some nodes are fenced later |
+| 85 | [The metadata group stops, though two of its three voters are running](85-newcomer-awaits-a-revival.md) | fixed | `a_restarted_newcomer_votes_in_a_metadata_group_that_has_a_majority` | None |
+| 86 | [An earlier build did not refuse a directory that this one had written](86-old-build-opens-new-directory.md) | fixed | `an_earlier_store_gets_the_new_format_once_it_has_been_accepted` | No way back to the earlier build |
+| 87 | [An old copy of a revived metadata replica was elected by a member that lagged](87-old-copy-and-a-laggard.md) | fixed | `an_old_copy_of_a_revived_metadata_replica_elects_nobody_with_a_member_that_lags` | One more wait after `recover` |
+| 88 | [A group was down for a client that could not reach its leader](88-leader-out-of-reach.md) | fixed | `the_python_client_is_served_through_another_node_too` | A header in the API |
+| 89 | [Any writer could stop all backups](89-writer-blocks-backups.md) | fixed | `an_application_cannot_stop_backups_by_writing_to_the_account_of_restores` | `restore` needs the admin's certificate |
+| 90 | [The data directory and the audit log were readable by all](90-readable-by-all.md) | fixed | `the_data_directory_and_the_audit_log_are_closed_to_other_users` | Other users need leave to read the audit log |
+| 91 | [A very long duration crashed the command](91-endless-durations.md) | fixed | `the_longest_durations_and_largest_sizes_crash_nothing` | None |
+| 92 | [`move` asked again for a move that had been called off](92-move-hides-its-reason.md) | fixed | `a_move_that_was_called_off_is_not_asked_for_again` | None |
+| 93 | [A client that met no setback never learnt of new nodes](93-client-outlives-its-map.md) | fixed | `a_client_that_meets_no_setback_still_learns_of_new_nodes` | A call for each client every 30 s |
+| 94 | [On an old disk, a removed replica shows its role for a moment](94-removed-replica-shows-a-role.md) | fixed | `a_removed_replica_on_an_old_disk_shows_no_role_between_the_new_map_and_its_turn` | None |
+| 95 | [A damaged record of the metadata group was adopted, or stopped its reader](95-damaged-metadata.md) | fixed | `a_damaged_record_is_not_adopted_and_its_copy_is_replaced` | Format |
+| 96 | [A group over 57 GB was never scrubbed](96-large-group-is-never-scrubbed.md) | fixed | `a_reading_ends_when_its_caller_leaves` | A very large group takes hours to scrub |
+| 97 | [A condemned leader stalled a group whose entries it could have passed on](97-condemned-leader-stalls.md) | fixed | `a_condemned_member_keeps_the_entries_that_it_could_not_apply` | A condemned replica holds more memory |
+| 98 | [Copies that cannot be compared are replaced by a damaged one](98-laggard-gets-a-damaged-copy.md) | fixed | `a_laggard_gets_no_copy_that_differs_from_the_third_members` | Protocol and format; that upgrade stops every node |
+| 99 | [A listing's token could go backwards](99-listing-goes-back.md) | fixed | `a_page_whose_time_was_up_before_it_began_still_gets_somewhere` | None |
+| 100 | [`recover` asked for a backup when only the metadata group was lost](100-recover-asks-for-a-backup.md) | fixed | `a_ledger_that_has_lost_only_the_metadata_group_goes_whole_to_a_new_cluster` | None |
+| 101 | [One failed read in a purge left removed data on the disk for ever](101-failed-read-keeps-removed-data.md) | fixed | `a_copy_stays_listed_until_a_file_that_could_not_be_read_is_free_of_it` | Cleanups stay pending beside a damaged file |
+| 102 | [A compaction could take the last of the disk, and end the process](102-compaction-has-no-floor.md) | fixed | `a_merge_gives_up_its_step_when_the_room_for_that_has_gone` | A stopped step is done again |
+| 103 | [A restarted node took its groups back before its store could serve them](103-node-leads-before-it-is-warm.md) | fixed, not measured at full size | `once_it_has_warmed_up_a_store_tells_that_a_key_is_new_without_reading_the_disk` | A full node leads again later |
+| 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed | `a_jump_of_all_clocks_does_not_let_a_repeated_command_run_again` | Ids of commands may be kept longer |
+| 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed | `entries_of_groups_without_a_majority_leave_the_others_room_for_large_writes` | Up to 64 MiB more memory |
+| 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed | `groups_that_sleep_keep_little_in_memory_for_a_member_that_lags` | Entries reach the spool sooner |
+| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | **Open** for jumps of over a minute, which no fix can cure entirely. Shorter ones are fixed, as far as memory allows. | `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute`, expected to fail | Outcomes are kept longer after a step |
+| 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed | `a_connection_ends_when_its_certificate_runs_out` | Links end when their certificates do |
+| 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed | `a_read_with_no_room_to_look_for_a_leader_does_not_end_as_an_unknown_outcome` | None |
+| 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed | `no_repair_waits_for_a_node_that_died_while_it_had_no_replica` | Up to five links for each empty node |
+| 111 | [`cluster retire` waited for ever, without saying why, while the rebalancer was paused](111-retire-while-paused.md) | fixed | `a_retirement_that_the_paused_rebalancer_holds_up_says_so` | None |
+| 112 | [A node that has just started with a wrong clock calls sound requests invalid](112-starts-with-a-wrong-clock.md) | fixed | `a_node_that_starts_with_a_wrong_clock_refuses_no_sound_request_for_good` | `BUSY` in place of another refusal, for a moment |
+| 113 | [`status` and `/healthz` took moving groups for an outage](113-moves-pass-for-an-outage.md) | fixed | `a_handover_that_spoils_two_looks_is_no_outage` | `status` takes longer in an outage |
+| 114 | [One lost disk stops the metadata group, just after it has promoted a newcomer without a copy](114-empty-voter.md) | fixed | `the_metadata_group_survives_one_loss_just_after_it_has_promoted_a_silent_newcomer` | Protocol |
+| 115 | [A node that started with a wrong clock kept it, if it found no majority or its links were slow](115-wrong-clock-is-believed-at-a-start.md) | fixed | `a_node_that_starts_with_a_wrong_clock_and_finds_no_majority_runs_nothing_late` | Protocol |
+| 116 | [A restart of the node that edits the map let a repeated command run again](116-repeated-command-after-a-restart.md) | fixed | `a_restart_of_the_node_that_edits_the_map_does_not_let_a_repeated_command_run_again` | Ids of commands may be kept longer |
+| 117 | [Entries of groups without a majority had no bound](117-stranded-entries-have-no-bound.md) | fixed | `groups_that_lose_their_majorities_one_after_another_take_bounded_memory` | Bug 105 returns after about five losses in a row |
+| 118 | [Writers and readers together took a small node past `--memory`](118-every-share-at-once.md) | fixed | `the_smallest_node_stays_within_memory_beside_writers_and_replies_that_are_not_read` | The store has less memory |
+| 120 | [A node that surrendered a copy can stay full if the group's leader then changes](120-entries-of-a-surrendered-copy.md) | fixed | `a_condemned_member_takes_no_entries_that_a_new_leader_has_committed` | Format |
+| 121 | [A cut of the client port stopped a node's scrubber for good](121-comparison-waits-for-ever.md) | fixed | `a_silent_connection_is_probed` | A packet every 15 s on an idle connection |
+| 122 | [A move to an interim directory cost a group its majority](122-move-to-an-interim-disk.md) | fixed | `a_group_does_not_come_to_need_an_interim_disk_while_a_voter_is_away` | Such a move can wait |
+| 123 | [A starved node took itself for paused, and moves crawled](123-late-mail-displaces-ticks.md) | fixed | `mail_that_is_opened_late_does_not_take_the_place_of_a_tick` | None |
+| 124 | [Over slow links, two wrong clocks outvoted three right ones](124-few-wrong-clocks-outvote.md) | fixed | `two_clocks_that_are_wrong_alike_do_not_outvote_three_over_slow_links` | A node with only slow links can report a dispute |
+| 125 | [A data group with an empty voter stayed stopped after another loss, and `recover` called it sound](125-empty-voter-in-a-data-group.md) | fixed | `a_data_group_with_an_empty_voter_serves_after_it_loses_another_disk` | That snapshot is not first compared |
+| 126 | [The metadata group took in a node that had been given up on, and dropped it, for ever](126-seat-for-a-node-given-up-on.md) | fixed | `a_node_that_was_given_up_on_and_only_unfenced_gets_no_seat_in_the_metadata_group` | None |
+| 127 | [`recover` does not end, after two disks are destroyed while groups move](127-recover-does-not-end.md) | fixed | `recover_ends_though_its_groups_were_moving` | A message every 2 s without a majority |
+| 128 | [A group is said to have caught up while a member lacks an entry](128-caught-up-too-soon.md) | fixed | `a_group_is_not_said_to_have_caught_up_while_a_member_lacks_an_entry` | None |
+| 129 | [A restarted node waits for an absent one, though it was owed a mark](129-waits-despite-its-mark.md) | fixed | `a_restarted_node_that_was_owed_a_mark_does_not_wait` | Such a stop waits for its fence |
+| 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed | `an_old_copy_catches_up_in_an_idle_group_though_its_first_exchange_with_the_leader_is_lost` | Two messages every 20 to 30 s after a restart |
+| 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed | `a_copy_is_not_surrendered_while_its_log_may_be_all_that_makes_a_majority` | None |
+| 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed | `a_full_disk_has_long_merges_go_from_the_newer_runs_to_the_bottom` | A full disk is slower |
+| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | **Open** for floods faster than a node can refuse. Having connections take turns cured slower ones. | `flood_beyond_refusing.py`, expected to fail | A caller that resends at once is refused more |
+| 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed | `a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out` | None |
+| 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed | `a_group_that_a_slow_look_misses_does_not_fail_the_probe` | A probe takes longer in an outage |
+| 136 | [`keep-copy` on a laggard condemned the only copies that held the writes](136-laggard-is-kept.md) | fixed | `a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes` | A copy that lags cannot be kept |
+| 137 | [After a node took another's old address, moves never ended and damage went unnoticed](137-comparisons-go-to-an-old-address.md) | fixed | `a_leader_compares_copies_with_a_node_whose_old_address_another_has_taken` | None |
+| 138 | [A cluster that was restored and abandoned could take a series of backups back](138-abandoned-heir.md) | fixed | `a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back` | Some backups after a restore are refused |
+| 139 | [After a restore, repeating the example's transfer reported a credit that was missing](139-repeat-skips-the-credit.md) | fixed | `a_repeated_transfer_makes_the_credit_that_a_restore_has_lost` | One more request for each transfer |
+| 140 | [A write with the default deadline ran 15 s late, behind replies that its client had not read](140-late-behind-unread-replies.md) | fixed | `a_default_deadline_runs_while_its_request_waits_behind_unread_replies` | Some requests expire early after a stall |
+| 141 | [Tens of thousands of recent commands stalled every node's heartbeats](141-many-commands-stall-heartbeats.md) | fixed | `an_edit_goes_through_the_remembered_commands_once_however_many_it_adds` | None |
+| 142 | [Under overload the Python client gave unknown outcomes, and never `Busy`](142-python-collapses-behind-a-window.md) | fixed | `calls_that_queue_behind_a_window_are_done_or_busy` | A call can end up to a second early |
+| 143 | [Where a commit took a second, writes ran and were never acknowledged](143-slow-commits-are-never-acknowledged.md) | fixed | `a_write_is_acknowledged_though_each_commit_takes_over_a_second` | A second silent leader is left later |
+| 144 | [A node deleted files of a disk that was mounted over its directory](144-late-mount.md) | fixed | `a_disk_that_is_mounted_over_a_running_node_is_left_alone` | A node needs `/proc` |
+| 145 | [A stalled reader of standard error hung the poller](145-stalled-log.md) | fixed | `nodes_whose_logs_are_not_read_outlive_a_peer` | A thread; a killed node can lose lines of its log |
+| 146 | [Slow lookups of host names kept a node out for ever](146-slow-lookups.md) | fixed | `nodes_commands_and_the_python_client_find_their_way` | A changed name is followed later |
+| 147 | [A vote that nobody had asked for could elect a leader whose term was not on its disk](147-unasked-vote.md) | fixed | `a_vote_that_nobody_has_asked_for_elects_nobody` | None |
+| 148 | [A bad bit in a file's footer made later copies unreadable, and they counted as sound](148-bad-footer.md) | fixed | `damage_to_the_end_of_a_file_is_reported_or_spares_later_copies` | A wrapper in C++ on every read of a file |
+| 149 | [A command for one node was answered by another that had taken its address](149-another-node-answers.md) | fixed | `a_command_for_one_node_is_not_answered_by_another_that_has_its_address` | A header in the API |
+| 150 | [A node exited because another cluster still called its address](150-calls-of-another-cluster.md) | fixed | `a_node_goes_on_at_an_address_that_another_cluster_still_calls` | None |
+| 151 | [After two failed mounts, `status` gave a count that was about to rise, and then named no way out](151-second-interim-disk.md) | fixed | `status_warns_of_a_second_interim_disk_and_names_the_way_out_if_both_are_removed` | Old disks are put back one at a time more often |
+| 152 | [A value that began with `-h` made a write print help and exit 0](152-help-for-a-write.md) | fixed | `data_that_looks_like_a_request_for_help_does_not_pass_for_success` | `put a --help` prints no help |
+| 153 | [A retired node's relay could give a valid client `DENIED`](153-relay-of-a-retired-node.md) | fixed | `what_a_retired_node_passes_on_is_refused_so_that_its_client_tries_another` | None |
+| 154 | [A voter that answered late was not told of a commit](154-late-voter-is-not-told.md) | fixed | `a_voter_that_answers_after_a_review_is_still_told_what_is_committed` | A notice after each review |
+| 155 | [`recover` reported success for a group that it had revived from a condemned copy](155-condemned-survivor-beside-a-sound-one.md) | fixed | `recover_names_a_condemned_survivor_though_a_sound_one_has_a_shorter_log` | None |
+| 156 | [After a jump of the clocks, writes with short deadlines were refused until the true time got there](156-short-deadlines-after-a-jump.md) | fixed | `writes_with_short_deadlines_go_on_after_a_long_jump` | Outcomes are kept a second longer |
+| 157 | [A bad block beside a sound file stopped all cleanup for good](157-files-that-share-a-key.md) | fixed | `a_sound_file_that_shares_a_key_with_a_damaged_one_holds_up_no_purge_and_goes_with_it` | A few more copies are replaced |
+| 158 | [A node that changed its address before it had joined was not reached](158-moved-before-joining.md) | fixed | `a_node_that_moves_before_it_has_joined_is_reached_by_those_whose_files_list_it` | A field in the API |
+| 159 | [A second of read errors on three disks stopped a group until a restart](159-passing-read-errors.md) | fixed | `a_group_whose_three_copies_could_not_be_read_serves_again_once_they_can` | A bad copy is read again every 30 s |
+| 160 | [A node never saw the disk of `state/` or `log/` fill, if that was a disk of its own](160-part-on-its-own-disk.md) | fixed | `a_store_is_full_when_the_disk_of_any_part_is` | The smaller disk sets the reserve |
+| 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed | `a_read_whose_deadline_passes_behind_other_reads_is_not_run` | A look at the clocks for some reads |
+| 162 | [Small groups that arrived one at a time made a nearly empty node count as full](162-small-tables.md) | fixed | `small_groups_that_come_one_at_a_time_do_not_make_a_store_full` | Some rewriting near the limit on files |
+| 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed | `a_snapshot_that_gave_way_on_a_full_disk_takes_no_more_until_its_remains_are_deleted` | The next attempt waits for a cleanup |
+| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | **Open.** Readings at landmarks cured some causes. One attempt was undone, and for the commonest causes the copies that remain cannot settle it. | `witness_reaches_no_checksum.py`, expected to fail | Protocol and format |
+| 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed | `writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply` | A few more flushes |
+| 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed | `a_malformed_key_fails_the_reading_of_its_copy_and_stops_no_node` | Such a copy cannot be exported whole |
+| 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | fixed | `a_leader_with_a_malformed_record_of_outcomes_runs_no_write_twice_and_is_repaired` | Stored replies are decoded when read |
+| 168 | [A large record of the map could be neither sent nor read](168-large-record-of-the-map.md) | fixed | `a_frame_holds_the_largest_edit_of_the_map` | A bulk stream can hold 20 MiB |
+| 169 | [A confirmed backup could be hidden by another cluster's that ran beside it](169-overlapping-backups.md) | fixed | `a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it` | Two backups that overlap may both fail |
+| 170 | [On slow disks, a group that was written to failed at the same handover for ever](170-handovers-on-slow-disks.md) | fixed | `a_disk_is_not_slow_beside_one_that_has_yet_to_be_timed` | Handovers hold requests longer on slow disks |
+| 171 | [One neighbour's clock could lead a node astray by small steps](171-one-clock-leads-a-node-astray.md) | fixed | `a_node_whose_clock_is_overruled_does_not_follow_one_neighbour_that_strays_step_by_step` | A node reports a dispute sooner |
+| 172 | [After several short jumps of the clocks, one more could stop a group's writes with ids](172-short-jumps-close-the-gap.md) | fixed | `writes_go_on_after_several_short_jumps_and_a_long_one` | A few more entries during a step |
+| 173 | [A replica that waited for its vote floors was sent the same snapshot again and again](173-snapshots-for-a-silent-replica.md) | fixed | `a_replica_is_sent_no_snapshot_while_it_waits_for_its_vote_floors` | A round trip before some snapshots |
+| 175 | [A failed sync of the log's directory was a panic](175-sync-of-the-directory.md) | fixed | `a_failed_sync_of_the_directory_of_the_log` | None |
+| 176 | [The repair of a node went on after it had returned, and was then undone](176-repair-outlasts-the-absence.md) | fixed | `a_node_that_returns_as_its_repair_begins_keeps_its_replicas_and_nothing_is_copied` | Repairs that are called off are wasted |
+| 177 | [A drained node was given replicas](177-drained-node-gets-replicas.md) | fixed | `a_drained_node_is_not_given_a_move_that_has_lost_its_target` | More moves end as `ABORTED` |
+| 178 | [After two failed mounts, the advice went round in a loop](178-advice-goes-round.md) | fixed | `an_interim_disk_that_holds_the_last_writes_is_neither_offered_up_nor_destroyed` | The node must be stopped first |
+| 179 | [`cluster wait` hid groups that had stopped](179-wait-hides-stopped-groups.md) | fixed | `cluster_wait_says_why_moves_do_not_end` | A look at all replicas every 3 s in a standstill |
+| 180 | [A crash just after `keep-copy` left acknowledged writes only in condemned copies](180-condemned-ahead-of-the-kept-copy.md) | fixed | `a_crash_just_after_the_verdicts_on_a_busy_group_leaves_every_write_with_the_kept_copy` | A verdict waits for the kept copy |
+| 181 | [`restore` went by its own clock, so a resent write ran twice](181-restore-goes-by-its-own-clock.md) | fixed | `a_restore_waits_for_the_nodes_clocks_though_its_own_is_ahead_of_them` | A restore waits for the slowest clock |
+| 182 | [A value that one backup read from damaged memory stayed in every later backup](182-backup-keeps-damage-from-the-cache.md) | fixed | `what_was_read_from_damaged_memory_is_not_kept_once_that_damage_has_gone` | A changed group is read once more |
+| 183 | [After `keep-copy`, a node with slow links never won the lead](183-handover-over-a-slow-link.md) | fixed | `the_only_sound_copy_takes_the_lead_however_slow_its_links_are` | An election can take longer on slow links |
+| 184 | [A Python client on another continent connected, and never ran a request](184-far-client.md) | fixed | `it_is_served_though_a_connection_takes_over_a_second_to_make` | The Python client returns to a node later |
+| 185 | [Over a slow link the clients closed their own connections, and resent without end](185-slow-link.md) | fixed | `writes_that_fill_the_link_for_seconds_are_done` | Failover on slow links; see its table |
+| 186 | [A request with the default deadline could run late, if the node was paused after HTTP/2 had taken its batch](186-late-after-a-pause.md) | fixed | `it_does_so_too_for_a_batch_that_http2_had_taken_before` | Some requests expire early after a pause |
+| 187 | [After a cut, comparisons waited on a dead connection, though its node was heard](187-dead-connection-for-comparing.md) | fixed | `a_move_ends_though_a_firewall_has_forgotten_the_connections_between_nodes` | A ping every 2.5 s |
+| 188 | [A busy group with large values could not be compared](188-large-values-are-not-compared.md) | fixed | `an_appointment_is_kept_however_large_the_unflushed_values_are` | A reading holds more memory |
+| 189 | [No request was forwarded to a node that was over 250 ms away](189-far-nodes-are-not-forwarded-to.md) | fixed | `a_write_is_forwarded_over_a_long_round_trip` | A far node is passed over later |
+| 190 | [`keep-copy` stopped a group whose other nodes had no room for a second copy](190-keep-copy-without-room.md) | fixed | `keep_copy_changes_nothing_until_the_other_nodes_have_room_for_a_second_copy` | `keep-copy` needs room |
+| 191 | [An old mark could hide the floors in a parting](191-mark-hides-a-parting.md) | fixed | `the_answer_in_a_parting_is_not_hidden_by_an_earlier_one_in_a_mark` | None |
+| 192 | [`move` could exit 1 while an earlier copy of it was pending](192-move-fails-too-surely.md) | fixed | `a_refusal_after_a_copy_that_got_no_answer_leaves_the_outcome_unknown` | Some moves exit 4 |
+| 193 | [`cluster add` could leave `cluster.toml` empty](193-add-truncates-the-file.md) | fixed | `cluster_add_leaves_the_file_whole_if_it_cannot_write_and_keeps_its_link_and_mode` | The directory must be writable |
+| 194 | [A move off a full disk could delete a group's last independent copy uncompared](194-move-deletes-the-last-witness.md) | fixed | `a_move_off_a_full_disk_keeps_a_last_witness_that_differs` | Such a move begins later, or waits |
+| 195 | [Under a long gRPC timeout, a write without a deadline could wait for over a minute and still run](195-limit-on-a-long-timeout.md) | fixed | `the_limit_on_a_long_timeout_counts_from_the_arrival_and_not_from_the_reading` | None |
+| 196 | [`get` exited as for a missing key if it had no file descriptors](196-get-without-descriptors.md) | fixed | `a_get_that_has_no_descriptors_to_start_with_does_not_pass_for_a_missing_key` | None |
+| 197 | [A node that its groups needed was fenced, if its one neighbour could not reach the metadata group's leader](197-reports-reach-only-the-leader.md) | fixed | `a_node_is_not_fenced_though_its_only_neighbour_cannot_reach_the_metadata_leader` | Protocol |
+| 198 | [A node whose client port nobody could reach went on leading](198-leader-without-a-client-port.md) | fixed | `a_leader_whose_client_port_nobody_reaches_hands_over_until_it_is_reached` | Protocol |
+| 199 | [The manual's steps after failed mounts destroyed the only disks that held acknowledged writes](199-manual-destroys-interim-disks.md) | fixed | `a_write_that_only_two_interim_disks_hold_outlasts_the_return_of_both_old_ones` | None |
+| 200 | [Every second backup took a follower's damaged copy in place of a sound one](200-backup-takes-the-damaged-copy.md) | fixed | `a_damaged_copy_that_is_asked_to_confirm_a_backup_does_not_take_its_place` | A group whose copies differ is read again |
+| 201 | [`recover` asked for a backup when the metadata group had only empty members left](201-metadata-group-of-empty-members.md) | fixed | `a_ledger_whose_metadata_group_has_only_an_empty_newcomer_goes_whole_to_a_new_cluster` | Such survivors must be upgraded |
+| 202 | [A dead node was never fenced if the only spare node was drained or full](202-no-seat-no-fence.md) | fixed | `a_dead_node_is_fenced_though_the_only_spare_one_is_drained` | Bug 211 |
+| 203 | [With the third node down, the advice after failed mounts still went round](203-advice-goes-round-with-a-node-down.md) | fixed | `an_interim_disk_that_was_put_in_again_is_not_advised_out_while_the_third_node_is_down` | An old disk may be put back later |
+| 204 | [After a cut, a client took up to 27 s to leave the same node in the next](204-failover-after-a-second-cut.md) | fixed | `a_cut_does_not_delay_the_next_failover_once_the_node_has_replied` | A client on a slow link settles later |
+| 205 | [The first writes of a `Pipeline` with a long timeout could still wait for over a minute and run](205-wait-for-the-ping.md) | fixed | `the_limit_on_a_long_timeout_counts_the_wait_for_the_callers_answer` | Such a write has under 60 s |
+| 206 | [`restore` failed beside a node that had been cut off since it started](206-restore-beside-a-doubtful-clock.md) | fixed | `a_restore_succeeds_beside_a_node_that_has_been_cut_off_since_it_started` | Such a restore waits 65 s |
+| 207 | [A group's last witness was deleted if its node restarted while it was being retired](207-retiring-witness-restarts.md) | fixed | `a_last_witness_is_awaited_though_its_node_restarts_while_it_is_being_retired` | Retiring a dead node can wait for `--repair-after` |
+| 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed | `a_node_that_is_cut_off_from_the_metadata_leader_serves_after_a_restart_beside_a_dead_one` | Protocol |
+| 209 | [An interrupted restore could not be finished beside a node that had been cut off since it started](209-resumed-restore-beside-a-doubtful-clock.md) | fixed | `an_interrupted_restore_is_finished_beside_a_node_that_has_been_cut_off_since_it_started` | Such a restore waits 65 s |
+| 210 | [A whole ledger could not be read, if the metadata group was lost and no other group was](210-no-last-leap.md) | fixed | `a_fenced_node_is_let_in_though_no_group_needs_reviving` | `recover` asks in one more case |
+| 211 | [A drained node can be given a replica of the metadata group](211-drained-node-takes-a-seat.md) | **Open.** Four cures were judged by reading, and each breaks another promise or purpose. | `a_drained_node_is_given_no_new_replica`, expected to fail | No fix |
+| 212 | [A damaged last copy of the metadata group left a whole ledger unreadable](212-damaged-last-copy-of-the-map.md) | fixed | `a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup` | A little room |
+| 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed | `a_call_whose_deadline_ends_its_wait_for_a_probe_complains_too` | A note and a probe |
+| 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed | `such_a_leader_hands_over_to_a_drained_node_if_no_other_is_left` | A drained node may lead for longer |
+| 215 | [In a rolling restart, a backup still took a damaged copy that two others contradicted](215-dissenter-decides-a-backup.md) | fixed | `a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn` | A timeout for each disputed group, if a node hangs |
+| 216 | [An unreachable leader went on leading while its own scrubber called it](216-scrubber-counts-as-a-caller.md) | fixed | `such_a_leader_hands_over_though_its_own_scrubber_reaches_it` | A node may take its groups back later |
+| 217 | [An unreachable leader kept a group whose other live member was being moved away](217-unreachable-leader-and-leaving-member.md) | fixed | `such_a_leader_hands_over_to_a_member_that_is_being_moved_if_no_other_is_left` | One more change of leader |
+| 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed | `a_node_that_was_paused_does_not_take_up_the_time_that_a_neighbour_had_before_it_was_set` | Eight bytes for each neighbour |
+| 219 | [Under short deadlines, an unreachable leader kept a group whose other live member was drained](219-hasty-calls-beside-a-drained-member.md) | fixed | `such_a_leader_hands_over_to_a_drained_node_for_hasty_calls_outside_the_group` | One more hop for about a second |
+| 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed | `a_restarted_node_does_not_confirm_its_own_damaged_reading` | Such a group is read once more |
+| 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | **Open** on starved cores. Moves no longer queue in front of the snapshots that they wait for. | `moves_wait_for_laggards.py`, expected to fail | Moves have one lane of three while voters wait |
+| 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | fixed | `the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_after_its_revival` | None |
+| 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed | `a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive` | Such a command times out |
+| 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | fixed | `nothing_takes_a_disputed_group_for_sound_until_a_third_copy_has_decided` | Backups read twice, and fail on a dispute |
+| 225 | [An operator's command that was refused could take effect later](225-refusal-leaves-no-trace.md) | fixed | `a_command_that_was_refused_is_not_carried_out_by_a_late_copy` | A refusal is an edit of the map |
+| 226 | [The launcher could empty `cluster.toml` just as a node read it](226-launcher-rewrites-the-file.md) | fixed | `the_launcher_does_not_change_a_file_that_a_starting_node_has_open` | None |
+| 227 | [After a fork, the asynchronous Python client gave the parent the child's answers](227-forked-async-client.md) | fixed | `a_parent_is_not_given_the_answers_to_its_forked_childs_calls` | A `getpid` for each call |
+| 228 | [Two examples said that a posting had not been made, though it had](228-examples-deny-an-earlier-run.md) | fixed | `a_refused_run_does_not_say_that_the_entry_is_not_posted` | Two messages changed |
+| 229 | [`keep-copy` failed after two nodes had swapped addresses](229-command-keeps-a-stale-map.md) | fixed | `keep_copy_follows_two_nodes_that_swap_addresses_while_it_runs` | A few calls while a command fails |
+| 230 | [`quillmark certs` took an empty or truncated certificate for done](230-certificate-cut-short.md) | fixed | `a_certificate_that_was_cut_short_is_not_taken_for_whole` | `certs` must read the certificates that it keeps |
+| 231 | [A bad block in the metadata group's last copy left a whole ledger unreadable](231-last-map-is-unreadable.md) | fixed | `the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a_bad_block` | The ledger must then be restored into a new cluster |
+| 232 | [A node could not start if its log had forgotten all of a group that its data had not](232-log-forgets-a-whole-group.md) | fixed | `a_log_that_has_forgotten_all_of_a_group_is_superseded_too` | None |
+| 233 | [A crash just after a verdict turned a repairable damage into a dispute](233-crash-forgets-agreed-copies.md) | fixed | `a_crash_just_after_a_verdict_was_given_forgets_nothing_that_it_rested_on` | A verdict waits for a flush |
+| 234 | [Callers that left early did not have an unreachable leader hand over](234-caller-leaves-before-the-complaint.md) | fixed | `such_a_leader_hands_over_for_callers_that_leave_long_before_their_deadlines` | A note and a probe |
+| 235 | [An unreachable node that had listed accounts took its groups back now and then](235-lister-counts-as-a-caller.md) | fixed | `such_a_leader_hands_over_though_it_is_asked_for_its_status_and_map` | A node may take its groups back later |
+| 236 | [A leader that reached no client port let a move delete the last witness](236-leader-overlooks-its-caveats.md) | fixed | `a_last_witness_is_awaited_though_the_leader_reaches_no_client_port` | Such a move waits for the witness |
+| 237 | [Once a guard had met damage on the leader, the sound copies could be neither exported nor compared](237-sound-copies-count-as-behind.md) | fixed | `sound_copies_are_read_though_a_guard_has_met_damage_on_the_leader` | A copy that lags is waited for, up to 1 s |
+| 238 | [Every second backup took a damaged follower's copy, with a debit that had been refused](238-backup-holds-a-refused-debit.md) | fixed | `a_debit_that_ran_only_on_a_damaged_follower_is_in_no_backup` | As bug 237 |
+| 239 | [An aborted write let a follower's damaged copy into the next backup, uncompared](239-aborted-write-prevents-comparison.md) | fixed | `an_aborted_write_does_not_keep_copies_from_being_compared` | None |
+| 240 | [A node listed another cluster's accounts](240-own-reader-joins-a-stranger.md) | fixed | `a_node_never_lists_the_accounts_of_another_cluster_at_its_own_address` | Such a node answers `UNAVAILABLE` |
+| 241 | [A revoked certificate got back in when the list was a link whose target was missing](241-link-to-a-missing-list.md) | fixed | `a_link_to_a_missing_list_is_not_taken_for_no_list` | A node does not start with such a link |
+| 242 | [Once anything was revoked, the Python client could not start through a load balancer](242-python-behind-a-balancer.md) | fixed | `a_python_client_with_a_list_starts_through_it_and_believes_no_revoked_node` | More handshakes behind a balancer |
+| 243 | [A reload that failed on another file skipped new revocations](243-failed-reload-skips-revocations.md) | fixed | `a_reload_that_fails_on_another_file_still_takes_up_new_revocations` | None |
+| 244 | [A forwarder with a wrong clock had writes run after their timeout](244-forwarder-with-a-wrong-clock.md) | fixed | `a_forwarder_whose_clock_is_ahead_does_not_lengthen_a_timeout` | A round trip for a forwarded write with no deadline |
+| 245 | [A member that refused clients for lack of memory did not campaign for them](245-busy-member-does-not-campaign.md) | fixed | `a_client_that_is_refused_for_lack_of_memory_still_brings_on_an_election` | One more message |
+| 246 | [`cluster retire` dropped a shelved copy that had the last right value](246-retirement-drops-the-shelf.md) | fixed | `a_node_that_keeps_a_shelved_copy_is_not_retired` | A retirement can wait for an operator; bug 257 |
+| 247 | [`sh finish.sh` exited 0 though a missing leg had not been made](247-finish-hides-failures.md) | fixed | `the_scripts_commands_fail_as_a_whole_if_any_leg_is_not_made` | Two more lines in the script |
+| 248 | [An application's certificate could not be renewed as the manual says](248-renewal-refused.md) | fixed | `an_applications_certificate_is_renewed_once_its_two_files_are_deleted` | None |
+| 249 | [A write with no deadline ran however late, if its paused node got newer bytes on that connection](249-late-behind-newer-bytes.md) | fixed | `newer_bytes_do_not_make_a_call_look_fresh` | Some requests expire early after a stall |
+| 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | fixed | `the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members` | `recover` must be run again |
+| 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed | `a_snapshot_that_gave_way_does_not_take_the_room_that_comes_back_after_its_opening` | Such an attempt may have to be repeated |
+| 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed | `a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one` | None |
+| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | **Open** for damage that is overwritten during the backup. Two fixes made every backup compare copies. The rest needs a change of protocol, which was not built. | `backup_of_overwritten_damage.py`, expected to fail | Backups read every changed group on more nodes |
+| 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | fixed | `a_debit_that_ran_only_on_a_damaged_leader_is_never_acknowledged` | Protocol; every write takes one more round trip; bug 268 |
+| 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed | `refusals_leave_room_for_sound_commands_and_are_final_only_if_they_are_kept` | Wrong commands lose their reasons sooner in a flood |
+| 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | Retiring a node that is down can wait |
+| 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | **Open** for a full disk. Otherwise the repair now goes first. | `full_retirement_holds_up_a_repair.py`, expected to fail | Such a retirement takes one more move |
+| 258 | [A node that started took up a clock that had left the others in two small steps](258-two-small-steps.md) | fixed | `a_node_that_starts_does_not_take_up_a_clock_that_left_the_others_in_two_small_steps` | Such a node goes by its own clock |
+| 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | **Open** for a learner of an earlier release, and otherwise fixed. | `an_edit_that_only_a_learner_of_an_earlier_release_took_leaves_no_trace`, expected to fail | One more read |
+| 260 | [A slow TLS handshake aged the requests that came with its last message](260-slow-handshake-ages-requests.md) | fixed | `a_handshake_that_was_only_slow_has_nothing_refused` | Two turns a second for a waiting handshake |
+| 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed | `a_clock_that_left_the_others_is_not_taken_up_however_long_it_was_alone` | A clock that is kept by small steps can be disputed |
+| 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed | `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` | More notes while no leader is found; a fence can come 150 ms later |
+| 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | **Open** for a caller that goes on sending. Calls that only wait now leave room. | `stream_fills_the_brief_search.py`, expected to fail | One caller has room for fewer waiting calls |
+| 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed | `an_id_of_the_callers_own_needs_a_deadline_of_its_own` | A caller's own id needs its own deadline |
+| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | **Open.** The command now warns. No cure was built. | `reinstated_copy_lags.py`, expected to fail | No fix |
+| 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed | `an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor` | A failed node is passed over for longer |
+| 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed | `an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal` | Those commands exit 4 in place of 1 |
+| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |
