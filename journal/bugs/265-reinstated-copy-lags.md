@@ -21,3 +21,8 @@ The command now warns, before it asks, if it sees a condemned copy that is furth
 ## Test
 
 `known-issues/plain/reinstated_copy_lags.py` is expected to fail. It makes up to six attempts, since the bug does not show in each.
+
+## Review
+
+A tester read the warning (bf6c0088), and ran nothing. It only asks, comes before the confirmation, and cannot make the command fail. It compares the right copies.
+Its absence proves nothing: it is silent if either node does not answer, or if the map does not list that node for the group. A unit test checks the comparison, but no test demands that the warning be printed.

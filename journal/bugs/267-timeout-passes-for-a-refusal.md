@@ -26,3 +26,14 @@ The first draft also exited 4 when another node had taken the address, and turne
 ## Cost
 
 A script sees 4 where it saw 1.
+
+## Review
+
+A tester read the fix with 655e1533, and ran nothing. It is right for `discard-shelved` and `--reinstate`, which send one order each. An order counts as turned away only if the node's own trailer says so, so a broken connection still exits 4.
+
+Plain `keep-copy` sends several orders, and exits by its last error alone (`cli/src/cluster/keep_copy.rs`). So it can still exit 1 after it has changed something:
+
+- It repeats a failed order for 10 s. If the node stores the verdict and dies before it answers, the repeats cannot connect, and the unknown outcome is forgotten.
+- One node may refuse while another obeys, or the comparison may fail after the copies were condemned.
+
+[The manual](../../docs/operations.md) promises that exit 1 has changed nothing only for writes. After any failure of `keep-copy`, look at `quillmark status --group`.

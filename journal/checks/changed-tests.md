@@ -1144,7 +1144,10 @@ A batch of several commands now has that exception too if it suspects or gives u
 **Second reading.** The test was wrong, but that exception was wider than bug 211. Any `Suspect` or `GiveUp` in a batch earned it, even one that was refused or named an unrelated node.
 So the reader replaced it. The test now plans each prefix of a batch. It excuses only a node that was seated by a command which left three wanted members, and a suspect disk that is listed or was dropped unpublished.
 For a single command or a step of the rebalancer, that is the first rule. `the_rules_hold_if_a_suspect_disk_comes_and_goes_within_a_batch` stages the rare case.
-The test passed 16,000 cases, and 60,000 of a trial build with fewer nodes and more drains. That build failed after 42 cases once the planner was made to seat drained nodes with no suspect disk. The replacement has had no second reading.
+The test passed 16,000 cases, and 60,000 of a trial build with fewer nodes and more drains. That build failed after 42 cases once the planner was made to seat drained nodes with no suspect disk.
+
+**Second reading** of that replacement, of the code alone. Agreed. For a single command it equals the first rule, since another assertion forbids a listed disk that is fenced.
+In a batch it excuses single nodes, and only for a disk that really was suspect or fenced. It counts the three wanted members after that command, and not after the batch, which is right. The random cases and the other assertions are the same.
 
 With [bug 262](../bugs/262-long-ways-take-minutes.md), `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` is stricter. It allowed 15 minutes for one write. It now allows 15 s, and then demands 20 s of writes with no fence. Its seeds and cuts are the same.
 The cuts of `two_members_serve_at_the_end_of_a_chain_of_ten_nodes` moved into a function, unchanged.
@@ -1156,11 +1159,13 @@ It now sees those too, but does not count such a seed as one with a queue. Its s
 Its 15 s are for the first write only. That write can be taken before the chain hears of its fence, and the fence must then be gone a second later.
 The test of marks was wrong: it looks every 10 ms, and a mark that finds the log idle waits for less. It now ends its load at the first mark that it sees, so a seed may miss a later one that queues.
 Such a seed does not count, and half of the seeds must still have a queue, so it demands as much as before.
-The reader changed its timing. The first edit, which is meant to fail, took 30 s of the wait's 55 s. It now comes before the wait, and each edit is given 10 s. The wait's limit and the assertions are the same. It passed in five runs of five with the fix, and failed in three of three without. That change has had no second reading.
 
 ## With bug 265
 
-The expected failure `reinstated_copy_lags.py` ended at the first copy that served, and so missed the bug in 2 runs of 3. It now goes on, for up to six attempts. That is stricter. It has had no second reading yet.
+The expected failure `reinstated_copy_lags.py` ended at the first copy that served, and so missed the bug in 2 runs of 3. It now goes on, for up to six attempts. That is stricter.
+
+**Second reading,** of the code alone. Agreed. The staging, the 45 s and the failure are the same, and it passes only if some attempt was staged and every such attempt served.
+Six attempts must fit in the 420 s that `scripts/known-issues` allows. That was not timed, and very slow ones would not.
 
 ## With bug 254
 
@@ -1203,3 +1208,9 @@ It takes the chain's first node to be needed by the group. In that seed the chai
 A trace of 120 s showed that it stayed fenced, and that the group took every write.
 
 In such a seed the test now demands that the second node is not fenced, since the group does need that one. The seeds, the cuts, the limits and the demand for writes are the same.
+
+**Second reading,** of the code and that seed's neighbours. Nothing was run. The test was wrong, and the system right. Node 21's only link is to 16, and their only common neighbour is 11.
+So every group that 21 could help has 16 and 11, which reach each other. [S1](promises/promises.md) demands that it serve, which it did, and the guarantees spare a node only while a group may need it. `is_needed` would spare 21 if 11 were down or fenced, or if 16 missed it.
+
+The replacement is as strict about what is promised. Node 16 is cut off from four of its six neighbours, and its fence would stop the group. Chains that begin otherwise are judged as before.
+Two limits remain. In such a seed the majority is one link nearer to the way out. And the condition does not ask whether the first two nodes share a group with another third, which would need the first. In seed 2 they do not.
