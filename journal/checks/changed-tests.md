@@ -1214,3 +1214,12 @@ So every group that 21 could help has 16 and 11, which reach each other. [S1](pr
 
 The replacement is as strict about what is promised. Node 16 is cut off from four of its six neighbours, and its fence would stop the group. Chains that begin otherwise are judged as before.
 Two limits remain. In such a seed the majority is one link nearer to the way out. And the condition does not ask whether the first two nodes share a group with another third, which would need the first. In seed 2 they do not.
+
+## A jam that did not hold
+
+`a_voter_gets_its_snapshot_before_the_moves_that_were_ordered_earlier` failed in a full run on a crowded machine, and in 1 of about 50 runs alone, with "it waited for the moves". That run took 12 s in all, where waiting for the moves takes over a minute.
+So the moves cannot have jammed. The logs of those two runs were not kept. In another, the first ten comparisons took under 0.2 s each, where a jammed one takes over 5 s. They came just after node 2's pause, and seem to have passed it over for the third copy, which is allowed.
+The test took moves that had ended quickly for moves that the voter had waited for.
+
+If nearly all the moves came first, it now looks whether most of them were jammed. If so it fails, as before. If not, it stages the jam again, and fails after four such stagings. What it takes to pass is the same.
+It passed in four runs. It was not run again without the fix of bug 221.

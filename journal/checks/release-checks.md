@@ -148,3 +148,21 @@ It ran at full size, on a machine of 32 cores whose load was 60 to 185. That mac
 ## Seeds on 401f03b1
 
 Of the blocks of 1,000 seeds that were run, 189 passed, and three stopped at a failure. Seed 50719 is [bug 245](../bugs/245-busy-member-does-not-campaign.md), 147728 is [bug 232](../bugs/232-log-forgets-a-whole-group.md), and 183340 is [bug 258](../bugs/258-two-small-steps.md). This too is from notes.
+
+## Long runs on the last builds
+
+All shared one machine of 32 cores, whose load was 100 to 340, and whose host kept back up to half of its time. b91b6c4d has the last change to the node itself. 257d122a adds fixes to the command line and to the backup's reader.
+
+| Check | Commit | Result |
+|---|---|---|
+| `quillmark chaos --seed 70107 --duration 30m` | b91b6c4d | Passed, with 216 faults, among them power cuts, 1,312,622 acknowledged writes and 2,558 removals. |
+| The simulator | b91b6c4d | 120,000 of the seeds below 300,000 were run, and all passed. There were no cores for the rest. |
+| [The test of 6 GiB on 8](../bugs/132-merge-frees-nothing.md#test) | 8e6a2685 | Passed, in 30 minutes. |
+| `scripts/check-model` | 8e6a2685 | Its first 135 searches and controls came out as expected. It was stopped after two hours. |
+| The promises | 257d122a | See [the tenth check](promises/tenth-check.md). |
+| The review's 112 reproductions | 257d122a | 103 held, two failed, and 7 could not stage their faults. |
+| `storm-full`, the soak and `scripts/planted-bugs` | | Not run on these builds. |
+
+- One that failed, for a dispute that hides a copy, uses a way round that `export --node` has replaced.
+- The other gives the groups 45 s to serve after `recover`, and 406 of 2,000 did not. In six more runs it held four times. The two with the lowest priority missed that limit too, and were watched for longer: all groups served, 75 and 200 s after the command, with no second `recover`.
+- Three stagings could not build up their load or their map. Three more failed while the whole machine stood still for about a minute. The one for a condemned copy that is resumed fails in the same way on 401f03b1.

@@ -12,6 +12,8 @@ use std::fs;
 /// Node 1 leads 40 of them together with nodes 2 and 3.
 const GROUPS: u64 = 480;
 const LANES: usize = 3;
+const COMPARED: &str = "a snapshot may go";
+const STAGINGS: usize = 4;
 
 /// Node 1 has many moves to node 4 to make. Each holds its lane for five seconds, since the copy on
 /// node 2 needs a snapshot, which that node's store never finishes.
@@ -62,13 +64,24 @@ impl Jam {
     }
 
     fn compared(&self) -> Vec<u64> {
-        self.logged("a snapshot may go")
+        self.logged(COMPARED)
+    }
+
+    /// Whether most comparisons waited for node 2. Just after its pause, they can pass it over.
+    fn has_held(&self) -> bool {
+        let millis = |line: &str| line.rsplit_once("millis=")?.1.parse::<u64>().ok();
+        let waited = self.matching(|line| line.contains(COMPARED) && millis(line) >= Some(4_000));
+        waited.len() * 2 > self.compared().len()
     }
 
     /// The moves for which node 1 has logged a line with these `words`.
     fn logged(&self, words: &str) -> Vec<u64> {
+        self.matching(|line| line.contains(words))
+    }
+
+    fn matching(&self, fits: impl Fn(&str) -> bool) -> Vec<u64> {
         let log = fs::read_to_string(self.cluster.nodes.log_path(1)).unwrap();
-        let lines = Vec::from_iter(log.lines().filter(|line| line.contains(words)));
+        let lines = Vec::from_iter(log.lines().filter(|line| fits(line)));
         let is_named = |name: String| lines.iter().any(|line| line.contains(&name));
         self.moving.iter().copied().filter(|it| is_named(format!("group={it} peer=4 "))).collect()
     }
@@ -86,10 +99,16 @@ async fn is_down(cluster: &Cluster, node: u32) -> bool {
 
 #[tokio::test]
 async fn a_voter_gets_its_snapshot_before_the_moves_that_were_ordered_earlier() {
-    let jam = Jam::stage().await;
-    condemn(&jam.cluster, 4, jam.bystander).await;
-    await_new_copy(&jam.cluster, 4, jam.bystander).await;
-    assert!(jam.compared().len() < jam.moving.len() - LANES, "it waited for the moves");
+    for _ in 0..STAGINGS {
+        let jam = Jam::stage().await;
+        condemn(&jam.cluster, 4, jam.bystander).await;
+        await_new_copy(&jam.cluster, 4, jam.bystander).await;
+        if jam.compared().len() < jam.moving.len() - LANES {
+            return;
+        }
+        assert!(!jam.has_held(), "it waited for the moves");
+    }
+    panic!("the moves never jammed");
 }
 
 #[tokio::test]
