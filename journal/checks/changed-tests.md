@@ -1223,3 +1223,6 @@ The test took moves that had ended quickly for moves that the voter had waited f
 
 If nearly all the moves came first, it now looks whether most of them were jammed. If so it fails, as before. If not, it stages the jam again, and fails after four such stagings. What it takes to pass is the same.
 It passed in four runs. It was not run again without the fix of bug 221.
+
+**Second reading,** of the code alone. The test was wrong: if node 2 cannot be described just after its pause, a move rightly compares with node 3 at once. That fits the run of 12 s, though the cause is inferred.
+Without the fix the test would still fail, with one message or the other. It is looser only in that a staging in which few comparisons waited is tried again, so a fault that shows only at times could slip through there.
