@@ -166,3 +166,9 @@ All shared one machine of 32 cores, whose load was 100 to 340, and whose host ke
 - One that failed, for a dispute that hides a copy, uses a way round that `export --node` has replaced.
 - The other gives the groups 45 s to serve after `recover`, and 406 of 2,000 did not. In six more runs it held four times. The two with the lowest priority missed that limit too, and were watched for longer: all groups served, 75 and 200 s after the command, with no second `recover`.
 - Three stagings could not build up their load or their map. Three more failed while the whole machine stood still for about a minute. The one for a condemned copy that is resumed fails in the same way on 401f03b1.
+
+### A move that outlasted its test
+
+On bd6e6cf4, `a_large_group_moves_and_its_disk_space_comes_back` failed in a full run of CI: the move of 200 MiB was not acknowledged within 55 s. It had passed in the two full runs before. **This is not mended, and the test is unchanged.**
+Beside that run, 2 of 6 more transfers took about 40 s where the others took under 5, and 2 of another 8 were slow too. Those that were watched were advancing, with empty sockets, and in one the sender's thread was found runnable in its reads of the disk.
+That fits [a snapshot that crawls on a starved machine](suspects.md), but does not explain why only some did. It is not known whether earlier builds do so as often.
