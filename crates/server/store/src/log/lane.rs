@@ -9,7 +9,7 @@ use super::{
     disk::{Disk, Faults, UnreadEnd},
     inspection,
     receipt::Receipt,
-    spares::{FIRST_SYNC_BYTES, Spares},
+    spares::{FIRST_SYNC_BYTES, Sizes, Spares},
 };
 use crate::{OpenError, error::OrFatal, files::sync_directory};
 use bytes::Bytes;
@@ -55,10 +55,10 @@ impl Lane {
         path: &Path,
         id: LaneId,
         is_new: bool,
-        file_bytes: u64,
+        sizes: Sizes,
         faults: Arc<Faults>,
     ) -> Result<Lane, OpenError> {
-        let spares = Arc::new(Spares::open(path, file_bytes)?);
+        let (spares, file_bytes) = (Arc::new(Spares::open(path, sizes)?), sizes.file_bytes);
         let newest = inspection::check_files(path, id)?;
         match &newest {
             None if is_new => spares.make(FIRST_SYNC_BYTES)?,

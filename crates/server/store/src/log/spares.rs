@@ -4,6 +4,7 @@
 //! other files' writes. Spares are therefore written in full, or are log files that were cut off.
 
 use crate::{
+    Options,
     error::OrFatal,
     files::{REQUEST_BYTES, cache_gently, names, remove_slowly, sync_directory},
     ownership::is_log_file,
@@ -17,16 +18,34 @@ use std::{
 };
 
 const EXTENSION: &str = "spare";
-/// Enough for all that one checkpoint frees in a lane.
-const MAX_SPARES: usize = 4;
+/// However seldom the checkpoints come.
+const MAX_SPARES: u64 = 4;
 /// How much of a new store's first files is synced at once. The node waits for each of those syncs
 /// before it listens, and as yet has no log of its own to be gentle to.
 pub(super) const FIRST_SYNC_BYTES: usize = 16 * REQUEST_BYTES;
 const FILL_PAUSE: Duration = Duration::from_millis(1);
 
+/// How large a lane's files are, and how many of them it keeps for use again.
+#[derive(Clone, Copy)]
+pub(super) struct Sizes {
+    pub(super) file_bytes: u64,
+    max_spares: usize,
+}
+
+impl Sizes {
+    /// With spares enough for all that one checkpoint frees in one of `lanes`.
+    pub(super) fn new(options: &Options, lanes: u64) -> Sizes {
+        let filled = options.checkpoint_bytes.div_ceil(options.log_file_bytes * lanes);
+        // One more, since a checkpoint may come anywhere in a file.
+        let max_spares = (filled + 1).min(MAX_SPARES) as usize;
+        Sizes { file_bytes: options.log_file_bytes, max_spares }
+    }
+}
+
 pub(crate) struct Spares {
     directory: PathBuf,
     file_bytes: u64,
+    max_spares: usize,
     pool: Signal<Pool>,
 }
 
@@ -40,8 +59,9 @@ struct Pool {
 
 impl Spares {
     /// Adopts the spares in `directory`, and deletes those that were never finished.
-    pub(super) fn open(directory: &Path, file_bytes: u64) -> io::Result<Spares> {
-        let spares = Spares { directory: directory.into(), file_bytes, pool: Signal::default() };
+    pub(super) fn open(directory: &Path, sizes: Sizes) -> io::Result<Spares> {
+        let (Sizes { file_bytes, max_spares }, pool) = (sizes, Signal::default());
+        let spares = Spares { directory: directory.into(), file_bytes, max_spares, pool };
         for name in names(directory)?.iter().filter(|name| is_log_file(name, EXTENSION)) {
             let path = directory.join(name);
             if path.metadata()?.len() == file_bytes {
@@ -71,7 +91,7 @@ impl Spares {
         let spare = self.new_path();
         fs::rename(path, &spare)?;
         sync_directory(&self.directory)?;
-        if self.pool.lock().ready.len() >= MAX_SPARES {
+        if self.pool.lock().ready.len() >= self.max_spares {
             return remove_slowly(&spare, &|| self.pool.is_closed());
         }
         // The next use then overwrites all of it, and leaves no stale end.
@@ -119,5 +139,29 @@ impl Spares {
 
     fn new_path(&self) -> PathBuf {
         self.directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many spares one of three lanes keeps, of ten files that were cut off.
+    fn kept(options: &Options) -> usize {
+        let directory = tempfile::tempdir().unwrap();
+        let spares = Spares::open(directory.path(), Sizes::new(options, 3)).unwrap();
+        let path = directory.path().join("cut");
+        for _ in 0..10 {
+            File::create(&path).unwrap();
+            spares.give_back(&path).unwrap();
+        }
+        names(directory.path()).unwrap().len()
+    }
+
+    #[test]
+    fn a_lane_keeps_no_more_spares_than_a_checkpoint_frees() {
+        let usual = Options::new(1);
+        assert_eq!(kept(&usual), 4);
+        assert_eq!(kept(&Options { checkpoint_bytes: 2 * usual.log_file_bytes, ..usual }), 2);
     }
 }

@@ -3,7 +3,13 @@
 //! A lane has one commit in flight at most, and a commit counts only once all before it are synced.
 //! After a crash the stream therefore ends at its first gap.
 
-use super::{Commit, Write, disk::Faults, lane::Lane, panics, spares::Spares};
+use super::{
+    Commit, Write,
+    disk::Faults,
+    lane::Lane,
+    panics,
+    spares::{Sizes, Spares},
+};
 use crate::{
     OpenError, Options,
     directory::{Anchors, Directory},
@@ -30,10 +36,11 @@ impl Stream {
     pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
         panics::stop_if_directory_fails();
         let faults = Arc::new(Faults::default());
+        let sizes = Sizes::new(options, directory.lanes);
         let open_lane = |number: u64| {
             let path = directory.lane(number);
             let id = directory.store.wrapping_add(number);
-            Lane::open(path, id, directory.is_new, options.log_file_bytes, Arc::clone(&faults))
+            Lane::open(path, id, directory.is_new, sizes, Arc::clone(&faults))
         };
         let lanes = (0..directory.lanes).map(open_lane).collect::<Result<_, _>>()?;
         faults.set_delay(options.sync_delay);
