@@ -1,7 +1,7 @@
 //! `quillmark cluster keep-copy`
 
 use super::{lagging_copy::warn_if_behind, second_copy::check_room};
-use crate::{confirm::confirm, target::Target};
+use crate::{confirm::confirm, exit, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use quillmark_client::Client;
@@ -91,16 +91,25 @@ impl Dispute<'_> {
              {warning}"
         );
         confirm(&stakes, yes)?;
-        for _ in 0..ROUNDS {
-            // None is condemned until all are doubted, or one could be replaced by another.
-            for step in [Step::Doubt, Step::Condemn] {
-                try_join_all(
-                    others
-                        .iter()
-                        .map(|it| persist(async move || self.condemn(it, kept, step).await)),
-                )
-                .await?;
+        // None is condemned until all are doubted, or one could be replaced by another.
+        self.order_all(&others, kept, Step::Doubt).await?;
+        // Even a node that refuses a verdict may have suspended its copy, which can then be replaced.
+        self.replace(others, kept).await.map_err(|error| {
+            exit::unknown(error.context(format!(
+                "copies of group {group} may have been condemned or replaced, so look at \
+                 `quillmark status --group {group}` before you run this again"
+            )))
+        })
+    }
+
+    /// Condemns the `others`, which are doubted, and goes on until every copy equals the kept one.
+    async fn replace(&self, mut others: Vec<Digest>, kept: CopyName) -> Result<()> {
+        let (group, node) = (self.group, self.keeper);
+        for round in 0..ROUNDS {
+            if round > 0 {
+                self.order_all(&others, kept, Step::Doubt).await?;
             }
+            self.order_all(&others, kept, Step::Condemn).await?;
             others = match self.compare(kept).await {
                 Ok(all) => all,
                 Err(_) if self.has_been_passed_on().await.unwrap_or(false) => {
@@ -246,6 +255,11 @@ impl Dispute<'_> {
         let patient = index.map(|_| self.target.with_timeout(PATIENCE));
         let target = patient.as_ref().unwrap_or(self.target);
         target.ask(&self.client, node, async |it| it.admin().examine_copy(request).await).await
+    }
+
+    async fn order_all(&self, copies: &[Digest], kept: CopyName, step: Step) -> Result<()> {
+        let order = |copy| persist(async move || self.condemn(copy, kept, step).await);
+        try_join_all(copies.iter().map(order)).await.map(drop)
     }
 
     async fn condemn(&self, copy: &Digest, kept: CopyName, step: Step) -> Result<()> {

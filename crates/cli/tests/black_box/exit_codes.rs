@@ -1,7 +1,11 @@
 //! What a command prints, and how it exits, must not misstate what happened.
 
-use crate::harness::{Cluster, account_in, quillmark, run, until};
+use crate::{
+    harness::{Cluster, account_in, quillmark, run, until},
+    scrub::await_all_alike,
+};
 use futures::future::join_all;
+use quillmark_proto::InjectFaultRequest;
 use std::fs::File;
 
 #[tokio::test]
@@ -51,6 +55,27 @@ async fn an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal() 
     // An order that could not be sent has changed nothing.
     cluster.kill(3).await;
     run(&mut quillmark(&line)).await.exits_with(1, "error");
+}
+
+#[tokio::test]
+async fn keep_copy_does_not_pass_for_a_refusal_once_it_has_condemned_a_copy() {
+    let mut cluster =
+        Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
+    let group = cluster.group_led_by(1);
+    cluster.client.put(account_in(group, "a"), "k", "v").await.unwrap();
+    await_all_alike(&cluster, &[1, 2, 3], group).await;
+    // Node 2 cannot store its verdict, so the command cannot end before that node dies.
+    let fault = InjectFaultRequest { sync_delay_micros: 600_000_000, ..<_>::default() };
+    cluster.connect(2).await.admin().inject_fault(fault).await.unwrap();
+
+    let mut command = cluster.command(&format!("cluster keep-copy {group} --node 1 --yes"));
+    let crash = async {
+        let is_hit = async || cluster.inspect(3).await.counters["scrub_damaged_total"] > 0;
+        until("node 3 has obeyed", is_hit).await;
+        cluster.kill(2).await;
+    };
+    let (output, ()) = tokio::join!(run(&mut command), crash);
+    output.exits_with(4, "may have been condemned");
 }
 
 #[test]
