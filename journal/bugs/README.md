@@ -269,7 +269,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed | `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` | More notes while no leader is found; a fence can come 150 ms later |
 | 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | **Open** for a caller that goes on sending. Calls that only wait now leave room. | `stream_fills_the_brief_search.py`, expected to fail | One caller has room for fewer waiting calls |
 | 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed | `an_id_of_the_callers_own_needs_a_deadline_of_its_own` | A caller's own id needs its own deadline |
-| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | **Open.** The command now warns. No cure was built. | `reinstated_copy_lags.py`, expected to fail | No fix |
+| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | **Open.** Acknowledged writes are then in the condemned copy alone. Keeping its entries across a restart helped only until the next checkpoint. The command warns. | `reinstated_copy_lags.py`, expected to fail | No fix |
 | 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed | `an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor` | A failed node is passed over for longer |
 | 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed | `an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal` | Those commands exit 4 in place of 1 |
 | 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |

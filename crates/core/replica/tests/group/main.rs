@@ -6,6 +6,7 @@ mod corroboration;
 mod fixture;
 mod forgetting;
 mod pace;
+mod reinstatement;
 mod room;
 mod scrubbing;
 mod traps;

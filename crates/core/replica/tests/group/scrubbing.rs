@@ -14,7 +14,7 @@ use quillmark_replica::{
 use std::{cell::Cell, collections::VecDeque, fmt::Debug, time::Duration};
 
 /// Lets the group run, with its snapshots, and returns who sent one to whom.
-fn settle(group: &mut Group, is_up: impl Fn(NodeId) -> bool) -> Vec<(NodeId, NodeId)> {
+pub(crate) fn settle(group: &mut Group, is_up: impl Fn(NodeId) -> bool) -> Vec<(NodeId, NodeId)> {
     let mut transfers = Vec::new();
     for _ in 0..50 {
         group.deliver(|it| is_up(it.from.node()) && is_up(it.to.node()));
