@@ -59,7 +59,7 @@ The runs below compare it with a recent build. They had three nodes, 4,000 group
 - The peer protocol is now 8. A build that speaks only 7 still links to this one, but cannot join a cluster that this one has founded.
 - With one member away, writes also wait for the other follower's state store. If that has stalled, they end as unknown. Reads wait too, once 16 entries are unanswered.
 - Once a damaged leader has run a write alone, its version differs, so all its group's writes end as unknown until its copy is replaced or another node leads. With a member away or in a dispute, the scrubber cannot do that.
-- The same holds if a damaged follower has had another outcome while the third member is away, though the leader is sound. The writes run all the same, and `status` counts the group as serving. That is [bug 268](268-two-copies-disagree.md).
+- The same holds if a damaged follower has had another outcome while the third member is away, though the leader is sound. The writes run all the same, and `status` at first counted the group as serving. That is [bug 268](268-two-copies-disagree.md).
 - A write that is committed, and not yet corroborated when its leader is deposed, ends as unknown. It used to be answered.
 - Replies of over 4 KiB are held within half of the memory for entries. Beyond that their writes end as unknown.
 

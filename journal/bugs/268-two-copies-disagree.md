@@ -6,7 +6,7 @@
 
 ## How it shows
 
-One member is away, and bad memory has changed a value on the other follower. A write's guard meets that value. Every later write then runs, but ends as `OUTCOME_UNKNOWN`, and `status` says that the group serves.
+One member is away, and bad memory has changed a value on the other follower. A write's guard meets that value. Every later write then runs, but ends as `OUTCOME_UNKNOWN`, and `status` said that the group serves.
 That showed in three runs of three. It did not with the damage left out, with the third member up, or on 8e6a2685. It ended within seconds of the third member's return.
 
 ## Cause
@@ -15,8 +15,18 @@ The two copies gave that write different outcomes, so their versions differ from
 
 ## Why it stays
 
-Two copies cannot tell which of them is sound. To answer from either would bring back bug 254, which lost an acknowledged write, so that fix stays. `status` could count such a group as stopped. That was not built.
+Two copies cannot tell which of them is sound. To answer from either would bring back bug 254, which lost an acknowledged write, so that fix stays.
+
+## What was fixed
+
+`status` now counts such a group as stopped, and its leader as having no quorum. A leader remembers which voter contradicted a write that none corroborated, and does not count on that one alone (`replica/member/condition.rs`).
+It forgets that when a write is corroborated, when it has sent that voter a snapshot, or when it stops leading. Nothing but the census reads this, and no message has changed.
+
+So a new leader counts the group as serving until its first such write. And the group counts as stopped though it serves reads, and though the copies may still agree about other writes, until one of those comes or the third member is back.
+Each replica takes 16 bytes more.
 
 ## Test
 
-`known-issues/plain/two_copies_disagree.py` is expected to fail.
+`known-issues/plain/two_copies_disagree.py` is expected to fail. In one run each, `status` exited 0 in it before that change and 1 after, and the cluster was healthy once the third member was back.
+
+`a_group_whose_only_two_copies_disagree_counts_as_stopped_until_that_may_have_ended` fails without the change.

@@ -1,4 +1,4 @@
-"""Bug 268. A follower is damaged while the third member is away. The group then acknowledges no write, and `status` says that it serves."""
+"""Bug 268. A follower is damaged while the third member is away. The group then acknowledges no write."""
 from harness import *
 
 

@@ -14,6 +14,7 @@ pub enum Condition {
     /// It votes, and knows of no live leader, but with any one of these it could elect one.
     Leaderless(Replicas),
     /// It is out of touch with a majority, or cannot get its votes, or cannot get entries stored by it.
+    /// Or it leads, and the only other voter that answers disagrees with it about a write.
     NoQuorum,
     /// It has restarted, and has yet to hear from the other members or to get back what they hold.
     /// Or its copy is condemned, so that it serves nothing.

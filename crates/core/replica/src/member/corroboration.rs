@@ -121,9 +121,11 @@ impl<T> Held<T> {
         (has_waited || voters.iter().all(|&voter| self.has_heard(voter))).then_some(false)
     }
 
-    fn is_contradicted(&self) -> bool {
-        let Some(own) = &self.own else { return false };
-        self.reports.iter().filter_map(|report| report.checksum).any(|it| it != own.checksum)
+    /// A voter that has reported other outcomes than this copy's.
+    fn dissenter(&self) -> Option<ReplicaId> {
+        let own = self.own.as_ref()?.checksum;
+        let differs = |report: &&Report| report.checksum.is_some_and(|it| it != own);
+        self.reports.iter().find(differs).map(|report| report.from)
     }
 }
 
@@ -181,7 +183,9 @@ impl<T> Member<T> {
     }
 
     fn release(&mut self, held: &mut Held<T>, is_corroborated: bool, turn: &mut Turn<'_, T>) {
-        turn.effects.contradicted.extend(held.is_contradicted().then_some(turn.group));
+        let (dissenter, followers) = (held.dissenter(), &mut self.lasting.followers);
+        turn.effects.contradicted.extend(dissenter.map(|_| turn.group));
+        followers.dissenter = dissenter.or(followers.dissenter).filter(|_| !is_corroborated);
         let answers = held.own.take().expect("a verdict needs them").answers;
         for (ticket, answer) in mem::take(&mut held.proposal.tickets).into_iter().zip(answers) {
             let Some(ticket) = ticket else { continue };

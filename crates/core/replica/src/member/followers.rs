@@ -10,6 +10,9 @@ pub(super) struct Followers {
     laggards: Vec<Laggard>,
     /// The commit and settled indexes that everyone was last told, while the group was quiet.
     announced: (u64, u64),
+    /// A voter that had another outcome of a write, if none has corroborated that write or a later one.
+    /// It bears only on what the group's health is said to be.
+    pub(super) dissenter: Option<ReplicaId>,
 }
 
 impl Followers {

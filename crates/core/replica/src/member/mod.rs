@@ -187,6 +187,7 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, now: Moment) {
+        self.lasting.followers.dissenter.take_if(|&mut id| id == to);
         if let Some(laggard) = self.lasting.followers.laggard_mut(to) {
             laggard.snapshot_ended(now);
         }

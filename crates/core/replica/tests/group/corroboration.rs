@@ -1,7 +1,10 @@
 //! A client is told a write's outcome only once a second copy has had the same.
 
-use crate::fixture::{A_WHILE, Group, id};
-use quillmark_model::{Body, CopyId, Data, Envelope, NodeId};
+use crate::{
+    fixture::{A_WHILE, Group, id},
+    scrubbing::settle,
+};
+use quillmark_model::{Body, BootId, Condition, CopyId, Data, Envelope, NodeId};
 use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
 use quillmark_replica::{Input, Limits, Role};
 use std::{mem, time::Duration};
@@ -95,6 +98,38 @@ fn with_a_member_away_the_other_corroborates_or_the_outcome_is_unknown() {
         group.deliver(|it| it.to != id(3));
         assert_eq!(told(&mut group), [expected]);
     }
+}
+
+#[test]
+fn a_group_whose_only_two_copies_disagree_counts_as_stopped_until_that_may_have_ended() {
+    let is_up = |it: &Envelope| it.to != id(3);
+    let with_a_disagreement = |amount| {
+        let mut group = with_damage(2, "101");
+        group.boots[3] = None;
+        group.review();
+        debit(&mut group, 7, amount);
+        group.deliver(is_up);
+        assert_eq!((told(&mut group), group.condition(1)), (vec![UNKNOWN], Condition::NoQuorum));
+        group
+    };
+    let with_the_second = Condition::LeadingShort([id(2)].into_iter().collect());
+
+    let mut group = with_a_disagreement(101);
+    group.boots[3] = Some(BootId(0));
+    group.review();
+    settle(&mut group, |_| true);
+    assert!(matches!(group.condition(1), Condition::Leading(_)));
+
+    let mut group = with_a_disagreement(101);
+    group.turn(2, Some(Input::Condemn(id(2))));
+    assert_eq!(settle(&mut group, |node| node != 3), [(1, 2)]);
+    assert_eq!(group.condition(1), with_the_second);
+
+    // This debit runs on both, so they still agree about other keys.
+    let mut group = with_a_disagreement(1);
+    send(&mut group, 0, vec![Op::add("other", 1, None)]);
+    group.deliver(is_up);
+    assert_eq!((told(&mut group), group.condition(1)), (vec![DONE], with_the_second));
 }
 
 #[test]

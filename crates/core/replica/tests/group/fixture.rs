@@ -2,9 +2,9 @@
 
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
-    Applied, Assignment, Body, BootId, Bootstrap, CopyId, Data, Envelope, GroupId, LogRecord,
-    MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas, Stored, VoteFloor, Willingness,
-    World,
+    Applied, Assignment, Body, BootId, Bootstrap, Condition, CopyId, Data, Envelope, GroupId,
+    LogRecord, MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas, Stored, VoteFloor,
+    Willingness, World,
 };
 use quillmark_proto::{Op, Reply, Request};
 use quillmark_replica::{
@@ -196,6 +196,12 @@ impl Group {
         let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
         let world = &Surroundings { node, assignment, boots, full: self.full, floor };
         self.nodes[node as usize - 1].replica.shown(GROUP, world).map(|status| status.role)
+    }
+
+    pub(crate) fn condition(&self, node: NodeId) -> Condition {
+        let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
+        let world = &Surroundings { node, assignment, boots, full: self.full, floor };
+        self.nodes[node as usize - 1].replica.condition(GROUP, world, self.now)
     }
 
     /// Has the map list just these replicas, and gives nobody a turn.
