@@ -169,6 +169,11 @@ All shared one machine of 32 cores, whose load was 100 to 340, and whose host ke
 
 ### A move that outlasted its test
 
-On bd6e6cf4, `a_large_group_moves_and_its_disk_space_comes_back` failed in a full run of CI: the move of 200 MiB was not acknowledged within 55 s. It had passed in the two full runs before. **This is not mended, and the test is unchanged.**
-Beside that run, 2 of 6 more transfers took about 40 s where the others took under 5, and 2 of another 8 were slow too. Those that were watched were advancing, with empty sockets, and in one the sender's thread was found runnable in its reads of the disk.
-That fits [a snapshot that crawls on a starved machine](suspects.md), but does not explain why only some did. It is not known whether earlier builds do so as often.
+On bd6e6cf4, `a_large_group_moves_and_its_disk_space_comes_back` failed in a full run of CI: the move of 200 MiB was not acknowledged within 55 s. It had passed in the two full runs before.
+Beside that run, 2 of 6 more transfers took about 40 s where the others took under 5, and 2 of another 8 were slow too.
+That was [bug 271](../bugs/271-snapshot-rereads-the-copy.md), which is fixed: the slow senders read up to 33 times the copy. The test is unchanged.
+
+On a machine at a load of 200 to 650, the sender read too much in 12 of 24 runs before the fix, and in none of 36 after it. Four of those 36 still failed, in two pairs that ran at the same moment, while other work saturated the disk:
+
+- In two, at a load of 650, the receiver could write only 1 to 4 MB/s for most of the time, and the move was not acknowledged.
+- In two, the move ended, but node 4 did not lead within 55 s. [That is not settled](suspects.md).

@@ -10,7 +10,7 @@ use super::{
     detour::Moment,
     keys::{COPY_PREFIX_BYTES, TABLES, Table, number_of},
     merge::{Direction, Visit},
-    window::Window,
+    window::{Window, furthest_end},
 };
 use crate::{
     error::{OrFatal, Unreadable},
@@ -306,11 +306,12 @@ impl SnapshotReader {
         options.set_snapshot(self.frozen.borrow_dependent());
         let is_ahead = wanted == AHEAD_BYTES && self.may_read_ahead();
         if is_ahead {
-            // RocksDB trims it to the copy's end.
+            // RocksDB trims it to the end of the range.
             options.set_readahead_size(REQUEST_BYTES);
         }
         let bytes = if is_ahead { wanted } else { wanted.min(REQUEST_BYTES) };
         let (source, changes) = ((options, Some(&self.moment)), &self.changes);
+        let end = furthest_end(start..end, bytes, changes);
         let walk =
             |visit: Visit| state.walk(source, start..end, Direction::Ascending, changes, visit);
         Window::read(start.to_vec()..end.to_vec(), bytes, walk)

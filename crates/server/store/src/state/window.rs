@@ -3,17 +3,43 @@
 //! Each read of the store begins with a seek in every run, and no cache serves those of a snapshot.
 //! An iterator that stayed open would spare them, but a slow reader's would keep old files on the disk.
 
-use super::{chunk::make_room, merge::Visit};
+use super::{
+    buffer::{Changes, SortKey},
+    chunk::make_room,
+    merge::Visit,
+};
 use rocksdb::Error;
 use std::ops::Range;
+
+/// Where a key begins, where its value does, and where that ends.
+type Place = [usize; 3];
 
 #[derive(Default)]
 pub(super) struct Window {
     /// It holds all keys in this range.
     range: Range<Vec<u8>>,
     bytes: Vec<u8>,
-    /// Where each key begins, where its value does, and where that ends.
-    places: Vec<[usize; 3]>,
+    places: Vec<Place>,
+}
+
+/// Where a window of `max_bytes` from the start of `range` must end, if only `changes` were to fill it.
+///
+/// RocksDB's iterator must be stopped there. It passes over keys that are deleted, or newer than the
+/// snapshot, until it finds one to show. That may be the whole rest of the copy, for every window.
+pub(super) fn furthest_end<'a>(
+    range: Range<&'a [u8]>,
+    max_bytes: usize,
+    changes: &'a Changes,
+) -> &'a [u8] {
+    let [start, end] = [range.start, range.end].map(|key| SortKey::from(key.to_vec()));
+    let mut bytes = 0;
+    for (key, value) in changes.range(start..end) {
+        if bytes >= max_bytes {
+            return &key.bytes;
+        }
+        bytes += key.bytes.len() + value.as_deref().map_or(0, <[u8]>::len) + size_of::<Place>();
+    }
+    range.end
 }
 
 impl Window {
@@ -23,7 +49,7 @@ impl Window {
         max_bytes: usize,
         walk: impl FnOnce(Visit) -> Result<bool, Error>,
     ) -> Result<Window, Error> {
-        let (mut bytes, mut places) = (Vec::new(), Vec::<[usize; 3]>::new());
+        let (mut bytes, mut places) = (Vec::new(), Vec::<Place>::new());
         walk(&mut |key, value| {
             if bytes.len() + size_of_val(&places[..]) >= max_bytes {
                 range.end = key.to_vec();

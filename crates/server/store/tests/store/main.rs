@@ -15,5 +15,6 @@ mod manifest;
 mod model;
 mod recovery;
 mod salvage;
+mod snapshot_reads;
 mod snapshots;
 mod unapplied;
