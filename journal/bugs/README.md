@@ -274,3 +274,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed | `an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal` | Those commands exit 4 in place of 1 |
 | 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |
 | 271 | [A snapshot that began just before a flush read the rest of its copy again for every window](271-snapshot-rereads-the-copy.md) | fixed | `a_snapshot_passes_only_once_over_what_was_flushed_after_it_began` | One more pass over unflushed changes, in memory |
+| 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |

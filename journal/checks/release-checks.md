@@ -176,4 +176,4 @@ That was [bug 271](../bugs/271-snapshot-rereads-the-copy.md), which is fixed: th
 On a machine at a load of 200 to 650, the sender read too much in 12 of 24 runs before the fix, and in none of 36 after it. Four of those 36 still failed, in two pairs that ran at the same moment, while other work saturated the disk:
 
 - In two, at a load of 650, the receiver could write only 1 to 4 MB/s for most of the time, and the move was not acknowledged.
-- In two, the move ended, but node 4 did not lead within 55 s. [That is not settled](suspects.md).
+- In two, the move ended, but node 4 did not lead within 55 s. The likely cause is [bug 274](../bugs/274-slow-beside-idle-peers.md), which is fixed. It may also be why `a_node_that_was_away_acknowledges_its_removal_only_on_return` once gave up a wait there.

@@ -74,6 +74,11 @@ impl Fitness {
     }
 }
 
+/// Whether syncs that take `time` are slow beside those that take `other`.
+pub(crate) fn lags(time: Duration, other: Duration) -> bool {
+    time > SLOW_SYNC && time > other.saturating_mul(SLOW_FACTOR)
+}
+
 /// Everything that decides this node's [`Fitness`].
 #[derive(Debug)]
 pub(crate) struct Condition {
@@ -109,8 +114,7 @@ impl Condition {
         if disk.is_store_strained {
             self.slow_until = self.slow_until.max(now + RELIEVED_FOR);
         }
-        let lagging = disk.recent_sync > SLOW_SYNC
-            && peers.is_some_and(|median| disk.recent_sync > median.saturating_mul(SLOW_FACTOR));
+        let lagging = peers.is_some_and(|median| lags(disk.recent_sync, median));
         self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
         if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR || self.stall() > STALL) {
             self.slow_until = now + GOOD_FOR;

@@ -4,7 +4,7 @@ use crate::{
     ClockTrouble, DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
     Probation, SUSPICION, Sighting, TimeOfDay,
     clocks::{Clocks, PeerClock},
-    fitness::Condition,
+    fitness::{Condition, Fitness, lags},
     heartbeat::Report,
     peer::Peer,
 };
@@ -250,7 +250,7 @@ impl Monitor {
         let due = self.now >= self.next_beat;
         if due {
             self.next_beat = self.now + HEARTBEAT_INTERVAL;
-            self.probe_due = self.condition.needs_probing(self.now);
+            self.probe_due = self.condition.needs_probing(self.now) || self.outpaces_a_slow_peer();
         }
         let report = self.report();
         let to_all = due || self.reported.as_ref() != Some(&report);
@@ -353,6 +353,13 @@ impl Monitor {
 
     fn present(&self) -> impl Iterator<Item = (NodeId, &Heartbeat)> {
         self.peers.iter().filter_map(|(&node, peer)| Some((node, peer.present()?)))
+    }
+
+    /// Such a peer is judged by this node's last syncs, which on an idle node may be long past.
+    fn outpaces_a_slow_peer(&self) -> bool {
+        let own = self.condition.disk.recent_sync;
+        self.present()
+            .any(|(_, it)| it.report.fitness == Fitness::Slow && lags(it.recent_sync, own))
     }
 
     fn report(&self) -> Report {

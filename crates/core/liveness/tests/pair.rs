@@ -177,3 +177,28 @@ fn a_disk_is_not_slow_beside_one_that_has_yet_to_be_timed() {
     }
     assert_eq!(pair.opinion(2), Some(Willingness::Willing));
 }
+
+#[test]
+fn a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow() {
+    let mut pair = Pair::connected();
+    // What each last measured. Only a probe measures again.
+    let mut measured = [50, 1].map(Duration::from_millis);
+    let mut run = |pair: &mut Pair, ticks, second_millis| {
+        let mut probes = 0;
+        for _ in 0..ticks {
+            if pair.monitors[1].take_probe() {
+                (measured[1], probes) = (Duration::from_millis(second_millis), probes + 1);
+            }
+            for (monitor, recent_sync) in pair.monitors.iter_mut().zip(measured) {
+                monitor.observe_disk(DiskReport { recent_sync, ..DiskReport::default() });
+            }
+            pair.run(1);
+        }
+        probes
+    };
+    run(&mut pair, 300, 1);
+    assert_eq!(pair.opinion(2), Some(Willingness::Unwilling));
+    run(&mut pair, 300, 50);
+    assert_eq!(pair.opinion(2), Some(Willingness::Willing));
+    assert_eq!(run(&mut pair, 100, 50), 0, "an idle node stays idle");
+}
