@@ -1226,3 +1226,15 @@ It passed in four runs. It was not run again without the fix of bug 221.
 
 **Second reading,** of the code alone. The test was wrong: if node 2 cannot be described just after its pause, a move rightly compares with node 3 at once. That fits the run of 12 s, though the cause is inferred.
 Without the fix the test would still fail, with one message or the other. It is looser only in that a staging in which few comparisons waited is tried again, so a fault that shows only at times could slip through there.
+
+## Scripted nodes whose thread stalls
+
+These failed in up to 1 run of 10 when each thread was stalled at random for up to 0.4 or 1.5 s, as on a crowded host. Each time the system was right.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| Six of the gateway's tests, which redirect a call once and then await it at the next node, now redirect it again if it comes back. Most share `forward`. | Yes. After a stall of 250 ms the probe of the leader times out, and the call rightly asks its own node again. Nobody answered it there. | Yes. A call that comes back without having tried the hint fails the test. The assertions are the same. |
+| In `a_write_with_an_id_is_answered_by_a_leader_that_takes_a_second_over_each_copy`, the two nodes answer side by side, and no longer in turn. | Yes, for the same reason. | Yes. Each copy is still answered a second after it came, which is later than the first patience. |
+| `nodes_that_point_at_each_other_cause_no_storm` accepts an unknown outcome if its thread was seen to stall for over 25 ms. | Yes. A write whose last copy is unanswered 50 ms past the deadline is rightly in doubt. | Yes, in any run without such a stall. The bound on copies holds in all. |
+| `a_silent_node_is_passed_over_until_it_answers_again` does not compare the list of nodes if its thread was seen to stall for 100 ms. | Yes. Once the leader has been out of reach for 0.5 s, others are rightly asked to relay. | Yes, in any run without such a stall. Its other assertions hold in all. |
+| `no_refusal_is_reported_while_an_earlier_copy_may_have_run` stages a case again if no node saw the write. A client with a timeout of 1 s connects again if that time ran out. | Yes. Neither is then the case that it is about. | Yes. Every write that a node saw is judged as before. |

@@ -11,7 +11,7 @@ use quillmark_client::proto::{
 use quillmark_client::{Client, Error, Op, Options};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 /// Every request that a node received, with that node's id.
@@ -67,6 +67,19 @@ fn refuse(reason: Reason) -> Act {
 /// Returns the node that committed it.
 async fn write(client: &Client) -> Result<u64, Error> {
     client.put("alice", "key", "value").await
+}
+
+/// Also returns the longest that this thread, which the client and the nodes share, was held up meanwhile.
+async fn with_longest_stall<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let (mut work, mut longest) = (std::pin::pin!(work), Duration::ZERO);
+    loop {
+        let began = Instant::now();
+        let outcome = tokio::time::timeout(Duration::from_millis(1), &mut work).await;
+        longest = longest.max(began.elapsed());
+        if let Ok(outcome) = outcome {
+            return (outcome, longest);
+        }
+    }
 }
 
 #[tokio::test]
@@ -133,8 +146,12 @@ async fn a_silent_node_is_passed_over_until_it_answers_again() {
         _ => led_by(if is_paused.load(Relaxed) { 2 } else { 1 }, node),
     });
     let client = cluster.client(patient()).await;
-    assert_eq!(write(&client).await, Ok(2));
-    assert_eq!(seen.nodes(), [1, 2, 2, 2, 2]);
+    let (outcome, stall) = with_longest_stall(write(&client)).await;
+    assert_eq!(outcome, Ok(2));
+    // A stall may keep node 1 out of reach for so long that others are rightly asked to relay.
+    if stall < Duration::from_millis(100) {
+        assert_eq!(seen.nodes(), [1, 2, 2, 2, 2]);
+    }
     seen.assert_identical_copies();
 
     paused.store(false, Relaxed);
@@ -163,10 +180,17 @@ async fn no_refusal_is_reported_while_an_earlier_copy_may_have_run() {
     let reasons =
         [Reason::Busy, Reason::Expired, Reason::NotLeader, Reason::Invalid, Reason::Denied];
     let case = async |doubt: fn() -> Act, reason| {
-        let (cluster, _) =
-            cluster(move |_, earlier| if earlier == 0 { doubt() } else { refuse(reason) });
-        let client = cluster.client(Options { retry_busy: false, ..impatient() }).await;
-        assert_eq!(write(&client).await, Err(Error::OutcomeUnknown), "{reason:?}");
+        // After a stall the write may expire before any node has seen it.
+        for _ in 0..20 {
+            let (cluster, seen) =
+                cluster(move |_, earlier| if earlier == 0 { doubt() } else { refuse(reason) });
+            let client = cluster.client(Options { retry_busy: false, ..impatient() }).await;
+            let outcome = write(&client).await;
+            if !seen.nodes().is_empty() {
+                return assert_eq!(outcome, Err(Error::OutcomeUnknown), "{reason:?}");
+            }
+        }
+        panic!("it was never sent");
     };
     join_all(doubts.into_iter().flat_map(|doubt| reasons.map(|reason| case(doubt, reason)))).await;
 }
@@ -247,7 +271,10 @@ async fn an_unanswered_read_is_unavailable_rather_than_unknown() {
 #[tokio::test]
 async fn nodes_that_point_at_each_other_cause_no_storm() {
     let (cluster, seen) = cluster(|node, _| led_by(3u32.saturating_sub(node), node));
-    assert_eq!(write(&cluster.client(impatient()).await).await, Err(Error::Unavailable));
+    let (outcome, stall) = with_longest_stall(write(&cluster.client(impatient()).await)).await;
+    // The last copy's answer is awaited for 50 ms past the deadline, and takes a few turns of the thread.
+    let is_excused = outcome == Err(Error::OutcomeUnknown) && stall > Duration::from_millis(25);
+    assert!(outcome == Err(Error::Unavailable) || is_excused, "{outcome:?}");
     // Three copies to a round, and after the first five a round at most every 25 ms.
     assert!(seen.nodes().len() <= 3 * (6 + 40), "{} copies", seen.nodes().len());
 }

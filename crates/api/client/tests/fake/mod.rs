@@ -4,7 +4,10 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use prost::Message;
 use quillmark_client::{Client, Options, proto::*};
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tonic::{Response, Status, Streaming, transport::Server, transport::server::TcpIncoming};
 
 /// What a node does with a request.
@@ -21,6 +24,8 @@ pub(crate) enum Act {
 
 /// Added to a node's id, for a request that it is asked to relay.
 pub(crate) const RELAY: u32 = 10;
+
+const BRIEF: Duration = Duration::from_secs(2);
 
 type Script = dyn Fn(u32, &Request) -> Act + Send + Sync;
 
@@ -73,8 +78,15 @@ impl FakeCluster {
     }
 
     pub(crate) async fn client(&self, options: Options) -> Client {
-        let seeds = self.map.lock().nodes.clone().into_iter().map(|node| node.client_address);
-        Client::connect(seeds, options).await.unwrap()
+        loop {
+            let seeds = self.map.lock().nodes.clone().into_iter().map(|node| node.client_address);
+            let began = Instant::now();
+            match Client::connect(seeds, options.clone()).await {
+                // A timeout that is brief for the sake of a test's requests also limits this.
+                Err(_) if options.timeout < BRIEF && began.elapsed() >= options.timeout => {}
+                connected => return connected.unwrap(),
+            }
+        }
     }
 }
 

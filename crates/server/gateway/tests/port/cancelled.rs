@@ -1,7 +1,7 @@
 //! Calls that are cancelled or held up, sent frame by frame.
 
 use crate::{
-    execute::{cluster, execute, patient, redirect},
+    execute::{cluster, execute, forward, patient},
     harness::*,
     wire::*,
 };
@@ -159,8 +159,8 @@ async fn a_forwarder_whose_clock_is_ahead_does_not_lengthen_a_timeout() {
     let (mut call, channel) = (tonic::Request::new(write(1, "a")), first.channel());
     call.set_timeout(Duration::from_secs(30));
     tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
-    redirect(&mut first, 2).await;
-    assert!(second.take().await.0.deadline_unix_micros <= unix_micros() + 31_000_000);
+    let (forwarded, _) = forward(&mut first, &mut second).await;
+    assert!(forwarded.deadline_unix_micros <= unix_micros() + 31_000_000);
 }
 
 #[tokio::test]

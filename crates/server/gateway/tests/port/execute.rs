@@ -1,6 +1,6 @@
 use crate::harness::*;
 use prost::Message;
-use quillmark_gateway::{Credits, Options};
+use quillmark_gateway::{Credits, Options, Ticket};
 use quillmark_proto::{
     Op, Refusal, Reply, Request, ledger_client::LedgerClient, limits, refusal::Reason::*,
     unix_micros,
@@ -43,15 +43,37 @@ pub(crate) async fn redirect(port: &mut Port, leader: u32) {
     port.take().await.1.reply(Refusal::not_leader(leader).into());
 }
 
+/// Has `first` name node 2 until the call reaches it. After a stall the call rightly comes back, since a
+/// probe has timed out. It must not come back without having tried.
+pub(crate) async fn forward(first: &mut Port, second: &mut Port) -> (Request, Ticket) {
+    redirect(first, 2).await;
+    loop {
+        tokio::select! {
+            biased;
+            arrived = second.take() => return arrived,
+            () = redirect(first, 2) => assert_has_tried(first),
+        }
+    }
+}
+
+fn assert_has_tried(port: &Port) {
+    let has_forwarded = port.counter("requests_forwarded_total") > 0;
+    assert!(has_forwarded || port.node.has_complained.load(Relaxed), "it ignored the hint");
+}
+
 #[tokio::test]
 async fn the_first_node_follows_hints_to_the_leader() {
     let [mut first, mut second, mut third] = cluster().await;
     let request = patient();
     let call = execute(first.channel(), request.clone());
     redirect(&mut first, 0).await;
-    redirect(&mut first, 2).await;
-    redirect(&mut second, 3).await;
-    let (forwarded, ticket) = third.take().await;
+    let (forwarded, ticket) = loop {
+        forward(&mut first, &mut second).await.1.reply(Refusal::not_leader(3).into());
+        tokio::select! {
+            arrived = third.take() => break arrived,
+            () = redirect(&mut first, 0) => assert!(first.node.has_complained.load(Relaxed)),
+        }
+    };
     assert_eq!(forwarded, request);
     ticket.reply(done());
     assert_eq!(call.await.unwrap().unwrap(), Reply { tag: 7, ..done() });
@@ -75,8 +97,7 @@ async fn refusals_are_statuses_that_name_their_reason() {
     assert_eq!(refusal(execute(first.channel(), write(1, "")).await.unwrap()), Some(Invalid));
 
     let call = execute(first.channel(), patient());
-    redirect(&mut first, 2).await;
-    second.take().await.1.reply(Refusal::busy(1).into());
+    forward(&mut first, &mut second).await.1.reply(Refusal::busy(1).into());
     assert_eq!(refusal(call.await.unwrap()), Some(Busy));
 }
 
@@ -84,8 +105,7 @@ async fn refusals_are_statuses_that_name_their_reason() {
 async fn a_write_without_an_id_is_not_resent_after_an_unknown_outcome() {
     let [mut first, mut second, _] = cluster().await;
     let call = execute(first.channel(), patient());
-    redirect(&mut first, 2).await;
-    drop(second.take().await);
+    drop(forward(&mut first, &mut second).await);
     assert_eq!(refusal(call.await.unwrap()), Some(OutcomeUnknown));
     assert!(first.submitted.is_empty() && second.submitted.is_empty());
 }
@@ -94,8 +114,7 @@ async fn a_write_without_an_id_is_not_resent_after_an_unknown_outcome() {
 async fn a_write_with_an_id_leaves_a_silent_leader_and_stays_in_doubt() {
     let [mut first, mut second, _] = cluster().await;
     let call = execute(first.channel(), with_id());
-    redirect(&mut first, 2).await;
-    let _never_answered = second.take().await;
+    let _never_answered = forward(&mut first, &mut second).await;
     first.take().await.1.reply(Refusal::new(Expired, "").into());
     assert_eq!(refusal(call.await.unwrap()), Some(OutcomeUnknown));
 }
@@ -187,12 +206,15 @@ async fn forwarding_keeps_a_request_valid_and_its_deadline_the_same() {
     let mut call = tonic::Request::new(largest);
     call.set_timeout(Duration::from_secs(120));
     let channel = first.channel();
-    let call = tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
+    let mut call = tokio::spawn(async { LedgerClient::new(channel).execute(call).await });
     let (request, ticket) = first.take().await;
     ticket.reply(Refusal::not_leader(2).into());
-    tokio::select! {
-        (forwarded, _) = second.take() => assert!(forwarded == request),
-        ended = call => panic!("{ended:?}"),
+    loop {
+        tokio::select! {
+            (forwarded, _) = second.take() => return assert!(forwarded == request),
+            () = redirect(&mut first, 2) => assert!(first.node.has_complained.load(Relaxed)),
+            ended = &mut call => panic!("{ended:?}"),
+        }
     }
 }
 
@@ -263,18 +285,16 @@ async fn calls_that_come_faster_than_their_thread_works_are_busy_and_hold_up_no_
 async fn a_write_with_an_id_is_answered_by_a_leader_that_takes_a_second_over_each_copy() {
     let [mut first, mut second, _] = cluster().await;
     let deadline_unix_micros = unix_micros() + 30_000_000;
-    let call = execute(first.channel(), Request { deadline_unix_micros, ..with_id() });
-    let serve = async {
-        loop {
-            redirect(&mut first, 2).await;
-            let (_, ticket) = second.take().await;
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            ticket.reply(done());
+    let mut call = execute(first.channel(), Request { deadline_unix_micros, ..with_id() });
+    loop {
+        tokio::select! {
+            answer = &mut call => return assert_eq!(refusal(answer.unwrap()), None),
+            () = redirect(&mut first, 2) => {}
+            (_, ticket) = second.take() => drop(tokio::spawn(async {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                ticket.reply(done());
+            })),
         }
-    };
-    tokio::select! {
-        answer = call => assert_eq!(refusal(answer.unwrap()), None),
-        () = serve => {}
     }
 }
 
