@@ -1238,3 +1238,5 @@ These failed in up to 1 run of 10 when each thread was stalled at random for up 
 | `nodes_that_point_at_each_other_cause_no_storm` accepts an unknown outcome if its thread was seen to stall for over 25 ms. | Yes. A write whose last copy is unanswered 50 ms past the deadline is rightly in doubt. | Yes, in any run without such a stall. The bound on copies holds in all. |
 | `a_silent_node_is_passed_over_until_it_answers_again` does not compare the list of nodes if its thread was seen to stall for 100 ms. | Yes. Once the leader has been out of reach for 0.5 s, others are rightly asked to relay. | Yes, in any run without such a stall. Its other assertions hold in all. |
 | `no_refusal_is_reported_while_an_earlier_copy_may_have_run` stages a case again if no node saw the write. A client with a timeout of 1 s connects again if that time ran out. | Yes. Neither is then the case that it is about. | Yes. Every write that a node saw is judged as before. |
+
+`a_store_is_full_before_its_tables_use_up_the_descriptors` failed under such stalls too, and was right: [bug 272](../bugs/272-replaced-tables-stay-open.md). It now also waits for cleanup to end, and runs a second time beside a reader. That is stricter.

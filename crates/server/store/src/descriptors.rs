@@ -56,7 +56,7 @@ impl Descriptors {
     /// Fails unless all tables in `directory` can be open. RocksDB would start without some, and
     /// reads of those would then pass for bad blocks.
     pub(crate) fn check_tables(self, directory: &Path) -> Result<(), OpenError> {
-        self.require(names(directory)?.iter().filter(|it| it.ends_with(".sst")).count() + FIXED)
+        self.require(count_tables(directory)? + FIXED)
     }
 
     fn require(self, needed: usize) -> Result<(), OpenError> {
@@ -83,13 +83,19 @@ impl Descriptors {
     }
 
     /// For holding tables a second time, so that their space is freed slowly. That has a sixteenth,
-    /// and what the `live` tables leave of their own share.
-    pub(crate) fn held_tables(self, live: usize) -> usize {
-        self.0 / 16 + self.tables().saturating_sub(live)
+    /// and what the tables in `directory` leave of their own share. One that has been replaced is
+    /// still there, and open, for as long as a reader or a merge that began before goes on.
+    pub(crate) fn held_tables(self, directory: &Path) -> usize {
+        let left = count_tables(directory).map_or(0, |open| self.tables().saturating_sub(open));
+        self.0 / 16 + left
     }
 
     /// For the files of the spool.
     pub(crate) fn segments(self) -> usize {
         self.0 / 32
     }
+}
+
+fn count_tables(directory: &Path) -> io::Result<usize> {
+    Ok(names(directory)?.iter().filter(|it| it.ends_with(".sst")).count())
 }

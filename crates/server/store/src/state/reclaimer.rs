@@ -55,7 +55,7 @@ impl State {
     /// Holds the tables that are new among `live`, and queues those that have left it.
     pub(super) fn hold_tables<'a>(&self, live: impl Iterator<Item = &'a str>) {
         let mut new = BTreeSet::from_iter(live);
-        let most = Descriptors::now().held_tables(new.len());
+        let most = Descriptors::now().held_tables(self.0.database.path());
         let mut held = self.0.reclaimer.0.lock();
         let Held { live, obsolete } = &mut *held;
         for (_, file) in live.extract_if(.., |name, _| !new.remove(&name[..])) {

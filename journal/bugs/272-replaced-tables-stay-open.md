@@ -1,0 +1,28 @@
+# 272. A node ran out of descriptors while it deleted many tables beside a slow reader
+
+**Status:** fixed.
+
+**Found by:** a developer who ran the store's tests with threads that stall at random.
+
+## How it showed
+
+With stalls of up to 1.5 s, `a_store_is_full_before_its_tables_use_up_the_descriptors` ended with "Too many open files" in 2 of 190 runs. A node would have stopped with code 74. No data is lost.
+It takes a node whose tables have used most of [their share](49-descriptors.md), which is half the limit on open files.
+
+## Cause
+
+The reclaimer holds tables a second time, with the descriptors that the live tables leave of that share. But RocksDB keeps a deleted table open for as long as a reader or a merge that began earlier goes on.
+So each table that cleanup deleted let the reclaimer open another, though nothing had been closed.
+
+## Fix
+
+The reclaimer counts the tables in the directory, which a deleted one leaves only when it is closed (`held_tables`, in `store/descriptors.rs`).
+
+## Test
+
+That test now also empties the store while a scan stands still. Without the fix it then failed in 10 runs of 10. With it, it passed 10 of 10, and 120 of 120 with such stalls.
+
+## Cost
+
+The directory is listed after each flush, merge and deletion, beside RocksDB's own list of files. That was not timed.
+Whether the disk counts as full still goes by the live tables. New tables that come while one reader keeps the old ones open are among those that bug 49 leaves uncounted.
