@@ -274,3 +274,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed | `an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal` | Those commands exit 4 in place of 1 |
 | 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |
 | 272 | [A node ran out of descriptors while it deleted many tables beside a slow reader](272-replaced-tables-stay-open.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | A listing of the directory whenever the tables change |
+| 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |

@@ -3,11 +3,13 @@
 //! - `requests` judges each request alone, and boils its attempts down to events.
 //! - `audit` compares the final listing with what clients were told.
 //! - `versions` and `values` check the order that the nodes claim. That takes no search.
-//! - `search` looks for a valid order itself, trusting no version, where that is affordable.
+//! - `search` looks for a valid order itself, trusting no version, where that is affordable. `sightings`
+//!   spares it the orders that cannot be valid.
 
 mod audit;
 mod requests;
 mod search;
+mod sightings;
 mod terms;
 #[cfg(test)]
 mod tests;

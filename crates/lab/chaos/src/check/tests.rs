@@ -112,6 +112,31 @@ fn correct_histories_pass_whatever_replies_are_lost() {
     }
 }
 
+/// As after a crash on a slow disk. The search used to try the first write first, and then every
+/// order of the others.
+#[test]
+fn many_lost_replies_are_explained_though_the_first_write_sent_ran_last() {
+    let mut scene = Scene::new();
+    for amount in 1..=40 {
+        scene.run(Action::Post(amount)).attempts[0].outcome = Outcome::Unknown;
+    }
+    scene.records.last_mut().unwrap().attempts[0].sent = 2 * SECOND + 100;
+    assert_eq!(scene.violations(), []);
+}
+
+#[test]
+fn many_overlapping_reads_are_explained_though_one_that_was_sent_last_ran_first() {
+    let mut scene = Scene::new();
+    scene.run(Action::Read);
+    scene.run(Action::Post(1)).attempts[0].outcome = Outcome::Unknown;
+    (0..40).for_each(|_| _ = scene.run(Action::Read));
+    // The first read, which found the older state, was sent after all the others.
+    for (record, turn) in scene.records[2..].iter_mut().zip([99].into_iter().chain(1..)) {
+        (record.attempts[0].sent, record.attempts[0].ended) = (3 * SECOND + turn, 44 * SECOND);
+    }
+    assert_eq!(scene.violations(), []);
+}
+
 #[test]
 fn a_lost_write_is_caught() {
     let mut scene = Scene::new();
