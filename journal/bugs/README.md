@@ -272,11 +272,10 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | **Open.** Acknowledged writes are then in the condemned copy alone. Keeping its entries across a restart helped only until the next checkpoint. The command warns. | `reinstated_copy_lags.py`, expected to fail | No fix |
 | 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed | `an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor` | A failed node is passed over for longer |
 | 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed | `an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal` | Those commands exit 4 in place of 1 |
-| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. `status` now shows it. | `two_copies_disagree.py`, expected to fail | 16 bytes a replica |
+| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |
 | 269 | [`keep-copy` exited 1 after it had condemned copies](269-keep-copy-fails-midway.md) | fixed | `keep_copy_does_not_pass_for_a_refusal_once_it_has_condemned_a_copy` | It exits 4 in place of 1 |
 | 270 | [A log with frequent checkpoints kept more spare files than it could use](270-spares-ignore-the-checkpoint.md) | fixed | `a_lane_keeps_no_more_spares_than_a_checkpoint_frees` | None |
 | 271 | [A snapshot that began just before a flush read the rest of its copy again for every window](271-snapshot-rereads-the-copy.md) | fixed | `a_snapshot_passes_only_once_over_what_was_flushed_after_it_began` | One more pass over unflushed changes, in memory |
-| 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
-| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |
 | 272 | [A node ran out of descriptors while it deleted many tables beside a slow reader](272-replaced-tables-stay-open.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | A listing of the directory whenever the tables change |
 | 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |
+| 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
