@@ -137,25 +137,30 @@ async fn a_write_is_resent_identically_after_a_broken_stream_and_an_unknown_outc
 
 #[tokio::test]
 async fn a_silent_node_is_passed_over_until_it_answers_again() {
-    let paused = Arc::new(AtomicBool::new(true));
-    let is_paused = paused.clone();
-    let (cluster, seen) = cluster(move |node, earlier| match node {
-        1 if is_paused.load(Relaxed) => Act::Ignore,
-        // The successor goes on believing in node 1 for a while.
-        _ if earlier < 4 => led_by(1, node),
-        _ => led_by(if is_paused.load(Relaxed) { 2 } else { 1 }, node),
-    });
-    let client = cluster.client(patient()).await;
-    let (outcome, stall) = with_longest_stall(write(&client)).await;
-    assert_eq!(outcome, Ok(2));
-    // A stall may keep node 1 out of reach for so long that others are rightly asked to relay.
-    if stall < Duration::from_millis(100) {
-        assert_eq!(seen.nodes(), [1, 2, 2, 2, 2]);
-    }
-    seen.assert_identical_copies();
+    for _ in 0..20 {
+        let paused = Arc::new(AtomicBool::new(true));
+        let is_paused = paused.clone();
+        let (cluster, seen) = cluster(move |node, earlier| match node {
+            1 if is_paused.load(Relaxed) => Act::Ignore,
+            // The successor goes on believing in node 1 for a while.
+            _ if earlier < 4 => led_by(1, node),
+            _ => led_by(if is_paused.load(Relaxed) { 2 } else { 1 }, node),
+        });
+        let client = cluster.client(patient()).await;
+        let (outcome, stall) = with_longest_stall(write(&client)).await;
+        assert_eq!(outcome, Ok(2));
+        let asked = seen.nodes();
+        seen.assert_identical_copies();
 
-    paused.store(false, Relaxed);
-    assert_eq!(write(&client).await, Ok(1));
+        paused.store(false, Relaxed);
+        assert_eq!(write(&client).await, Ok(1));
+        if asked == [1, 2, 2, 2, 2] {
+            return;
+        }
+        // A stall may keep node 1 out of reach for so long that others are rightly asked to relay.
+        assert!(stall >= Duration::from_millis(100), "{asked:?}");
+    }
+    panic!("it never asked just the silent node and its successor");
 }
 
 #[tokio::test]
@@ -270,13 +275,19 @@ async fn an_unanswered_read_is_unavailable_rather_than_unknown() {
 
 #[tokio::test]
 async fn nodes_that_point_at_each_other_cause_no_storm() {
-    let (cluster, seen) = cluster(|node, _| led_by(3u32.saturating_sub(node), node));
-    let (outcome, stall) = with_longest_stall(write(&cluster.client(impatient()).await)).await;
-    // The last copy's answer is awaited for 50 ms past the deadline, and takes a few turns of the thread.
-    let is_excused = outcome == Err(Error::OutcomeUnknown) && stall > Duration::from_millis(25);
-    assert!(outcome == Err(Error::Unavailable) || is_excused, "{outcome:?}");
-    // Three copies to a round, and after the first five a round at most every 25 ms.
-    assert!(seen.nodes().len() <= 3 * (6 + 40), "{} copies", seen.nodes().len());
+    for _ in 0..20 {
+        let (cluster, seen) = cluster(|node, _| led_by(3u32.saturating_sub(node), node));
+        let (outcome, stall) = with_longest_stall(write(&cluster.client(impatient()).await)).await;
+        // Three copies to a round, and after the first five a round at most every 25 ms.
+        assert!(seen.nodes().len() <= 3 * (6 + 40), "{} copies", seen.nodes().len());
+        if outcome == Err(Error::Unavailable) {
+            return;
+        }
+        // The last copy's answer is awaited for 50 ms past the deadline, and takes a few turns of the thread.
+        assert_eq!(outcome, Err(Error::OutcomeUnknown));
+        assert!(stall > Duration::from_millis(25), "it is in doubt, though every copy was refused");
+    }
+    panic!("it was always in doubt");
 }
 
 #[tokio::test]

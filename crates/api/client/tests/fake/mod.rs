@@ -78,7 +78,7 @@ impl FakeCluster {
     }
 
     pub(crate) async fn client(&self, options: Options) -> Client {
-        loop {
+        for _ in 0..20 {
             let seeds = self.map.lock().nodes.clone().into_iter().map(|node| node.client_address);
             let began = Instant::now();
             match Client::connect(seeds, options.clone()).await {
@@ -87,6 +87,7 @@ impl FakeCluster {
                 connected => return connected.unwrap(),
             }
         }
+        panic!("it never connected in time");
     }
 }
 

@@ -59,6 +59,12 @@ pub(crate) async fn forward(first: &mut Port, second: &mut Port) -> (Request, Ti
 fn assert_has_tried(port: &Port) {
     let has_forwarded = port.counter("requests_forwarded_total") > 0;
     assert!(has_forwarded || port.node.has_complained.load(Relaxed), "it ignored the hint");
+    assert!(port.opened.elapsed() >= Duration::from_millis(250), "no probe can have timed out");
+}
+
+fn assert_probe_timed_out(port: &Port) {
+    assert!(port.node.has_complained.load(Relaxed), "it ignored the hint");
+    assert_has_tried(port);
 }
 
 #[tokio::test]
@@ -71,7 +77,7 @@ async fn the_first_node_follows_hints_to_the_leader() {
         forward(&mut first, &mut second).await.1.reply(Refusal::not_leader(3).into());
         tokio::select! {
             arrived = third.take() => break arrived,
-            () = redirect(&mut first, 0) => assert!(first.node.has_complained.load(Relaxed)),
+            () = redirect(&mut first, 0) => assert_probe_timed_out(&first),
         }
     };
     assert_eq!(forwarded, request);
@@ -212,7 +218,7 @@ async fn forwarding_keeps_a_request_valid_and_its_deadline_the_same() {
     loop {
         tokio::select! {
             (forwarded, _) = second.take() => return assert!(forwarded == request),
-            () = redirect(&mut first, 2) => assert!(first.node.has_complained.load(Relaxed)),
+            () = redirect(&mut first, 2) => assert_probe_timed_out(&first),
             ended = &mut call => panic!("{ended:?}"),
         }
     }

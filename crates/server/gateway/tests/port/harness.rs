@@ -12,7 +12,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     net::TcpListener,
@@ -149,6 +149,7 @@ impl Backend for FakeNode {
 
 pub(crate) struct Port {
     pub(crate) address: SocketAddr,
+    pub(crate) opened: Instant,
     pub(crate) node: Arc<FakeNode>,
     pub(crate) submitted: mpsc::UnboundedReceiver<(Request, Ticket)>,
     /// The gateway stops when this is dropped.
@@ -184,7 +185,7 @@ impl Port {
         let stop = async { _ = stopped.await };
         let (backend, figures) = (node.clone(), telemetry.clone());
         tokio::spawn(quillmark_gateway::serve(listener, backend, figures, options, stop));
-        Port { address, node, submitted, running: Some(running), telemetry }
+        Port { address, opened: Instant::now(), node, submitted, running: Some(running), telemetry }
     }
 
     /// A new connection.
