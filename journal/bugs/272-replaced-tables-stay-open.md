@@ -26,3 +26,12 @@ That test now also empties the store while a scan stands still. Without the fix 
 
 The directory is listed after each flush, merge and deletion, beside RocksDB's own list of files. That was not timed.
 Whether the disk counts as full still goes by the live tables. New tables that come while one reader keeps the old ones open are among those that bug 49 leaves uncounted.
+
+## Review
+
+A second reader found no fault, from the code. The fix changes only how many live tables are held a second time. One that is not held is freed at once when RocksDB deletes it, so no space is kept for longer.
+A file is still shrunk only once it has no name, and no wait was added. If the listing fails, the reclaimer keeps to its sixteenth.
+When a reader ends, its descriptors go back to the reclaimer only at the next change of the tables. That can cost pacing, and nothing else.
+
+The test passed 24 runs of 24, eight at once, ten of them with a pause of 1.2 or 5 s before or amid the removals. Sampled every 10 ms, it had at most 181 of its 256 descriptors open.
+It also passed 24 of 24 with random stalls of up to 1.5 s.

@@ -29,3 +29,11 @@ Those three histories, and 76 others, were judged again. All are valid, and no a
 ## Cost
 
 None. The search is still exponential at worst, in the unanswered writes that no answer shows.
+
+## Review
+
+A second reader found no fault. No false history can pass: the rules only refuse steps, and a signature is blurred only where no answer could match it or its stand-in.
+No true one can fail: each write has its own number, so a state comes once, and all who saw it come before the next write. Neither reads nor aborted writes change it, so the order of sending is as good as any for them.
+
+The search agreed with a separate, exhaustive one on 1,000,000 short histories, 624,123 of them valid. They had tied times, shuffled numbers, reads answered twice, dropped requests and forged answers, some with the stand-in's signature.
+Of 1,000 true histories of 100 requests it rejected none. Five, all among those with the most overlap, were undecided after the 0.1 s that this trial allowed.

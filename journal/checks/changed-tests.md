@@ -1240,3 +1240,14 @@ These failed in up to 1 run of 10 when each thread was stalled at random for up 
 | `no_refusal_is_reported_while_an_earlier_copy_may_have_run` stages a case again if no node saw the write. A client with a timeout of 1 s connects again if that time ran out. | Yes. Neither is then the case that it is about. | Yes. Every write that a node saw is judged as before. |
 
 `a_store_is_full_before_its_tables_use_up_the_descriptors` failed under such stalls too, and was right: [bug 272](../bugs/272-replaced-tables-stay-open.md). It now also waits for cleanup to end, and runs a second time beside a reader. That is stricter.
+
+**Second reading,** of the gateway's seven. The old ones were wrong: a probe is given up after 250 ms by the clock, and the call then asks its own node.
+The six were looser as first replaced, since they excused a gateway that complained of a node without waiting for its probe. A call may now come back only once 250 ms have passed, which no stall can make untrue.
+With a gateway changed to give up each first probe at once, all six fail. With one whose patience does not double, the seventh fails. The seven passed 40 runs of 40, and 150 of 150 with stalls of up to 1.5 s.
+
+**Second reading,** of the client's three. The old ones were wrong, for the reasons in the table. Two were looser as first replaced: on a crowded host, the list of nodes and the outcome might never have been checked.
+A run that a stall excuses is now staged again, and one of 20 must meet the old assertion. Connecting is also tried at most 20 times, so that a client which cannot connect fails the test and does not hang it.
+The three passed 24 runs of 24, and 200 of 200 with stalls of up to 0.4 or 1.5 s.
+What stays looser, in these and the gateway's six, is that a fault which shows only at times is excused in a run that also stalls.
+
+**Second reading,** of the store's test. It keeps all that it asserted, and is stricter.
