@@ -279,6 +279,3 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 272 | [A node ran out of descriptors while it deleted many tables beside a slow reader](272-replaced-tables-stay-open.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | A listing of the directory whenever the tables change |
 | 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |
 | 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
-| 270 | [A log with frequent checkpoints kept more spare files than it could use](270-spares-ignore-the-checkpoint.md) | fixed | `a_lane_keeps_no_more_spares_than_a_checkpoint_frees` | None |
-| 272 | [A node ran out of descriptors while it deleted many tables beside a slow reader](272-replaced-tables-stay-open.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | A listing of the directory whenever the tables change |
-| 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |
