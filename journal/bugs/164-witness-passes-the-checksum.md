@@ -107,7 +107,7 @@ In each of these cases, and in the table's first three, the copy stays shelved, 
 `a_witness_that_caught_up_from_the_log_and_was_away_again_still_shows_that_it_differs` stages the third cause with damage, and fails on the build before. `long_pauses_of_two_nodes_in_turn_leave_nothing_shelved` is the case that first showed the bug, with 60 groups.
 Of the store alone are `the_landmarks_of_many_groups_are_all_read_and_displace_no_appointment` and `not_even_the_start_is_read_of_entries_that_are_lost`. The fifth cause has no test of its own.
 `known-issues/plain/witness_passes_the_checksum.py` has the twelve short pauses. It depends on timing, and now seldom shows the bug.
-`witness_reaches_no_checksum.py`, beside it, depends on none: a damaged copy is repaired while the third member is away and has missed writes. It left a copy shelved in four runs of four, and none without the damage.
+`witness_reaches_no_checksum.py`, beside it, depends on none: a damaged copy is repaired while the third member is away and has missed writes. It left a copy shelved in four runs of four, and none without the damage. It now [condemns that copy directly](../checks/changed-tests.md#an-expected-failure-that-a-slow-disk-could-keep-from-being-staged).
 In `black_box/shelf.rs`, `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` shows that such a copy is kept.
 `a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_others` depends on a race on the build before, and failed there in two runs of three.
 

@@ -1226,3 +1226,11 @@ It passed in four runs. It was not run again without the fix of bug 221.
 
 **Second reading,** of the code alone. The test was wrong: if node 2 cannot be described just after its pause, a move rightly compares with node 3 at once. That fits the run of 12 s, though the cause is inferred.
 Without the fix the test would still fail, with one message or the other. It is looser only in that a staging in which few comparisons waited is tried again, so a fault that shows only at times could slip through there.
+
+## An expected failure that a slow disk could keep from being staged
+
+`witness_reaches_no_checksum.py` is not marked `intermittent`, so a staging that fails also fails the whole run. With every sync held for up to 2.5 s once in 20 s, that happened in 9 runs of 30. The script was wrong.
+It sent each write once, though one that meets a stalled log rightly has an unknown outcome. Its client could also turn to the node that it had paused, and wait there. And it needed node 1 to lead throughout.
+
+It now repeats each step until that holds, writes by way of node 1, and condemns node 2's copy directly, as `black_box/shelf.rs` does. The writes, the limits and the failure that it must show are the same, except that the writes need no ids.
+It then showed the bug in 48 runs of 48 with those stalls, and in 30 of 30 without.
