@@ -1234,3 +1234,11 @@ It sent each write once, though one that meets a stalled log rightly has an unkn
 
 It now repeats each step until that holds, writes by way of node 1, and condemns node 2's copy directly, as `black_box/shelf.rs` does. The writes, the limits and the failure that it must show are the same, except that the writes need no ids.
 It then showed the bug in 48 runs of 48 with those stalls, and in 30 of 30 without.
+
+## A jam that began too soon
+
+`no_comparison_begins_for_a_receiver_that_is_away` failed once in a whole run. The test was wrong. Its log shows that the first three comparisons took under 20 ms, and that node 4 was killed at once, before any other order had queued. So none could be dropped.
+Just after its pause node 2 is out of touch and withholds its copies, so a move rightly compares with node 3. That would also explain [the jam that did not hold](#a-jam-that-did-not-hold).
+
+The staging of both tests in `lanes.rs` now waits until node 2 describes its copies. The jam then held in 24 stagings of 24. This test also stages again if the first comparisons have not waited, which it decides before it kills node 4.
+No limit or assertion has changed. They were not run again without the fix of bug 221.

@@ -6,7 +6,7 @@ use crate::{
     scrub::await_all_alike,
     stalled_store::build_shim,
 };
-use quillmark_proto::group_of;
+use quillmark_proto::{ExamineCopyRequest, group_of};
 use std::fs;
 
 /// Node 1 leads 40 of them together with nodes 2 and 3.
@@ -56,6 +56,15 @@ impl Jam {
         fs::write(cluster.nodes.data_directory(2).with_extension("stalled"), "").unwrap();
         cluster.nodes.resume(2).unwrap();
         until("node 2 is back", async || !is_down(&cluster, 2).await).await;
+        // Just after its pause it withholds its copies, and comparisons would pass it over.
+        let mut admin = cluster.connect(2).await.admin();
+        for &group in &moving {
+            until("node 2 describes its copy", async || {
+                let request = ExamineCopyRequest { group, index: None };
+                admin.examine_copy(request).await.unwrap().get_ref().replica != 0
+            })
+            .await;
+        }
 
         tokio::spawn(Move::new(&moving, 3, 4).insist(cluster.connect(1).await));
         let jam = Jam { cluster, moving, bystander };
@@ -63,11 +72,22 @@ impl Jam {
         jam
     }
 
+    /// One whose first comparisons have waited, so that the other orders have had time to queue.
+    async fn stage_until_held() -> Jam {
+        for _ in 0..STAGINGS {
+            let jam = Jam::stage().await;
+            if jam.has_held() {
+                return jam;
+            }
+        }
+        panic!("the moves never jammed");
+    }
+
     fn compared(&self) -> Vec<u64> {
         self.logged(COMPARED)
     }
 
-    /// Whether most comparisons waited for node 2. Just after its pause, they can pass it over.
+    /// Whether most comparisons waited for node 2. They pass it over whenever it is out of touch.
     fn has_held(&self) -> bool {
         let millis = |line: &str| line.rsplit_once("millis=")?.1.parse::<u64>().ok();
         let waited = self.matching(|line| line.contains(COMPARED) && millis(line) >= Some(4_000));
@@ -113,7 +133,7 @@ async fn a_voter_gets_its_snapshot_before_the_moves_that_were_ordered_earlier() 
 
 #[tokio::test]
 async fn no_comparison_begins_for_a_receiver_that_is_away() {
-    let mut jam = Jam::stage().await;
+    let mut jam = Jam::stage_until_held().await;
     jam.cluster.kill(4).await;
     let dropped = find("more orders have been dropped than were under way", async || {
         Some(jam.logged("the receiver is away")).filter(|it| it.len() > LANES)
