@@ -1242,3 +1242,8 @@ Just after its pause node 2 is out of touch and withholds its copies, so a move 
 
 The staging of both tests in `lanes.rs` now waits until node 2 describes its copies. The jam then held in 24 stagings of 24. This test also stages again if the first comparisons have not waited, which it decides before it kills node 4.
 No limit or assertion has changed. They were not run again without the fix of bug 221.
+
+## Copies that were read one after another
+
+`keep_copy_changes_nothing_until_the_other_nodes_have_room_for_a_second_copy` spent 32 of the 55 s that it may wait on six paced readings of 160 MiB, one at a time. It had not failed.
+`digests`, which many tests use, now asks all the nodes at once. What it demands of their answers is the same.

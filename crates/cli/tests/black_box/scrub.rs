@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, Filling, GROUPS, Load, Move, until};
 use bytes::Bytes;
+use futures::future::join_all;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Digest, GetDigestRequest, InjectFaultRequest, replica_status::Role};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
@@ -32,15 +33,12 @@ pub(crate) async fn digests(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec
     let mut digests: Vec<Digest> = Vec::new();
     until("the copies are read at one index", async || {
         let index = digests.drain(..).map(|it| it.index).max().unwrap_or(0);
-        for &node in nodes {
-            let answer = cluster
-                .connect(node)
-                .await
-                .admin()
-                .get_digest(GetDigestRequest { group, index })
-                .await;
-            digests.push(answer.unwrap().into_inner());
-        }
+        let read = async |&node: &u32| {
+            let mut admin = cluster.connect(node).await.admin();
+            admin.get_digest(GetDigestRequest { group, index }).await.unwrap().into_inner()
+        };
+        // All at once, since each node paces its reading.
+        digests = join_all(nodes.iter().map(read)).await;
         digests.iter().all(|it| it.index == index && index > 0)
     })
     .await;
