@@ -1247,3 +1247,11 @@ No limit or assertion has changed. They were not run again without the fix of bu
 
 `keep_copy_changes_nothing_until_the_other_nodes_have_room_for_a_second_copy` spent 32 of the 55 s that it may wait on six paced readings of 160 MiB, one at a time. It had not failed.
 `digests`, which many tests use, now asks all the nodes at once. What it demands of their answers is the same.
+
+## A failover while a disk is being filled
+
+`a_disk_of_512_mib_takes_128_and_has_it_overwritten_twice` failed in a whole run, at a load of about 400, with an unknown outcome. The test was wrong. Its `put` has no id, and accepted no unknown outcome at all.
+But a leader that is kept off its core for half a second is deposed, and rightly says that of its writes in flight. With each node held still for 0.8 s about once in 10 s, the test failed with the same words in three runs of three.
+
+`put`, which all the tests of full disks use, now sends such a write again, at most twice. It still fails if node 3's disk is full, if the answer came only at the deadline, or on any other error. It then passed in three runs of three with those pauses.
+It is as strict about full disks, and about writes that hang. It is looser in that a needless failover, while the disk still has room, no longer fails these tests.

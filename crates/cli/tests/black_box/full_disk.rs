@@ -9,7 +9,10 @@ use nix::{
     sys::statvfs::statvfs,
 };
 use quillmark_client::Op;
-use quillmark_proto::{ExamineCopyRequest, GetStatusRequest, Request, replica_status::Role};
+use quillmark_proto::{
+    ExamineCopyRequest, GetStatusRequest, Request, limits::DEFAULT_DEADLINE_MICROS,
+    replica_status::Role,
+};
 use std::{
     cell::Cell,
     fs,
@@ -23,6 +26,10 @@ use tonic::Code;
 pub(crate) const VALUE_BYTES: usize = 64 << 10;
 /// Beside a small disk of up to this size, the other nodes' disks are in memory too.
 const MAX_IN_MEMORY_MIB: usize = 512;
+/// How many leaders one write may lose.
+const MAX_FAILOVERS: u32 = 2;
+/// A node gives up on a write a little before its deadline.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(500);
 
 /// Three nodes, of which only the third has a small disk, so most groups learn of it from a follower.
 pub(crate) async fn start(disk_mib: usize) -> Option<Cluster> {
@@ -409,9 +416,18 @@ pub(crate) async fn put(cluster: &Cluster, account: &str, round: usize) -> bool 
     rand::fill(&mut value[..]);
     let ops = vec![Op::put(round.to_string(), value)];
     let request = Request { account: account.to_owned().into(), ops, ..Request::default() };
+    let mut failovers = 0;
     loop {
+        let deadline = Instant::now() + Duration::from_micros(DEFAULT_DEADLINE_MICROS);
         match cluster.client.node(1).await.unwrap().ledger().execute(request.clone()).await {
             Ok(_) => return true,
+            // A leader that is kept off its core for half a second is deposed, and rightly says this
+            // of its writes in flight. Neither a full disk nor a write that hangs may pass for that.
+            Err(status) if status.code() == Code::Unknown && failovers < MAX_FAILOVERS => {
+                assert!(Instant::now() + DEADLINE_MARGIN < deadline, "it hung: {status}");
+                assert!(!cluster.status(3, &[]).await.disk_full, "on a full disk: {status}");
+                failovers += 1;
+            }
             Err(status) if status.message().contains("the disk of node 3 is full") => {
                 assert_eq!(status.code(), Code::ResourceExhausted);
                 return false;
