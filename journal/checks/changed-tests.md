@@ -1251,3 +1251,31 @@ The three passed 24 runs of 24, and 200 of 200 with stalls of up to 0.4 or 1.5 s
 What stays looser, in these and the gateway's six, is that a fault which shows only at times is excused in a run that also stalls.
 
 **Second reading,** of the store's test. It keeps all that it asserted, and is stricter.
+## An expected failure that a slow disk could keep from being staged
+
+`witness_reaches_no_checksum.py` is not marked `intermittent`, so a staging that fails also fails the whole run. With every sync held for up to 2.5 s once in 20 s, that happened in 9 runs of 30. The script was wrong.
+It sent each write once, though one that meets a stalled log rightly has an unknown outcome. Its client could also turn to the node that it had paused, and wait there. And it needed node 1 to lead throughout.
+
+It now repeats each step until that holds, writes by way of node 1, and condemns node 2's copy directly, as `black_box/shelf.rs` does. The writes, the limits and the failure that it must show are the same, except that the writes need no ids.
+It then showed the bug in 48 runs of 48 with those stalls, and in 30 of 30 without.
+
+## A jam that began too soon
+
+`no_comparison_begins_for_a_receiver_that_is_away` failed once in a whole run. The test was wrong. Its log shows that the first three comparisons took under 20 ms, and that node 4 was killed at once, before any other order had queued. So none could be dropped.
+Just after its pause node 2 is out of touch and withholds its copies, so a move rightly compares with node 3. That would also explain [the jam that did not hold](#a-jam-that-did-not-hold).
+
+The staging of both tests in `lanes.rs` now waits until node 2 describes its copies. The jam then held in 24 stagings of 24. This test also stages again if the first comparisons have not waited, which it decides before it kills node 4.
+No limit or assertion has changed. They were not run again without the fix of bug 221.
+
+## Copies that were read one after another
+
+`keep_copy_changes_nothing_until_the_other_nodes_have_room_for_a_second_copy` spent 32 of the 55 s that it may wait on six paced readings of 160 MiB, one at a time. It had not failed.
+`digests`, which many tests use, now asks all the nodes at once. What it demands of their answers is the same.
+
+## A failover while a disk is being filled
+
+`a_disk_of_512_mib_takes_128_and_has_it_overwritten_twice` failed in a whole run, at a load of about 400, with an unknown outcome. The test was wrong. Its `put` has no id, and accepted no unknown outcome at all.
+But a leader that is kept off its core for half a second is deposed, and rightly says that of its writes in flight. With each node held still for 0.8 s about once in 10 s, the test failed with the same words in three runs of three.
+
+`put`, which all the tests of full disks use, now sends such a write again, at most twice. It still fails if node 3's disk is full, if the answer came only at the deadline, or on any other error. It then passed in three runs of three with those pauses.
+It is as strict about full disks, and about writes that hang. It is looser in that a needless failover, while the disk still has room, no longer fails these tests.
