@@ -30,3 +30,11 @@ Each replica takes 16 bytes more.
 `known-issues/plain/two_copies_disagree.py` is expected to fail. In one run each, `status` exited 0 in it before that change and 1 after, and the cluster was healthy once the third member was back.
 
 `a_group_whose_only_two_copies_disagree_counts_as_stopped_until_that_may_have_ended` fails without the change.
+
+## Review
+
+A tester read the change to `status`, and staged it on real nodes, once for each way out. Only reports of health read it, among them `/healthz`, `/readyz` and `cluster wait`.
+It did not stick: the group counted as serving after the third member came back, after a move took the damaged copy away, and after `cluster destroyed` and `keep-copy`.
+It counted as stopped again when the third left before the damaged copy had been replaced, and a write then did end as unknown.
+
+Repair does not end such a stop: the new member stays joining while the two copies are in dispute, as it did before the change. If the third is gone for good, it takes `keep-copy`.

@@ -27,3 +27,8 @@ So after exit 1 it has condemned no copy. It may have had some doubted, which ke
 ## Cost
 
 A script sees 4 where it saw 1, even if every node refused its verdict.
+
+## Review
+
+A tester read the change, and found no way to exit 1 after a verdict has been sent. On real nodes it exited 4 in four runs of four, also when the node that then died had been stalled for 3 s or 20 s before the command.
+So a stray sync does not upset the test, which passed 32 runs of 32, eight at once.

@@ -25,3 +25,7 @@ The number of spares follows from the options: as many as a checkpoint frees in 
 ## Cost
 
 None. A node's options still give four, so no node was affected, and none changes.
+
+## Review
+
+A tester read the change, and found nothing wrong. A node has three lanes and eight files to a checkpoint on any size of disk, which gives four spares as before. The new test passed 20 runs of 20. The test that had failed was not run again.

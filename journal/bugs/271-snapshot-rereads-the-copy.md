@@ -38,3 +38,11 @@ The first read 188 MB for a copy of 34 MB, and now reads 33. `a_snapshot_goes_on
 ## Cost
 
 Each window first goes through up to its own size of changes, in memory. Unflushed deletions count towards that, so a great many of them make for more windows.
+
+## Review
+
+A tester read the change, and found nothing wrong. A window ends only after at least one change, so each makes progress, and the next begins at the key that it left out. A detour round a bad block gets the same bounds.
+
+On four real nodes, one writer put and deleted runs of keys in one group: up to 96 MiB of exported values, 150,000 small keys, or 60,000 long ones. Meanwhile the group was scrubbed, backed up and moved 52 times, often with a node killed or paused, and members were away and caught up.
+In one of the four runs, blocks of the tables on one node were damaged. All 282 exports that ended well, and four restored backups, equalled a model at the write that they showed. Six exports of the damaged copy failed and said why. No read hung.
+The runs did not record which windows ended at the new bound, or whether a cut transfer was resumed or begun again. The three new tests passed 72 runs of 72, four at once.

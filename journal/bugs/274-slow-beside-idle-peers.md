@@ -25,3 +25,8 @@ A node also keeps timing its syncs while a peer says that it is slow, and that p
 ## Cost
 
 While a node's disk is slow, each of its faster neighbours makes up to ten more empty syncs a second.
+
+## Review
+
+A tester staged it on three real nodes, once with each build. With one disk slow, the other two made about 8 syncs a second. Once all were as slow, that node led its share again, which it did not without the fix.
+After the disks had recovered, no node made any sync. The new test has no clock, and passed 20 runs of 20.
