@@ -87,3 +87,6 @@ In a trial before those runs the last one was missed, probably since nothing had
 - **B4, in five further runs of rapid faults:** twice a node answered for a group after its removal, and then showed no role. In both records the map had already given that node a new replica, which shows no role after a restart.
   That replica was seen only later, so the answers are not proved to be its own. The checker now allows for this.
   One of those runs also ended with groups unread, in [a documented wait](../../../docs/guarantees.md#the-waits) for a disk that the script had failed to declare destroyed.
+  A second reader found the records gone, but by the code only a successor can give such an answer: `Pipeline` never forwards, a turn obeys the map before any input, and a replica from an old disk does not wake until it is vouched for.
+  In 640 removals, each followed by new writes and a move back, under kills, pauses, power cuts and old disks, no removed replica answered or sent its copy; hiding a successor's role from the checker until a restart raised the same alarm for 1,364 answers, and the hidden looks showed the successor before every one.
+  The allowance is both too wide and too narrow: it excused none of those answers, and missed 405 of 6,713 planted ones that the checker had caught without it, so it should be dropped, and each such alarm traced instead.
