@@ -16,7 +16,7 @@ The command sent two verdicts and left. It neither read the copy that it kept no
 
 A node condemns its copy only if another voter shows one that is neither condemned nor *doubted*, and it doubts its own before it asks. So verdicts that race leave one copy.
 The command reads the kept copy in full, has all the others doubted, which stops them from being sent, and only then condemns them. It returns when all are equal at one index, and the kept one is unchanged.
-It acts on the voters, a leaving one included. `quillmark export --group G --node N` reads any one copy.
+It acts on the voters, a leaving one included, though that can be kept only [until its vote is being taken away](275-kept-copy-is-leaving.md). `quillmark export --group G --node N` reads any one copy.
 
 ## Test
 

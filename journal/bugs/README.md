@@ -277,3 +277,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 270 | [A log with frequent checkpoints kept more spare files than it could use](270-spares-ignore-the-checkpoint.md) | fixed | `a_lane_keeps_no_more_spares_than_a_checkpoint_frees` | None |
 | 271 | [A snapshot that began just before a flush read the rest of its copy again for every window](271-snapshot-rereads-the-copy.md) | fixed | `a_snapshot_passes_only_once_over_what_was_flushed_after_it_began` | One more pass over unflushed changes, in memory |
 | 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
+| 275 | [`keep-copy` that named a leaving replica stopped its group](275-kept-copy-is-leaving.md) | fixed | `verdicts_as_joint_consensus_ends_do_not_leave_a_group_with_only_the_copy_that_leaves` | It refuses a replica in the last steps of leaving |
