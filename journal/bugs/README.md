@@ -280,3 +280,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |
 | 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
 | 275 | [`keep-copy` that named a leaving replica stopped its group](275-kept-copy-is-leaving.md) | fixed | `verdicts_as_joint_consensus_ends_do_not_leave_a_group_with_only_the_copy_that_leaves` | It refuses a replica in the last steps of leaving |
+| 276 | [A handover whose votes were slow took a second election](276-successor-gives-up-too-soon.md) | fixed | `a_handover_whose_votes_are_slow_takes_one_election` | A handover whose votes are lost is tried again up to 525 ms later |

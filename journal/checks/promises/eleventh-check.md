@@ -80,6 +80,7 @@ In a trial before those runs the last one was missed, probably since nothing had
 
 - **B14:** with no fault, a wave of 2,000 removals had one or two elections that were not handovers, in 3 runs of 12. Without the removals there was none in 8 runs.
   By reading, a successor campaigns again if its votes take over 150 ms or so, which a crowded machine can cause. It has not been run on a quiet one.
+  That was then staged, and fixed as [bug 276](../../bugs/276-successor-gives-up-too-soon.md).
 - **S7, as in the tenth check:** "10 of 11 groups" came again in a trial, and this time the record was kept. The eleventh group took writes throughout. The caller had spent its time on dead and paused nodes, and on an old address. It now calls only those that are left.
 - **Timing, in the second run:** six parts missed a limit of B9, one of S7, one of O2, and one of S9. They came in a few spells that several clusters shared, while the recorders were starved too. Every cluster then settled, and lost nothing.
   All but S9 held in the repeat, and in the first run, which lacked the part with rapid faults. That points to the machine, and does not prove it.

@@ -17,6 +17,9 @@ const IDLE_STAGGER: Duration = Duration::from_secs(20);
 /// The same while the members change, when the first in line may not know that it has a vote.
 const UNSEALED_STAGGER: Duration = Duration::from_secs(2);
 const FIRST_BACKOFF: Duration = Duration::from_millis(150);
+/// A successor has no rival to hurry for, so it waits for its votes as long as a node may be silent
+/// without being suspected.
+const SUCCESSOR_BACKOFF: Duration = Duration::from_millis(500);
 /// A real vote takes two syncs or more, and starting again discards it. So each candidate that
 /// gets no result waits twice as long as the last time, up to this often, even with a client waiting.
 const CANDIDATE_DOUBLINGS: u8 = 7;
@@ -54,6 +57,8 @@ pub(super) struct Election {
     /// How often it has been offered the lead since it last led. Unlike the rest, this outlives the
     /// next leader, who may have won only because this member gave up too soon.
     offers: u8,
+    /// Whether it began this term at its leader's request.
+    is_successor: bool,
     /// How long its vote for itself in this term took to become durable, once it has.
     vote_sync_millis: Option<u16>,
     holding_since: Option<Moment>,
@@ -106,6 +111,7 @@ impl Election {
     pub(super) fn take_offer(&mut self) {
         self.offers = (self.offers + 1).min(HANDOVER_DOUBLINGS + 1);
         self.candidacies = self.candidacies.max(self.offers);
+        self.is_successor = true;
     }
 
     pub(super) fn lead(&mut self) {
@@ -115,7 +121,7 @@ impl Election {
     pub(super) fn new_term(&mut self, as_candidate: bool, now: Moment) {
         (self.leader, self.campaign_at, self.is_contested) = (None, None, false);
         self.candidacies = self.candidacies.saturating_add(u8::from(as_candidate));
-        self.vote_sync_millis = None;
+        (self.vote_sync_millis, self.is_successor) = (None, false);
         // Give the election that raised the term time to finish.
         (self.attempted_at, self.attempts) =
             (now, if as_candidate { self.attempts.max(1) } else { 1 });
@@ -293,6 +299,9 @@ impl Election {
             // Its own sync, and for each voter the one under way and the next, if their disks are alike.
             let syncs = Duration::from_millis(self.vote_sync_millis.unwrap_or(0).into()) * 3;
             backoff = backoff.max(syncs).max(FIRST_BACKOFF * (1 << doublings));
+            if self.is_successor {
+                backoff = backoff.max(SUCCESSOR_BACKOFF);
+            }
         }
         own_turn.max(self.attempted_at + jittered(backoff, consensus, turn))
     }

@@ -5,6 +5,7 @@ mod answers;
 mod corroboration;
 mod fixture;
 mod forgetting;
+mod handover;
 mod pace;
 mod reinstatement;
 mod room;
