@@ -16,8 +16,8 @@ def until(what, holds):
     end = time.time() + 90
     while True:
         with contextlib.suppress(grpc.RpcError):
-            if holds():
-                return
+            if found := holds():
+                return found
         staged(time.time() < end, f"waited in vain until {what}")
         time.sleep(0.1)
 
@@ -25,7 +25,9 @@ def until(what, holds):
 def run():
     # With no spool, a member that has been away needs a snapshot.
     with Cluster(nodes=3, groups=3, flags=["--spool-size=0", "--scrub-every=0s"]) as c:
-        copy_on = lambda node: call(c, node, "Admin/ExamineCopy", admin.ExamineCopyRequest(group=GROUP), admin.Digest)
+        examine = lambda node: call(c, node, "Admin/ExamineCopy", admin.ExamineCopyRequest(group=GROUP), admin.Digest)
+        # A node that is out of touch answers with an empty digest, in which nothing is shelved.
+        copy_on = lambda node: until(f"node {node} describes its copy", lambda: (it := examine(node)).replica and it)
         are_level = lambda *nodes: len(indexes := {copy_on(it).index for it in nodes}) == 1 and 0 not in indexes
         views = lambda node: call(c, node, "Admin/Inspect", admin.InspectRequest(), admin.Inspection).nodes
 
