@@ -1251,6 +1251,7 @@ The three passed 24 runs of 24, and 200 of 200 with stalls of up to 0.4 or 1.5 s
 What stays looser, in these and the gateway's six, is that a fault which shows only at times is excused in a run that also stalls.
 
 **Second reading,** of the store's test. It keeps all that it asserted, and is stricter.
+
 ## An expected failure that a slow disk could keep from being staged
 
 `witness_reaches_no_checksum.py` is not marked `intermittent`, so a staging that fails also fails the whole run. With every sync held for up to 2.5 s once in 20 s, that happened in 9 runs of 30. The script was wrong.
@@ -1258,6 +1259,10 @@ It sent each write once, though one that meets a stalled log rightly has an unkn
 
 It now repeats each step until that holds, writes by way of node 1, and condemns node 2's copy directly, as `black_box/shelf.rs` does. The writes, the limits and the failure that it must show are the same, except that the writes need no ids.
 It then showed the bug in 48 runs of 48 with those stalls, and in 30 of 30 without.
+
+**Second reading.** The old script was wrong, for those reasons. The new one demands the same failure. Its repair begins with an order and not with damage, which the bug does not need.
+Both could still miss the bug by chance, and so fail the whole run. A node that is out of touch answers with an empty digest, which was read as nothing shelved. With node 3 paused for 2 s during the last wait, the script said that the promise holds in 3 runs of 3.
+It now asks again until the node describes its copy, which is stricter. It then showed the bug in 3 runs of 3 with that pause, and in 21 of 21 without, up to ten at once.
 
 ## A jam that began too soon
 
@@ -1267,10 +1272,17 @@ Just after its pause node 2 is out of touch and withholds its copies, so a move 
 The staging of both tests in `lanes.rs` now waits until node 2 describes its copies. The jam then held in 24 stagings of 24. This test also stages again if the first comparisons have not waited, which it decides before it kills node 4.
 No limit or assertion has changed. They were not run again without the fix of bug 221.
 
+**Second reading.** The test was wrong: a node withholds its copies for a second after a pause, and an order that has not queued cannot be dropped.
+It is as strict. A staging is given up only before node 4 is killed, so no failure of the assertion is ever tried again. By the code, a node that compared each order before dropping it would still fail.
+It can fail by chance only if four stagings in a row do not hold, or if a wait runs out. Both tests passed, in one run.
+
 ## Copies that were read one after another
 
 `keep_copy_changes_nothing_until_the_other_nodes_have_room_for_a_second_copy` spent 32 of the 55 s that it may wait on six paced readings of 160 MiB, one at a time. It had not failed.
 `digests`, which many tests use, now asks all the nodes at once. What it demands of their answers is the same.
+
+**Second reading,** of the code alone. The old helper was slow, not wrong. The new one is as strict: each node is asked for the same index as before, the answers keep their order, and any error still fails the test.
+Each node still gets one request at a time, so it adds no way to fail by chance.
 
 ## A failover while a disk is being filled
 
@@ -1279,3 +1291,15 @@ But a leader that is kept off its core for half a second is deposed, and rightly
 
 `put`, which all the tests of full disks use, now sends such a write again, at most twice. It still fails if node 3's disk is full, if the answer came only at the deadline, or on any other error. It then passed in three runs of three with those pauses.
 It is as strict about full disks, and about writes that hang. It is looser in that a needless failover, while the disk still has room, no longer fails these tests.
+
+**Second reading.** The old test was wrong: a write with no id may have an unknown outcome whenever its leader is deposed. The new one is **not as strict**, and is looser in three ways:
+
+- A needless failover passes.
+- So does any other prompt unknown outcome, twice for each write. `put` does not check that a leader changed.
+- The disk is looked at only after the answer. An unknown outcome that a full disk caused passes if there is room again by then, as there may be while data is overwritten.
+
+No simple way was found to close these. A node does not report that it was starved, and the kernel's count of a thread's waits leaves out stops, and time that the host takes from a virtual machine. To demand one run with no unknown outcome would fail on a crowded host, as before.
+The new `put` fails only on answers on which the old one did. It can still fail by chance, if a leader is starved while the disk is full.
+
+A resent write upsets no count. It has the same key and value, and is counted once. If it lands and its resend is refused, one value goes uncounted, which is 64 KiB against margins of many MiB.
+With one acknowledged write in ten sent again, seven of the tests that use `put` passed. The disk of 320 MiB was full after 56 and 58 rounds, where the test demands 35.
