@@ -31,3 +31,12 @@ No test stages the look after the suspension, or the change to `--reinstate`. Th
 ## Cost
 
 `keep-copy` refuses a replica that is in the last steps of leaving. If the move gets there between the verdicts, the command exits 4, and the group may wait for up to 30 s, until the doubts end.
+
+## Review
+
+A tester raced `keep-copy` against moves and two retirements on real nodes, also with disputes, kills and pauses. No group stopped for good. Surrender, `--reinstate` and the scrubber's own verdicts were only read.
+The new test passed 90 runs of 90, three at a time on one busy core, in at most 15 s.
+
+**The fix can cost a group its sound copies, if the leader's is the damaged one.** That takes damage after the move's comparison. The follower and the newcomer store their verdicts, and the leader refuses its own, having just proposed the end of joint consensus. The command exits 4.
+When the leader's doubt ends, its copy replaces the two others, which are not shelved, and the move removes the kept one. Reads then return the damaged value.
+That hit 8 groups in 213 tries, with syncs of 60 ms. Without `keep-copy`, all of 86 moves left two sound copies. Before the fix, 6 of 30 tries hung, and none was seen to end so.
