@@ -37,7 +37,6 @@ mod init;
 mod interim_disks;
 mod keep_copy_room;
 mod kept_copy;
-mod kept_leaver;
 mod lanes;
 mod ledger;
 mod listing;

@@ -133,15 +133,6 @@ impl<T> Replica<T> {
         Some(member.secured())
     }
 
-    /// Whether the occupant has heard that its copy is out of service. It then proposes nothing.
-    pub fn is_condemned(&self) -> bool {
-        match &self.occupant {
-            Occupant::Awake(member) => member.is_condemned(),
-            Occupant::Parked(parked) => parked.is_condemned(),
-            _ => false,
-        }
-    }
-
     /// Whether an earlier turn found that the occupant has forgotten nothing.
     pub fn is_vouched(&self) -> bool {
         self.vouched

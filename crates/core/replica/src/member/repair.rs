@@ -23,19 +23,11 @@ impl Parked {
     pub(crate) fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
         self.lasting.condemn(turn);
     }
-
-    pub(crate) fn is_condemned(&self) -> bool {
-        self.lasting.is_condemned
-    }
 }
 
 impl<T> Member<T> {
     pub(crate) fn condemn(&mut self, turn: &mut Turn<'_, T>) {
         self.lasting.condemn(turn);
-    }
-
-    pub(crate) fn is_condemned(&self) -> bool {
-        self.lasting.is_condemned
     }
 
     /// Puts its copy back in service, as a restart would. If that is still unfit, the applier says so.

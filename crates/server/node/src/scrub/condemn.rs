@@ -6,15 +6,11 @@
 //! A copy that is to give way to a named one is then *suspended*, so that it gets no further. The verdict
 //! is stored only once another voter has come as far, durably. Until then a restart undoes it, and so
 //! does [`reread`](super::reread) if nobody catches up.
-//!
-//! No verdict falls for the sake of [a replica that is losing its vote](super::leavers). Whoever proposed
-//! that has the entry in its log, and so at least that one keeps its copy.
 
 use super::{
     caveats::{Testimony, hear, strike, witnessed_by},
     compare,
     digest::{self, Pace},
-    leavers::Leavers,
     peers, settle,
 };
 use crate::Node;
@@ -40,7 +36,6 @@ const DOUBT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a follower of a busy group may take to come as far as this copy had.
 const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 const LAG_POLL: Duration = Duration::from_millis(20);
-const STOP_POLL: Duration = Duration::from_millis(2);
 
 /// The copies that may be about to be condemned. They are sent to no other replica.
 #[derive(Default)]
@@ -99,7 +94,6 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
         return Ok(());
     }
 
-    check_stays(&node, group, kept)?;
     let doubt = node.scrubber.doubts.raise(group, applied.copy);
     // A copy that lags can neither lead nor, once the others are condemned, get a snapshot.
     let is_condemned = node.state.is_condemned(group, applied.copy);
@@ -116,7 +110,7 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     }
     if kept.is_none() {
         block_in_place(|| condemn(&node, group, &applied));
-    } else if let Err(refusal) = condemn_once_overtaken(&node, group, &applied, kept).await {
+    } else if let Err(refusal) = condemn_once_overtaken(&node, group, &applied).await {
         return if block_in_place(|| is_current(&node, group, &applied)) {
             Err(refusal)
         } else {
@@ -136,12 +130,7 @@ fn condemn(node: &Node, group: GroupId, applied: &Applied) {
 }
 
 /// The same, but it stops the copy first, and goes on only if another voter then reaches it.
-async fn condemn_once_overtaken(
-    node: &Node,
-    group: GroupId,
-    own: &Applied,
-    kept: Option<CopyName>,
-) -> Result<(), Status> {
+async fn condemn_once_overtaken(node: &Node, group: GroupId, own: &Applied) -> Result<(), Status> {
     let is_news = !node.state.is_condemned(group, own.copy);
     let behind = || refusal(group, "no other voter has caught up with this copy");
     let (suspension, own) =
@@ -150,34 +139,10 @@ async fn condemn_once_overtaken(
         true => announce(node, group, own.replica),
         false => quillmark_wiring::snapshots::condemn(node, group, own.replica),
     }
-    if !await_stop(node, group, &own).await {
-        return Err(refusal(group, "this replica has not stopped yet"));
-    }
-    check_stays(node, group, kept)?;
     let is_overtaken = has_replacement(node, group, own.replica, None, own.position.index).await;
     (is_overtaken && node.state.condemn_suspended(group, suspension))
         .then_some(())
         .ok_or_else(behind)
-}
-
-/// Whether the replica has heard of its copy's suspension. Until then it may propose a move's next step.
-async fn await_stop(node: &Node, group: GroupId, own: &Applied) -> bool {
-    let until = Instant::now() + LAG_TIMEOUT;
-    while block_in_place(|| node.replicas.inspect(group, |it| it.is_condemned())) != Some(true) {
-        if Instant::now() >= until || !block_in_place(|| is_current(node, group, own)) {
-            return false;
-        }
-        sleep(STOP_POLL).await;
-    }
-    true
-}
-
-fn check_stays(node: &Node, group: GroupId, kept: Option<CopyName>) -> Result<(), Status> {
-    let why = "a move is removing the copy to keep: let that end, and name a node that stays";
-    match kept.is_some_and(|it| Leavers::of(node, group).may_have_left(ReplicaId(it.replica))) {
-        true => Err(refusal(group, why)),
-        false => Ok(()),
-    }
 }
 
 fn announce(node: &Node, group: GroupId, replica: ReplicaId) {
@@ -261,8 +226,8 @@ pub(super) async fn has_replacement(
     kept: Option<CopyName>,
     index: u64,
 ) -> bool {
-    let (mut others, leavers) = (others(node, group, own), Leavers::of(node, group));
-    others.retain(|&id| kept.is_none_or(|kept| kept.replica == id.0) && !leavers.may_have_left(id));
+    let mut others = others(node, group, own);
+    others.retain(|id| kept.is_none_or(|kept| kept.replica == id.0));
     let is_fit = |it: &&Digest| {
         is_voters_sound_copy(it) && !it.is_doubted && kept.is_none_or(|kept| kept.copy == it.copy)
     };
@@ -282,8 +247,7 @@ async fn reinstate(node: &Node, group: GroupId, own: &Applied) -> Result<(), Sta
     if block_in_place(|| node.state.is_surrendered(group, own.copy)) {
         return Err(refusal(group, "this copy was deleted to make room on a full disk"));
     }
-    let (mut others, leavers) = (others(node, group, own.replica), Leavers::of(node, group));
-    others.retain(|&id| !leavers.has_left(id));
+    let others = others(node, group, own.replica);
     let read = others.iter().map(|&id| compare::read(node, group, id, 0, Pace::Awaited));
     let can_replace = |it: &&Digest| is_voters_sound_copy(it) && it.index >= own.position.index;
     if let Some(sound) = join_all(read).await.iter().flatten().find(can_replace) {

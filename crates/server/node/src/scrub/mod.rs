@@ -17,7 +17,6 @@ pub(crate) mod digest;
 pub(crate) mod elsewhere;
 mod gather;
 pub(crate) mod landmarks;
-mod leavers;
 pub(crate) mod peers;
 pub(crate) mod reread;
 mod retirement;
