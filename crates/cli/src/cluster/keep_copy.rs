@@ -19,6 +19,8 @@ const ROUNDS: u32 = 4;
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Nodes that miss a few heartbeats are out of touch for a moment.
 const GRACE: Duration = Duration::from_secs(10);
+/// A move that takes no step for this long is taken to be held up.
+const STANDSTILL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 const MAX_LEAD: u64 = 1 << 12;
@@ -91,6 +93,7 @@ impl Dispute<'_> {
              {warning}"
         );
         confirm(&stakes, yes)?;
+        self.check_stays(&first).await?;
         // None is condemned until all are doubted, or one could be replaced by another.
         self.order_all(&others, kept, Step::Doubt).await?;
         // Even a node that refuses a verdict may have suspended its copy, which can then be replaced.
@@ -221,6 +224,22 @@ impl Dispute<'_> {
         ensure!(
             (now.replica, now.copy) == (kept.replica, kept.copy),
             "{copy} has been replaced meanwhile"
+        );
+        Ok(())
+    }
+
+    /// If a move removes the kept copy between two verdicts, the group is left with no copy in service,
+    /// or with only a damaged one. So a copy that is leaving is kept only if its move stands still.
+    async fn check_stays(&self, before: &Digest) -> Result<()> {
+        let (group, node) = (self.group, self.keeper);
+        if self.target.connect().await?.map().nodes_of(group).contains(&node) {
+            return Ok(());
+        }
+        sleep(STANDSTILL).await;
+        let now = self.examine(node, None).await?;
+        ensure!(
+            (now.replica, &now.voters) == (before.replica, &before.voters),
+            "a move is taking group {group} off node {node}: let that end, and name a node that stays"
         );
         Ok(())
     }

@@ -6,7 +6,10 @@ use crate::{
 };
 use quillmark_model::ReplicaId;
 use quillmark_proto::{CondemnRequest, CopyName, ExamineCopyRequest, condemn_request::Step};
-use std::{process::Command, time::Duration};
+use std::{
+    process::Command,
+    time::{Duration, Instant},
+};
 
 const FLAGS: [&str; 2] = ["--scrub-every=0s", "--allow-fault-injection"];
 
@@ -23,7 +26,9 @@ async fn a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that
 
     let export = async |node| cluster.shell(&format!("export --group {group} --node {node}")).await;
     assert!(!export(last).await.succeeds().is_empty());
+    let began = Instant::now();
     cluster.shell(&format!("cluster keep-copy {group} --node {last} --yes")).await.succeeds();
+    assert!(began.elapsed() >= Duration::from_secs(10), "it did not see that the move stood still");
     asking.await.unwrap();
     assert_eq!(
         await_all_alike(&cluster, &[1, newcomer, 5], group).await[0].checksum,
