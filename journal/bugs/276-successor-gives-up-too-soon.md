@@ -1,6 +1,6 @@
 # 276. A handover whose votes were slow took a second election
 
-**Status:** fixed. Nobody but its author has tried to break the fix.
+**Status:** fixed.
 
 **Found by** [the eleventh check](../checks/promises/eleventh-check.md#alarms), as a breach of B14.
 
@@ -30,3 +30,8 @@ With the fix, the wave had no such election in 4 runs with the pauses, nor in 12
 ## Cost
 
 If a handover's votes are lost, the successor tries again after 500 to 750 ms, in place of 150 to 225. That group has no leader meanwhile. Votes that take longer than that still cost a second election.
+
+## Review
+
+A tester met 171 rounds of handovers on five real nodes with kills, pauses and cuts, and found nothing. Every group took writes again within 1.8 s, against 2.3 s in 57 rounds before the fix, and none of 314,856 answers was wrong.
+The machine's load of about 90 could hide delays of under a second. Slow disks and one-way cuts were not tried.

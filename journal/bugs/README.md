@@ -279,5 +279,6 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 272 | [A node ran out of descriptors while it deleted many tables beside a slow reader](272-replaced-tables-stay-open.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | A listing of the directory whenever the tables change |
 | 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |
 | 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
-| 275 | [`keep-copy` that named a leaving replica stopped its group](275-kept-copy-is-leaving.md) | fixed | `verdicts_as_joint_consensus_ends_do_not_leave_a_group_with_only_the_copy_that_leaves` | It refuses a replica in the last steps of leaving |
+| 275 | [`keep-copy` that names a leaving replica can stop its group](275-kept-copy-is-leaving.md) | **Open,** narrowed: the command refuses unless the move stands still. A fix in the node was undone. | `kept_copy_is_leaving.py`, expected to fail | 10 s for a leaving replica, and for the metadata group |
 | 276 | [A handover whose votes were slow took a second election](276-successor-gives-up-too-soon.md) | fixed | `a_handover_whose_votes_are_slow_takes_one_election` | A handover whose votes are lost is tried again up to 525 ms later |
+| 277 | [`keep-copy` beside a move can leave a group with only the damaged copy](277-damaged-leader-outlives-the-kept-copy.md) | **Open,** narrowed as 275 is. | `damaged_leader_outlives_the_kept_copy.py`, expected to fail | That of 275 |

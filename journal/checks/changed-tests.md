@@ -1303,3 +1303,7 @@ The new `put` fails only on answers on which the old one did. It can still fail 
 
 A resent write upsets no count. It has the same key and value, and is counted once. If it lands and its resend is refused, one value goes uncounted, which is 64 KiB against margins of many MiB.
 With one acknowledged write in ten sent again, seven of the tests that use `put` passed. The disk of 320 MiB was full after 56 and 58 rounds, where the test demands 35.
+
+## A move that must be seen to stand still
+
+`a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept` now also demands that `keep-copy` takes at least 10 s, for [bug 275](../bugs/275-kept-copy-is-leaving.md). Nothing else in it has changed.

@@ -91,3 +91,12 @@ In a trial before those runs the last one was missed, probably since nothing had
   A second reader found the records gone, but by the code only a successor can give such an answer: `Pipeline` never forwards, a turn obeys the map before any input, and a replica from an old disk does not wake until it is vouched for.
   In 640 removals, each followed by new writes and a move back, under kills, pauses, power cuts and old disks, no removed replica answered or sent its copy; hiding a successor's role from the checker until a restart raised the same alarm for 1,364 answers, and the hidden looks showed the successor before every one.
   The allowance is both too wide and too narrow: it excused none of those answers, and missed 405 of 6,713 planted ones that the checker had caught without it, so it should be dropped, and each such alarm traced instead.
+
+## Repeated on 03cc2244
+
+That commit has the last change to the node. Only the wait in `keep-copy` of [bug 275](../../bugs/275-kept-copy-is-leaving.md) came later. A developer ran the same check once, without that allowance, at a load of about 100.
+
+None of 125,202 acknowledged writes was lost, and all 23 planted lies were caught. Of the 65 parts, 53 held, B14's among them. Nine showed the open bugs 107, 133, 164, 211, 253, 257, 263, 265 and 268. Bug 80 and one staging of 164 did not show.
+
+The part with rapid faults raised the alarm of B4 for three replicas, and this time the record was traced. In each case the map had given that node a new replica before the first answer, and the checker had no look at the node's roles while it answered.
+Every such answer had a later version than the group had when the removal was acknowledged. So they are taken for the successors' answers.
