@@ -1,6 +1,6 @@
 # 275. `keep-copy` that names a leaving replica can stop its group
 
-**Status:** open, narrowed. The command now refuses such a replica unless its move stands still. A fix in the node was undone.
+**Status:** open, narrowed. If its map shows the move, the command now refuses such a replica unless that stands still. A fix in the node was undone.
 
 **Found by:** a tester of the operator's tools, on real processes.
 
@@ -27,13 +27,18 @@ A move that a dispute holds up passes that test, and is released as before. The 
 
 ## What remains
 
-A move can still reach its last step just as the verdicts fall: one that begins after that look at the map, or goes on after standing still for 10 s. A cure must keep the move from ending while verdicts name its leaver, which takes an entry in the group's log. That was not built.
+A move can still reach its last step just as the verdicts fall: one that begins after that look at the map, that an old map does not show, or that goes on after standing still for 10 s. A cure must keep the move from ending while verdicts name its leaver, which takes an entry in the group's log. That was not built.
 
 ## Test
 
-`a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept` now demands the wait. It was not run without the change, and no test in the suites demands the refusal. Nobody but its author has tried to break it.
+`a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept` now demands the wait. It was not run without the change, and no test in the suites demands the refusal.
 `known-issues/plain/kept_copy_is_leaving.py` gives the command's orders itself, at that step of a move, and is expected to fail.
 
 ## Cost
 
 `keep-copy` takes 10 s longer for a replica that is leaving, and always for the metadata group, whose moves a client's map does not show.
+
+## Review
+
+A tester found that the wait is skipped if the node that gives the command its map is out of date. With an uninvolved node cut off from its peers, this bug stopped 2 groups in 63 tries. With no cut, all of 9 were refused. That is not mended.
+Moves that are held up, and disputes in the metadata group, settle as before, 10 s later.

@@ -17,7 +17,7 @@ Each node passes its verdict by itself, while the kept copy is there to replace 
 
 ## Fix
 
-The fix of bug 275 that made it likelier was undone. The command now [refuses a replica whose move is under way](275-kept-copy-is-leaving.md#what-was-kept). The tester's race then lost nothing in 360 tries, all of which were refused.
+The fix of bug 275 that made it likelier was undone. The command now [refuses a replica whose move is under way](275-kept-copy-is-leaving.md#what-was-kept), if its map shows that move. The tester's race then lost nothing in 360 tries, all of which were refused.
 
 ## What remains
 
