@@ -41,6 +41,7 @@ pub async fn run(mut scenario: Scenario, setup: &Setup) -> Result<Record> {
         scenario.keep_quiet_load_only();
     }
     let subject = Subject::start(&mut scenario, setup).await?;
+    quillmark_launcher::avoid_huge_pages();
     let record = tokio::select! {
         record = drive(&scenario, setup, &subject) => record,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),

@@ -16,6 +16,7 @@ mod bootstrap;
 mod cluster;
 mod disks;
 mod error;
+mod huge_pages;
 mod network;
 mod options;
 mod ports;
@@ -25,6 +26,7 @@ mod readiness;
 
 pub use cluster::{FILE_HEADING, LocalCluster};
 pub use error::Error;
+pub use huge_pages::avoid_huge_pages;
 pub use network::Network;
 pub use options::Options;
 pub use power::PowerSwitch;

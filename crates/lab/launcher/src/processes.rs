@@ -1,5 +1,6 @@
 //! Child processes that cannot outlive their parent.
 
+use crate::huge_pages;
 use std::{io, process::Stdio};
 use tokio::process::{Child, Command};
 
@@ -28,7 +29,8 @@ impl Family {
 
     pub(crate) fn spawn(&self, command: &mut Command) -> io::Result<Child> {
         let group = self.watchdog.id().expect("the watchdog is never waited for");
-        command.process_group(group as i32).stdin(Stdio::null()).kill_on_drop(true).spawn()
+        command.process_group(group as i32).stdin(Stdio::null()).kill_on_drop(true);
+        huge_pages::as_inherited(|| command.spawn())
     }
 }
 

@@ -114,6 +114,7 @@ impl Report {
                 of(self.windows.first(), "nodes.cpu_micros_per_write").map(f64::round),
             ),
             ("lag_p99_ms", self.record.lag.quantile_ms(0.99, 0)),
+            ("lag_max_ms", self.record.lag.quantile_ms(1.0, 0)),
             ("generator_cores", self.record.generator_cores),
         ];
         let others = others.map(|(name, value)| (name.to_owned(), value));
