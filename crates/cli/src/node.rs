@@ -73,6 +73,11 @@ pub(crate) struct Flags {
     /// For testing: add this to the deletion of each removed replica
     #[arg(long, default_value = "0s", value_parser = crate::duration::parse)]
     inject_delete_delay: Duration,
+    // Gains a full node's 15,000 files on a small disk. Off because small files cost descriptors
+    // and slow compaction. Turn it on only in benchmarks: journal/60-honest-full-groups.md.
+    /// For testing: cut the state store's merged files at this size
+    #[arg(long, value_name = "SIZE", value_parser = parse_file_size)]
+    inject_file_size: Option<u64>,
     // Gains tests of failed syncs and of the scrubber on real nodes; there is nothing to measure.
     // Off because an admin's call could then damage data. Turn it on only where the data can be
     // thrown away: journal/33-scrubber.md.
@@ -105,6 +110,7 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
         insecure: flags.insecure,
         sync_delay: flags.inject_fsync_delay,
         delete_delay: flags.inject_delete_delay,
+        state_file_bytes: flags.inject_file_size,
         allow_fault_injection: flags.allow_fault_injection,
     })?;
     Ok(())
@@ -115,4 +121,10 @@ fn parse_memory(text: &str) -> Result<u64, String> {
         ..MIN_MEMORY => Err(format!("a node needs at least {}", ByteSize(MIN_MEMORY))),
         bytes => Ok(bytes),
     }
+}
+
+fn parse_file_size(text: &str) -> Result<u64, String> {
+    let (size, allowed) = (text.parse::<ByteSize>()?, ByteSize::kib(32)..=ByteSize::gib(1));
+    let refusal = || format!("it must be from {} to {}", allowed.start(), allowed.end());
+    allowed.contains(&size).then_some(size.as_u64()).ok_or_else(refusal)
 }

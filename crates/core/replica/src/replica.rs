@@ -56,7 +56,9 @@ impl<T> Replica<T> {
         if only_loading {
             return None;
         }
+        let was_parked = matches!(self.occupant, Occupant::Parked(_));
         self.wake(turn);
+        turn.effects.rebuilds += u64::from(was_parked && self.vouched);
         for input in inputs {
             self.handle(input, turn);
         }

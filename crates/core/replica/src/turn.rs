@@ -101,6 +101,8 @@ pub struct Effects<T> {
     pub handovers: u64,
     /// Followers that were found to have forgotten entries.
     pub rewinds: u64,
+    /// Parked replicas whose Raft state was rebuilt.
+    pub rebuilds: u64,
 }
 
 impl<T> Default for Effects<T> {
@@ -119,6 +121,7 @@ impl<T> Default for Effects<T> {
             elections: 0,
             handovers: 0,
             rewinds: 0,
+            rebuilds: 0,
         }
     }
 }

@@ -15,6 +15,10 @@ pub(crate) struct Metrics {
     pub(crate) elections: Counter,
     pub(crate) handovers: Counter,
     pub(crate) rewinds: Counter,
+    pub(crate) turns: Counter,
+    pub(crate) applier_turns: Counter,
+    pub(crate) mail: Counter,
+    pub(crate) rebuilds: Counter,
     pub(crate) messages_shed: Counter,
     pub(crate) snapshots_sent: Counter,
     pub(crate) snapshots_received: Counter,
@@ -44,6 +48,10 @@ impl Metrics {
             handovers: telemetry.counter("handovers_total", "Elections that a leader asked for"),
             rewinds: telemetry
                 .counter("follower_rewinds_total", "Followers whose disks had gone back in time"),
+            turns: telemetry.counter("replica_turns_total", "Turns that replicas have had"),
+            applier_turns: telemetry.counter("applier_turns_total", "Turns in the apply pool"),
+            mail: telemetry.counter("replica_mail_total", "Pieces of mail that replicas have read"),
+            rebuilds: telemetry.counter("raft_rebuilds_total", "Parked replicas that have woken"),
             messages_shed: telemetry
                 .counter("messages_shed_total", "Peer messages dropped at a full queue"),
             snapshots_sent: telemetry.counter("snapshots_sent_total", "Snapshots sent"),

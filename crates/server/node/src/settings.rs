@@ -34,6 +34,8 @@ pub struct Settings {
     pub sync_delay: Duration,
     /// Added to the deletion of each removed replica.
     pub delete_delay: Duration,
+    /// The size of the state store's files. By default it follows the size of the disk.
+    pub state_file_bytes: Option<u64>,
     /// Whether admins may inject faults at run time.
     pub allow_fault_injection: bool,
 }

@@ -215,10 +215,16 @@ fn open_store(
     // Or a disk that is mounted meanwhile would be set aside for the damage of another.
     let data = &*Anchor::create(&settings.data).map_err(|error| refused(error.into()))?;
     let open = || {
-        let Settings { id, sync_delay, delete_delay, .. } = *settings;
+        let Settings { id, sync_delay, delete_delay, state_file_bytes, .. } = *settings;
         let fit = quillmark_store::Options::fitting(id, settings.shares().store(), data);
         let spool_bytes = settings.spool_bytes.unwrap_or(fit.spool_bytes);
-        let options = quillmark_store::Options { sync_delay, delete_delay, spool_bytes, ..fit };
+        let options = quillmark_store::Options {
+            sync_delay,
+            delete_delay,
+            spool_bytes,
+            state_file_bytes,
+            ..fit
+        };
         let (store, recovered) = Store::open(data, options, telemetry.clone())?;
         match recovered.groups.iter().find(|(_, it)| !quillmark_replica::is_loadable(it)) {
             Some((group, _)) => {

@@ -27,6 +27,8 @@ pub struct Options {
     pub buffer_bytes: usize,
     /// The disk counts as full with less than this free. It is for the log, flushes and compaction.
     pub reserve_bytes: u64,
+    /// The size of the state store's files, if that is to be less than the reserve allows.
+    pub state_file_bytes: Option<u64>,
     /// The most that the spool keeps on disk for members that lag.
     pub spool_bytes: u64,
     /// How much the spool gathers in memory before it writes.
@@ -63,6 +65,7 @@ impl Options {
             cache_bytes: memory_bytes.saturating_sub(buffer_bytes).max(16 * MIB) as usize,
             buffer_bytes: buffer_bytes as usize,
             reserve_bytes,
+            state_file_bytes: None,
             spool_bytes: (disk_bytes / 8).min(64 << 30),
             spool_buffer_bytes: (memory_bytes / 32).clamp(4 * MIB, 32 * MIB) as usize,
         }

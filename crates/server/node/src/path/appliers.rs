@@ -30,6 +30,7 @@ impl Handler for ApplyWorker {
         inbox: &mut Inbox<'_, Task<Waiter>>,
     ) -> Option<Instant> {
         let node = &*self.0;
+        node.metrics.applier_turns.add(1);
         let started = Instant::now();
         let reply_bytes = wiring::apply(node, &node.state, group, applier, &mut *inbox);
         if reply_bytes > 0 {

@@ -14,11 +14,14 @@ pub(crate) struct Worker {
     inputs: Vec<Input<Waiter>>,
     /// Gathered over a batch, so that many groups share each hand-off.
     effects: Effects<Waiter>,
+    /// Counted over a batch too, since all workers share the node's counters.
+    turns: u64,
+    mail: u64,
 }
 
 impl Worker {
     pub(crate) fn new(node: Arc<Node>) -> Worker {
-        Worker { node, inputs: Vec::new(), effects: Effects::default() }
+        Worker { node, inputs: Vec::new(), effects: Effects::default(), turns: 0, mail: 0 }
     }
 }
 
@@ -45,6 +48,8 @@ impl Handler for Worker {
         let node = &*self.node;
         node.metrics.telemetry.record(Stage::RunQueue, inbox.hot(), inbox.waited());
         self.inputs.extend(&mut *inbox);
+        self.turns += 1;
+        self.mail += self.inputs.len() as u64;
         let before = replica.status().role;
         let timer = wiring::take_turn(node, group, replica, &mut self.inputs, &mut self.effects);
         inbox.await_answers(replica.answers_needed());
@@ -58,6 +63,9 @@ impl Handler for Worker {
     fn end_batch(&mut self) {
         let (node, effects) = (&*self.node, &mut self.effects);
         wiring::flush(node, effects);
+        node.metrics.turns.add(mem::take(&mut self.turns));
+        node.metrics.mail.add(mem::take(&mut self.mail));
+        node.metrics.rebuilds.add(mem::take(&mut effects.rebuilds));
         if effects.rewinds > 0 {
             node.metrics.rewinds.add(mem::take(&mut effects.rewinds));
         }

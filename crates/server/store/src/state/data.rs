@@ -24,7 +24,8 @@ impl Data for State {
     }
 
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
-        self.look_up(Key::Data(group, copy, key), &self.0.caching.cached_only).ok()
+        let found = self.look_up(Key::Data(group, copy, key), &self.0.caching.cached_only);
+        found.inspect_err(|_| self.0.lookups.uncached.add(1)).ok()
     }
 
     fn scan(

@@ -1,8 +1,16 @@
 //! The state store's gauges.
 
 use super::State;
-use quillmark_telemetry::Telemetry;
+use quillmark_telemetry::{Counter, Telemetry};
 use std::sync::{Arc, atomic::Ordering};
+
+/// The keys that were looked up in RocksDB.
+#[derive(Default)]
+pub(super) struct Lookups {
+    pub(super) all: Counter,
+    /// Those that a worker gave up, since they needed the disk.
+    pub(super) uncached: Counter,
+}
 
 impl State {
     pub(crate) fn report_to(&self, telemetry: &Telemetry) {
@@ -20,6 +28,11 @@ impl State {
         gauge("state_cache_bytes", "Memory in the state store's block cache.", |state| {
             state.property("rocksdb.block-cache-usage")
         });
+        gauge("state_lookups_total", "Keys looked up beyond the write buffer.", |state| {
+            state.0.lookups.all.get()
+        });
+        let help = "Lookups that sent a waiting request to the apply pool, to read the disk.";
+        gauge("state_uncached_lookups_total", help, |state| state.0.lookups.uncached.get());
         gauge("state_read_errors_total", "Reads for requests that met a bad block.", |state| {
             state.0.damage.read_errors.load(Ordering::Relaxed)
         });

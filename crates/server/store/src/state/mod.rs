@@ -141,6 +141,7 @@ struct Inner {
     shelf: Shelf,
     room: Arc<RoomWatch>,
     synced: AtomicU64,
+    lookups: metrics::Lookups,
     /// Last, so that it outlives the database.
     _anchors: Arc<Anchors>,
 }
@@ -164,7 +165,7 @@ impl State {
         options.create_if_missing(directory.is_new);
         listener::stop_if_manifest_fails(&mut options);
         let buffer = Buffer::new(sizes.buffer_bytes);
-        let compaction = Compaction::new(filters, sizes.reserve_bytes, buffer.flush_bytes() as u64);
+        let compaction = Compaction::new(filters, sizes, buffer.flush_bytes() as u64);
         let state = State(Arc::new(Inner {
             database: DB::open(&options, directory.state())?,
             options,
@@ -191,6 +192,7 @@ impl State {
             shelf: Shelf::default(),
             room: Arc::new(RoomWatch::new(directory.disks()?, sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),
+            lookups: metrics::Lookups::default(),
             _anchors: Arc::clone(&directory.anchors),
         }));
         state.check_files_are_whole()?;

@@ -53,6 +53,7 @@ impl State {
         if let Some(value) = self.0.buffer.stripe(key.owner()).get(&encoded) {
             return Ok(value.map(Bytes::copy_from_slice));
         }
+        self.0.lookups.all.add(1);
         let value = self.0.database.get_pinned_opt(&encoded, options)?;
         if let (Some(balances), Some(value)) = (balances, &value) {
             balances.set(&encoded, Some(value));

@@ -100,8 +100,9 @@ struct Shared {
 }
 
 impl Compaction {
-    pub(super) fn new(filters: Filters, reserve_bytes: u64, run_bytes: u64) -> Compaction {
-        let file_bytes = reserve_bytes / 2 / FILES_PER_STEP;
+    pub(super) fn new(filters: Filters, sizes: &crate::Options, run_bytes: u64) -> Compaction {
+        let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
+        let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
         let (runs, listing, shared) = Default::default();
         Compaction { filters, file_bytes, run_bytes, runs, listing, shared }
     }
