@@ -40,6 +40,7 @@ These were chosen as the usual library for the job, and no alternative was measu
 | Backups to a directory or to S3 | object_store |
 | Metrics and logs | prometheus and tracing |
 | Records and peer messages | serde and postcard, with crc32fast and xxhash |
+| Dates and lengths of time | jiff. It replaced humantime, which is unmaintained. |
 | Memory | jemalloc, whose settings [were measured](investigations/hidden-stalls.md#huge-pages-that-come-and-go) |
 | Checking | loom, proptest and porcupine-rs |
 

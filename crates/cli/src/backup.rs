@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use quillmark_backup::{Backup, Counts, Mode, Repository, Saved, Tally, Verified, back_up};
 use quillmark_proto::DisputedGroup;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_NAMED_GROUPS: usize = 100;
@@ -107,9 +107,10 @@ async fn list_backups(repository: &Repository) -> Result<()> {
 }
 
 pub(crate) fn describe(backup: &Backup) -> String {
-    let began = UNIX_EPOCH + Duration::from_micros(backup.began_unix_micros);
+    let began = jiff::Timestamp::from_second((backup.began_unix_micros / 1_000_000) as i64);
+    let began = began.unwrap_or(jiff::Timestamp::MAX);
     let doubt = doubt(&backup.uncompared).map_or(String::new(), |it| format!("; {it}"));
-    format!("{} (begun {}{doubt})", backup.id, humantime::format_rfc3339_seconds(began))
+    format!("{} (begun {began:.0}{doubt})", backup.id)
 }
 
 /// What is to be said of a backup in which these groups are uncompared.

@@ -14,7 +14,6 @@ mod chaos;
 mod cluster;
 mod confirm;
 mod delete;
-mod duration;
 mod execute;
 mod exit;
 mod export;
@@ -37,6 +36,7 @@ mod up;
 
 use anyhow::Result;
 use clap::Parser;
+use quillmark_config::duration;
 use std::process::ExitCode;
 use tokio::runtime::{Builder, Runtime};
 

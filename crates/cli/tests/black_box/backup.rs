@@ -317,7 +317,7 @@ async fn s3_is_used_over_https_only_if_its_certificate_is_trusted() {
 
 fn time_of(audited: &str) -> SystemTime {
     let line: serde_json::Value = serde_json::from_str(audited).unwrap();
-    humantime::parse_rfc3339(line["timestamp"].as_str().unwrap()).unwrap()
+    line["timestamp"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap().try_into().unwrap()
 }
 
 #[tokio::test]

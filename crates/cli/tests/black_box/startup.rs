@@ -122,15 +122,15 @@ async fn the_data_directory_and_the_audit_log_are_closed_to_other_users() {
 #[tokio::test]
 async fn the_longest_durations_and_largest_sizes_crash_nothing() {
     let flags = [
-        "--repair-after=500000000000y",
-        "--scrub-every=500000000000y",
+        "--repair-after=19998y",
+        "--scrub-every=19998y",
         "--spool-size=18446744073709551615",
         "--hot-bandwidth=4294967295",
     ];
     let mut cluster = Cluster::start_with(3, &flags).await;
     let (file, backups) = (cluster.nodes.cluster_file_path(), cluster.path("backups"));
     let shell = async |line: &str| {
-        run(quillmark(line).args(["--timeout", "500000000000y", "--cluster"]).arg(&file)).await
+        run(quillmark(line).args(["--timeout", "19998y", "--cluster"]).arg(&file)).await
     };
     shell("init").await.fails_with("already belongs");
     shell("cluster wait").await.succeeds();

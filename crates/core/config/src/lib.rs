@@ -1,6 +1,8 @@
-//! `cluster.toml`: how many groups a cluster has, and where its nodes listen.
+//! `cluster.toml`: how many groups a cluster has, and where its nodes listen. Also how addresses and
+//! lengths of time are written, there and elsewhere.
 
 mod address;
+pub mod duration;
 mod error;
 mod limits;
 

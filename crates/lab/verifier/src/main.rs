@@ -24,7 +24,7 @@ enum Arguments {
         #[arg(long, required = true, value_delimiter = ',')]
         address: Vec<String>,
         /// When the load ends. Mend every fault by then. SIGINT or SIGTERM ends it sooner.
-        #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "5m", value_parser = recorder::parse_duration)]
         duration: Duration,
         #[command(flatten)]
         options: recorder::Options,

@@ -30,11 +30,11 @@ pub struct Scenario {
     pub(crate) loads: BTreeMap<String, Load>,
     pub(crate) wave: Option<Wave>,
     /// How long the first window's loads run before anything counts.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "quillmark_config::duration")]
     pub(crate) warm_up: Duration,
     pub(crate) windows: Vec<Window>,
     /// The length of the whole measurement, if the windows are to be fitted to one.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "quillmark_config::duration")]
     pub(crate) duration: Option<Duration>,
     /// Runs the windows again and again until `duration` has passed.
     #[serde(default)]
@@ -129,7 +129,7 @@ pub(crate) enum Pace {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Bursts {
     pub groups: usize,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "quillmark_config::duration")]
     pub length: Duration,
 }
 
@@ -158,10 +158,10 @@ pub(crate) struct Window {
     pub name: String,
     pub loads: Vec<String>,
     pub event: Option<Event>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "quillmark_config::duration")]
     pub lasts: Duration,
     /// Stops waiting for the event after this long. Its time is then judged only if already too long.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "quillmark_config::duration")]
     pub cut_after: Option<Duration>,
     /// What Quillmark guarantees. These and the answers decide the verdict.
     #[serde(default)]
@@ -204,7 +204,7 @@ pub(crate) enum Event {
     Heal,
     /// Over once the node leads nearly all that it led at first.
     AwaitLeaderships,
-    SlowSyncs(#[serde(with = "humantime_serde")] Duration),
+    SlowSyncs(#[serde(with = "quillmark_config::duration")] Duration),
     /// Over once replicas and leaders are even to within 10%.
     AddNodes(u32),
     /// Over once the added nodes hold nothing.

@@ -73,7 +73,10 @@ impl Scenario {
             nodes: self.cluster.nodes as usize,
             quiet_per_second: rate(QUIET).max(1_000.0),
             hot_per_second: if is_hot { rate("hot") * LIMIT_HOT_SHARE } else { 0.0 },
-            sync_delay: delay.map(humantime::parse_duration).transpose()?.unwrap_or_default(),
+            sync_delay: delay
+                .map(quillmark_config::duration::parse)
+                .transpose()?
+                .unwrap_or_default(),
             duration: LIMIT_DURATION,
         })
     }

@@ -10,7 +10,7 @@ mod watch;
 mod wire;
 
 pub use export::read_export;
-pub use options::Options;
+pub use options::{Options, parse_duration};
 
 use crate::api;
 use crate::record::{Command, Event, SECOND, Token, Work};

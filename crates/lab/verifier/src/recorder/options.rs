@@ -36,9 +36,14 @@ pub struct Options {
     #[arg(long, default_value_t = 1500)]
     pub burst: usize,
     /// How long every group has to take a write, when service is promised.
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "15s", value_parser = parse_duration)]
     pub service_timeout: Duration,
     /// How long `cluster wait` may take, once every fault has been mended.
-    #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "120s", value_parser = parse_duration)]
     pub settle_timeout: Duration,
+}
+
+/// Reads a length of time, in hours or smaller units.
+pub fn parse_duration(text: &str) -> Result<Duration, jiff::Error> {
+    jiff::fmt::friendly::SpanParser::new().parse_unsigned_duration(text)
 }
