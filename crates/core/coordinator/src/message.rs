@@ -80,7 +80,7 @@ pub(crate) enum Body {
     /// A node that was given up on asks whether the receiver can be reached.
     Ping,
     Pong,
-    /// The sender's clock has stepped ahead lately. A node of protocol 6 ignores this.
+    /// The sender's clock has stepped ahead lately.
     Probation(Probation),
     /// Asks whether the receiver has met these two boots of the sender, and none between them.
     AskWitness([BootId; 2]),
@@ -93,7 +93,7 @@ pub(crate) enum Body {
     Relayed(Relayed),
 }
 
-/// A metadata request or a verdict, on its way through other nodes. A node of protocol 6 ignores it.
+/// A metadata request or a verdict, on its way through other nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Relayed {
     /// The nodes before the sender, from the author on.
@@ -163,27 +163,4 @@ pub(crate) struct Needs {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::Note;
-    use crate::codec::{decode, encode};
-
-    /// What ends each of those notes: edition 3 of the roll of a boot of node 1, which knows one of
-    /// node 2, and then disk 7.
-    const END: &str = "e8070308010201e80702d00f0107";
-
-    /// Each line is a note of protocol 5, or one that 7 has added. A new version gets a sample of its own.
-    #[test]
-    fn notes_of_protocol_5_and_later_are_still_understood() {
-        let added = include_str!("../tests/samples/probation-7.hex").lines();
-        let added = added.chain(include_str!("../tests/samples/witness-7.hex").lines());
-        let added = added.chain(include_str!("../tests/samples/relayed-report-7.hex").lines());
-        let added = added.chain(include_str!("../tests/samples/unreached-7.hex").lines());
-        let added = added.chain(include_str!("../tests/samples/relayed-7.hex").lines());
-        for line in include_str!("../tests/samples/notes-5.hex").lines().chain(added) {
-            let line = &format!("{line}{END}");
-            let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
-            let bytes: Vec<u8> = (0..line.len()).step_by(2).map(byte).collect();
-            assert_eq!(encode(&decode::<Note>(&bytes).expect(line)), bytes);
-        }
-    }
-}
+mod sample;

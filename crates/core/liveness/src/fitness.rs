@@ -143,7 +143,6 @@ impl Condition {
             _ if now < self.slow_until => Fitness::Slow,
             _ if self.is_clock_wrong => Fitness::WrongClock,
             Duty::Drained => Fitness::Drained,
-            // A node of protocol 6 could not read a heartbeat with a fitness of its own for this.
             Duty::Serving if self.client_port.is_unreachable => Fitness::Drained,
             Duty::Serving if now < self.settling_until => Fitness::Settling,
             Duty::Serving => Fitness::Fit,

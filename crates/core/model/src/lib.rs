@@ -27,9 +27,7 @@ pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, DialFailure, Envelope, Landmark, Urgency};
 pub use position::Position;
-pub use protocol::{
-    CORROBORATING_PROTOCOL, MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion,
-};
+pub use protocol::{CORROBORATING_PROTOCOL, MAP_PROTOCOL_VERSIONS, ProtocolVersion, Versions};
 pub use stamp::Stamp;
 pub use time::{Moment, STEP_PROBATION};
 pub use world::{Bootstrap, Presence, Willingness, World};

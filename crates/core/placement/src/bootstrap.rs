@@ -10,8 +10,8 @@ use crate::{
     zones::Zones,
 };
 use quillmark_model::{
-    Assignment, BootId, Bootstrap, ClusterId, DiskId, GroupId, METADATA_GROUP, NodeId,
-    PROTOCOL_VERSIONS, ReplicaId, Replicas,
+    Assignment, BootId, Bootstrap, ClusterId, DiskId, GroupId, METADATA_GROUP, NodeId, ReplicaId,
+    Replicas, Versions,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -69,7 +69,7 @@ impl Map {
             metadata: metadata.wanted.clone(),
         };
         Ok(Map {
-            protocol: *PROTOCOL_VERSIONS.end(),
+            protocol: Versions::BUILD.newest,
             version: 1,
             bootstrap: Arc::new(bootstrap),
             nodes: Arc::new(nodes),

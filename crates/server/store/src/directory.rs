@@ -32,7 +32,7 @@ use std::{
 /// The node keeps this file beside its store, and it outlasts the store.
 pub const AUDIT_LOG: &str = "audit.jsonl";
 
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 /// The records of all formats from this on can still be read. But their releases cannot read this one's.
 const EARLIEST_FORMAT: u32 = 5;
 const CHECKSUM: &str = "checksum ";

@@ -10,7 +10,7 @@ use crate::{
     },
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use quillmark_model::ProtocolVersion;
+use quillmark_model::{NodeId, Versions};
 use quillmark_proto::dial;
 use quillmark_tls::{Role, audit, shake_hands};
 use socket2::SockRef;
@@ -92,11 +92,11 @@ async fn introduce(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Resu
         }
     };
     say(&mut stream, hello).await?;
-    let (answer, version) = hear(&mut stream).await?;
+    let (answer, versions) = hear(&mut stream).await?;
     if answer != hello.answer() {
         return Err(Violation::Identity.into());
     }
-    shared.versions.write().insert(hello.to, version);
+    meet(hello.to, versions, shared)?;
     Ok(stream)
 }
 
@@ -133,24 +133,42 @@ pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(
             }
         }
     };
-    let (hello, version) = hear(&mut stream).await?;
+    let (hello, versions) = hear(&mut stream).await?;
     if hello.to != node || (options.tls.is_some() && proven != Some(Role::Node(hello.from))) {
         return Err(Violation::Identity.into());
     }
     tune(SockRef::from(&twin), hello.purpose, options)?;
-    // Without certificates anyone can give any id, and so only a known one is noted.
-    if shared.links.load().contains_key(&hello.from) {
-        shared.versions.write().insert(hello.from, version);
+    if let Err(violation) = meet(hello.from, versions, shared) {
+        // So the dialer can say why, too.
+        say(&mut stream, hello.answer()).await?;
+        return Err(violation.into());
     }
     Ok((stream, hello))
 }
 
+/// Refuses a peer that has no version in common with this node. Only the first refusal in a row is
+/// logged, since a peer dials ten times a second.
+fn meet(peer: NodeId, theirs: Versions, shared: &Shared) -> Result<(), Violation> {
+    let ours = Versions::BUILD;
+    // Without certificates anyone can give any id, and so only a known one is noted.
+    let is_news = shared.links.load().contains_key(&peer)
+        && shared.versions.write().insert(peer, theirs) != Some(theirs);
+    if ours.overlap(theirs) {
+        return Ok(());
+    }
+    let violation = Violation::Versions { theirs, ours };
+    if is_news {
+        tracing::error!(peer, "{violation}");
+    }
+    Err(violation)
+}
+
 pub(crate) async fn say(stream: &mut Stream, hello: Hello) -> io::Result<()> {
-    stream.write_all(&hello.encode()).await?;
+    stream.write_all(&hello.encode(Versions::BUILD)).await?;
     stream.flush().await
 }
 
-async fn hear(stream: &mut Stream) -> io::Result<(Hello, ProtocolVersion)> {
+async fn hear(stream: &mut Stream) -> io::Result<(Hello, Versions)> {
     let mut bytes = [0; Hello::SIZE];
     stream.read_exact(&mut bytes).await?;
     Ok(Hello::decode(&bytes)?)

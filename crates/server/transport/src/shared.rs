@@ -7,7 +7,7 @@ use crate::{
 };
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
-use quillmark_model::{NodeId, ProtocolVersion};
+use quillmark_model::{NodeId, Versions};
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, OnceLock};
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -23,8 +23,8 @@ pub(crate) struct Shared {
     pub(crate) reassembly_budget: Arc<Semaphore>,
     /// Those that have been given something since the last flush.
     pub(crate) unflushed: Mutex<Vec<Arc<Link>>>,
-    /// The newest that each peer spoke when it last connected.
-    pub(crate) versions: RwLock<FxHashMap<NodeId, ProtocolVersion>>,
+    /// Those that each peer could run when it last connected.
+    pub(crate) versions: RwLock<FxHashMap<NodeId, Versions>>,
     pub(crate) inbound: OnceLock<Arc<dyn Inbound>>,
 }
 

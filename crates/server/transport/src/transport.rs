@@ -127,7 +127,7 @@ impl Transport {
 
     /// Whether `peer` spoke `version` or a later one when it last connected.
     pub fn speaks(&self, peer: NodeId, version: ProtocolVersion) -> bool {
-        self.0.versions.read().get(&peer).is_some_and(|&newest| newest >= version)
+        self.0.versions.read().get(&peer).is_some_and(|theirs| theirs.newest >= version)
     }
 
     /// Wakes the links that have something queued. Each then writes one frame, if that holds it all.

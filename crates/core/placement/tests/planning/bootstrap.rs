@@ -91,7 +91,7 @@ fn a_bad_bootstrap_is_an_error() {
 #[test]
 fn a_map_that_names_an_unknown_protocol_is_refused() {
     let mut bytes = postcard::to_stdvec(&Cluster::new(3, 6, 0).map).unwrap();
-    assert_eq!(u16::from(bytes[0]), *quillmark_model::PROTOCOL_VERSIONS.end());
+    assert_eq!(u16::from(bytes[0]), quillmark_model::Versions::BUILD.newest);
     assert!(postcard::from_bytes::<Map>(&bytes).is_ok());
     bytes[0] += 1;
     assert!(postcard::from_bytes::<Map>(&bytes).is_err());

@@ -20,18 +20,18 @@ fn refuses_a_directory_that_is_not_its_to_use() {
     drop(node);
     assert!(matches!(error(Options { node: 2, ..small() }), OpenError::OtherNode { owner: 1 }));
 
-    fs::write(directory.path().join("identity"), "quillmark 9\n").unwrap();
-    assert!(matches!(error(small()), OpenError::UnknownFormat { found: 9 }));
+    fs::write(directory.path().join("identity"), "quillmark 10\n").unwrap();
+    assert!(matches!(error(small()), OpenError::UnknownFormat { found: 10 }));
 }
 
 #[test]
 fn an_earlier_store_gets_the_new_format_once_it_has_been_accepted() {
-    for earlier in ["quillmark 5\n", "quillmark 6\n", "quillmark 7\n"] {
+    for earlier in ["quillmark 5\n", "quillmark 6\n", "quillmark 7\n", "quillmark 8\n"] {
         let directory = tempdir().unwrap();
         Node::open(&directory).append(1, 2, 10);
         let identity = || fs::read_to_string(directory.path().join("identity")).unwrap();
         let new = identity();
-        let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 8\n").unwrap();
+        let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 9\n").unwrap();
         fs::write(directory.path().join("identity"), format!("{earlier}{fields}")).unwrap();
         // As if an earlier try had been cut short.
         fs::write(directory.path().join("identity.new"), "quill").unwrap();
@@ -113,6 +113,7 @@ fn the_sample_of_an_identity_is_still_read() {
         include_str!("../samples/identity-6"),
         include_str!("../samples/identity-7"),
         include_str!("../samples/identity-8"),
+        include_str!("../samples/identity-9"),
     ];
     for sample in samples {
         let directory = tempdir().unwrap();

@@ -3,7 +3,7 @@
 
 use super::Violation;
 use bytes::{Buf, BufMut};
-use quillmark_model::{NodeId, PROTOCOL_VERSIONS, ProtocolVersion};
+use quillmark_model::{NodeId, Versions};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
 
@@ -29,28 +29,25 @@ impl Hello {
         Hello { from: self.to, to: self.from, ..self }
     }
 
-    pub(crate) fn encode(self) -> [u8; Hello::SIZE] {
+    pub(crate) fn encode(self, versions: Versions) -> [u8; Hello::SIZE] {
         let mut bytes = [0; Hello::SIZE];
         let mut out = &mut bytes[..];
         out.put_u32_le(MAGIC);
-        out.put_u16_le(*PROTOCOL_VERSIONS.start());
-        out.put_u16_le(*PROTOCOL_VERSIONS.end());
+        out.put_u16_le(versions.oldest);
+        out.put_u16_le(versions.newest);
         out.put_u8(self.purpose as u8);
         out.put_u32_le(self.from);
         out.put_u32_le(self.to);
         bytes
     }
 
-    /// Also returns the newest version that the other end speaks.
-    pub(crate) fn decode(bytes: &[u8; Hello::SIZE]) -> Result<(Hello, ProtocolVersion), Violation> {
+    /// Also returns the versions that the other end speaks.
+    pub(crate) fn decode(bytes: &[u8; Hello::SIZE]) -> Result<(Hello, Versions), Violation> {
         let mut bytes = &bytes[..];
         if bytes.get_u32_le() != MAGIC {
             return Err(Violation::Magic);
         }
-        let (oldest, newest) = (bytes.get_u16_le(), bytes.get_u16_le());
-        if !PROTOCOL_VERSIONS.into_iter().any(|ours| (oldest..=newest).contains(&ours)) {
-            return Err(Violation::Versions { oldest, newest });
-        }
+        let versions = Versions { oldest: bytes.get_u16_le(), newest: bytes.get_u16_le() };
         let purpose = match bytes.get_u8() {
             0 => Purpose::Link,
             1 => Purpose::Bulk,
@@ -58,7 +55,7 @@ impl Hello {
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {
             (0, _) | (_, 0) => Err(Violation::Identity),
-            (from, to) => Ok((Hello { purpose, from, to }, newest)),
+            (from, to) => Ok((Hello { purpose, from, to }, versions)),
         }
     }
 }

@@ -18,7 +18,7 @@ pub(crate) mod reassembly;
 #[cfg(test)]
 mod tests;
 
-use quillmark_model::{PROTOCOL_VERSIONS, ProtocolVersion};
+use quillmark_model::Versions;
 use std::io;
 
 /// The size in bytes of the largest note or encoded message. A larger one is dropped.
@@ -30,9 +30,10 @@ pub(crate) enum Violation {
     #[error("the other end does not speak the peer protocol")]
     Magic,
     #[error(
-        "the other end speaks protocol versions {oldest} to {newest}, and this node {PROTOCOL_VERSIONS:?}"
+        "the other end runs {theirs} and this node {ours}, so they cannot link; to upgrade from \
+         Quillmark 0.2 stop every node first, and otherwise go one release at a time"
     )]
-    Versions { oldest: ProtocolVersion, newest: ProtocolVersion },
+    Versions { theirs: Versions, ours: Versions },
     #[error("the other end is not the node expected, or expects another node")]
     Identity,
     #[error("a length of {0} bytes is over the limit")]

@@ -1,5 +1,7 @@
 //! The encoder against the decoder, and the decoder against anything.
 
+mod sample;
+
 use super::{
     ITEM_LIMIT, Violation,
     frame::{Deframer, Framer},

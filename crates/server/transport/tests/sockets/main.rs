@@ -6,4 +6,3 @@ mod delivery;
 mod failures;
 mod harness;
 mod refusals;
-mod sample;

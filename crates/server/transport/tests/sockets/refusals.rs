@@ -127,10 +127,21 @@ fn a_peer_that_also_speaks_other_versions_is_answered() {
 }
 
 #[test]
+fn a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard() {
+    let node = Node::start(2, Options::default());
+    for versions in [4..=5, 6..=8, 10..=11] {
+        let mut socket = connect(&node);
+        socket.write_all(&hello_speaking(versions, 1, 2)).unwrap();
+        assert_eq!(last_words(socket), hello(2, 1));
+    }
+    eventually(|| node.count("refusals") == 3);
+}
+
+#[test]
 fn a_wrong_hello_is_not_answered() {
     let node = Node::start(2, Options::default());
-    let [older, newer] = [1..=5, 9..=10].map(|versions| hello_speaking(versions, 1, 2));
-    for greeting in [hello(1, 3), hello(0, 2), older, newer, b"GET / HTTP/1.1\r\n\r\n".to_vec()] {
+    let misdirected = hello_speaking(6..=8, 1, 3);
+    for greeting in [hello(1, 3), hello(0, 2), misdirected, b"GET / HTTP/1.1\r\n\r\n".to_vec()] {
         let mut socket = connect(&node);
         socket.write_all(&greeting).unwrap();
         assert_eq!(last_words(socket), b"");

@@ -1,0 +1,116 @@
+//! The bytes of each kind of note. A change to them needs a new cluster version, once this one is
+//! released. `scripts/record-wire-samples` records them.
+
+use super::*;
+use crate::{
+    Word,
+    codec::{decode, encode},
+};
+use expect_test::expect_file;
+use quillmark_liveness::Monitor;
+use quillmark_model::{Moment, Position, VoteFloor};
+use quillmark_placement::{Change, Conditions, InitialNode, Map, plan};
+
+const DISK: Disk = Disk { node: 1, id: DiskId(7) };
+const BOOT: BootId = BootId(1_000);
+const PENDING: PendingId = PendingId { boot: BOOT, number: 5 };
+
+fn location(node: NodeId) -> Location {
+    Location { client: format!("n{node}:1"), peer: format!("n{node}:2"), zone: None }
+}
+
+fn every_command() -> Vec<Command> {
+    let changes =
+        [Change::Drain(1), Change::Resume(1), Change::Retire(1), Change::PauseRebalancer(true)];
+    let others = [
+        Command::Move { groups: vec![0], from: 1, to: 4, move_id: Some([1; 16]) },
+        Command::Done(vec![(0, 2)]),
+        Command::Join { node: 5, location: location(5), disk: DiskId(9), replaces: Some(1) },
+        Command::Depart { node: 1, disk: DISK.id },
+        Command::Suspect(1),
+        Command::GiveUp(1),
+        Command::Destroy(vec![DISK]),
+        Command::Unfence(DISK),
+        Command::Reserve(5, [2; 6]),
+    ];
+    others.into_iter().chain(changes.map(Command::from)).collect()
+}
+
+fn every_request() -> Vec<MetadataRequest> {
+    let others = [
+        MetadataRequest::Confirm,
+        MetadataRequest::Absent(Absent {
+            version: 2,
+            down: vec![1, 2],
+            early: vec![2],
+            overdue: vec![1],
+        }),
+        MetadataRequest::Full,
+        MetadataRequest::Needs(Needs { heard: vec![DISK], awaited: vec![] }),
+    ];
+    others.into_iter().chain(every_command().into_iter().map(MetadataRequest::Command)).collect()
+}
+
+fn notes_on_the_map() -> Vec<Body> {
+    let initial = |node| InitialNode { node, location: location(node), disk: DISK.id, boot: BOOT };
+    let mut map = Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap();
+    let from = map.assignment(0).unwrap().wanted[0].node();
+    let command = Command::Move { groups: vec![0], from, to: 0, move_id: Some([1; 16]) };
+    let (delta, mut answers) = plan(&map, &[command], &Conditions::default());
+    let (delta, outcome) = (Arc::new(delta.unwrap()), answers.remove(0).unwrap());
+    map.apply(&delta).unwrap();
+    vec![
+        Body::Fetch(PENDING),
+        Body::Deltas(vec![delta.clone()]),
+        Body::Head(PENDING, map.head()),
+        Body::FetchPages { version: 2, first: 3 },
+        Body::Pages(vec![delta], vec![map.page(0)]),
+        Body::Verdict(PENDING, Ok(Committed { outcome, version: 2 })),
+    ]
+}
+
+fn every_body() -> Vec<Body> {
+    let mut monitor = Monitor::new(DISK, BOOT, false, Moment(0));
+    monitor.follow_map(2, &[2].into());
+    let page = Page { boot: BOOT, question: 2, first: 3 };
+    let floor = VoteFloor { term: 4, last: Position { index: 300, term: 2 } };
+    let answer = Answer { floors: vec![(3, floor)], ..Answer::empty(DISK, 2) };
+    let others = [
+        Body::Heartbeat(monitor.heartbeats().remove(0).1),
+        Body::Announce,
+        Body::Survey(BOOT, Terms { groups: 1, roster: 2 }),
+        Body::Blank(Blank { asked_by: BOOT, location: location(1), disk: DISK.id, boot: BOOT }),
+        Body::Moved(vec![(2, "n2:3".into())]),
+        Body::AskWord,
+        Body::Word(Word { disk: DISK.id, enforced: 2 }),
+        Body::Verdict(PENDING, Err(Refused::IdTaken(5))),
+        Body::Redirect(PENDING, 2),
+        Body::AskVoteFloors(page),
+        Body::VoteFloors(page, answer, Some(4)),
+        Body::Destroyed(vec![DISK]),
+        Body::Superseded(BOOT),
+        Body::Urge,
+        Body::Ping,
+        Body::Pong,
+        Body::Probation(decode(&encode(&(1_u64, (2_u64, 3_u32)))).unwrap()),
+        Body::AskWitness([BOOT; 2]),
+        Body::Witness(DISK, [BOOT; 2]),
+        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm),
+        Body::Unreached,
+        Body::Relayed(Relayed { passed: vec![2], ahead: vec![3], note: "note".into() }),
+    ];
+    let requests = every_request().into_iter().map(|it| Body::MetadataRequest(PENDING, it));
+    others.into_iter().chain(notes_on_the_map()).chain(requests).collect()
+}
+
+#[test]
+fn the_wire_sample_of_every_note_is_current() {
+    let header = Header { version: 2, address: Some("n1:2".into()), ..Header::default() };
+    let line = |body| {
+        let bytes = encode(&(&header, body, Roll::default(), Some(DISK.id)));
+        assert_eq!(encode(&decode::<Note>(&bytes).unwrap()), bytes);
+        format!("{bytes:x}\n")
+    };
+    let lines: String = every_body().into_iter().map(line).collect();
+    expect_file!["../../tests/samples/notes-9.hex"].assert_eq(&lines);
+}
