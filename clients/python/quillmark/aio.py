@@ -4,12 +4,12 @@ import asyncio
 import os
 import random
 import time
-from collections.abc import Collection, Iterable, Sequence
-from typing import Self, cast
+from collections.abc import Collection, Coroutine, Iterable, Sequence
+from typing import Any, Self, cast
 
 import grpc
 
-from . import errors, ops
+from . import arguments, errors, ops
 from . import quillmark_pb2 as wire
 from .attempt import Attempt, Call, Ration
 from .discovery import Discovery
@@ -42,6 +42,9 @@ class AsyncClient:
         credentials: grpc.ChannelCredentials | None = None,
         timeout: float = 5.0,
     ):
+        if credentials is not None:
+            arguments.instance("credentials", credentials, grpc.ChannelCredentials)
+        timeout = arguments.seconds("timeout", timeout)
         self._credentials, self._timeout = credentials, timeout
         self._discovery = Discovery(addresses, credentials, timeout)
         self._is_closed, self._supplanted_until = False, 0.0
@@ -85,13 +88,20 @@ class AsyncClient:
         self._links.clear()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def execute(
+    def execute(
         self, account: Data, operations: Iterable[Op], timeout: float | None = None
-    ) -> Committed:
-        """Runs the operations atomically, and at most once however often they must be sent."""
+    ) -> Coroutine[Any, Any, Committed]:
+        """Runs the operations atomically, and at most once however often they must be sent.
+
+        They are read at the call. By the time that it is awaited, a generator's variables or a
+        list's contents may be those of another request.
+        """
+        timeout = self._timeout if timeout is None else arguments.seconds("timeout", timeout)
+        request = arguments.request(account, operations)
+        return self._execute(request, min(timeout, MAX_TIMEOUT_SECONDS))
+
+    async def _execute(self, request: wire.Request, timeout: float) -> Committed:
         self._refuse_if_forked()
-        timeout = min(self._timeout if timeout is None else timeout, MAX_TIMEOUT_SECONDS)
-        request = wire.Request(account=ops.encode(account), ops=operations)
         request.deadline_unix_micros = int((time.time() + timeout) * 1e6)
         is_write = any(map(ops.writes, request.ops))
         request.request_id = os.urandom(16) if is_write else b""

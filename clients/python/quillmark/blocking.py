@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar
 
 import grpc
 
-from . import errors
+from . import errors, ops
 from .aio import AsyncClient
 from .ops import Committed, Data, Op
 
@@ -69,14 +69,14 @@ class Client:
         return self._wait(self._inner.execute(account, operations, timeout))
 
     def get(self, account: Data, key: Data) -> bytes | None:
-        return self._wait(self._inner.get(account, key))
+        return self.execute(account, [ops.get(key)]).results[0].value
 
     def put(self, account: Data, key: Data, value: Data) -> None:
-        self._wait(self._inner.put(account, key, value))
+        self.execute(account, [ops.put(key, value)])
 
     def add(self, account: Data, key: Data, delta: int, floor: int | None = None) -> int:
         """Returns the sum."""
-        return self._wait(self._inner.add(account, key, delta, floor))
+        return int(self.execute(account, [ops.add(key, delta, floor)]).results[0].value or 0)
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         # First, since the lock may have been held at the fork.

@@ -3,40 +3,41 @@
 from dataclasses import dataclass
 
 from . import quillmark_pb2 as wire
+from .arguments import data, instance, integer
 
 Op = wire.Op
 Data = bytes | str
 
 
-def encode(data: Data) -> bytes:
-    return data.encode() if isinstance(data, str) else data
-
-
 def get(key: Data) -> Op:
-    return Op(get=wire.Get(key=encode(key)))
+    return Op(get=wire.Get(key=data("key", key)))
 
 
 def put(key: Data, value: Data) -> Op:
-    return Op(put=wire.Put(key=encode(key), value=encode(value)))
+    return Op(put=wire.Put(key=data("key", key), value=data("value", value)))
 
 
 def delete(key: Data) -> Op:
-    return Op(delete=wire.Delete(key=encode(key)))
+    return Op(delete=wire.Delete(key=data("key", key)))
 
 
 def add(key: Data, delta: int, floor: int | None = None) -> Op:
     """Adds to a number, and aborts the request if the sum would be below `floor`."""
-    return Op(add=wire.Add(key=encode(key), delta=delta, floor=floor))
+    floor = None if floor is None else integer("floor", floor)
+    return Op(add=wire.Add(key=data("key", key), delta=integer("delta", delta), floor=floor))
 
 
 def expect(key: Data, value: Data | None) -> Op:
     """Aborts the request unless the key holds `value`, or is missing if that is `None`."""
-    return Op(expect=wire.Expect(key=encode(key), value=None if value is None else encode(value)))
+    value = None if value is None else data("value", value)
+    return Op(expect=wire.Expect(key=data("key", key), value=value))
 
 
 def scan(start: Data = b"", end: Data = b"", limit: int = 100, reverse: bool = False) -> Op:
     """Lists the keys in `[start, end)`. An empty `end` is no bound."""
-    return Op(scan=wire.Scan(start=encode(start), end=encode(end), limit=limit, reverse=reverse))
+    start, end = data("start", start), data("end", end)
+    limit, reverse = integer("limit", limit), instance("reverse", reverse, bool)
+    return Op(scan=wire.Scan(start=start, end=end, limit=limit, reverse=reverse))
 
 
 def writes(op: Op) -> bool:

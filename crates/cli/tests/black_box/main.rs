@@ -50,6 +50,7 @@ mod own_reader;
 mod partitions;
 mod python;
 mod python_client;
+mod python_use;
 mod read_errors;
 mod recovery;
 mod relays;

@@ -1,0 +1,55 @@
+"""Checks what callers pass. Protobuf would take `None` for 0 or for nothing, and say no word."""
+
+import math
+import operator
+from collections.abc import Iterable
+from numbers import Real
+from typing import SupportsIndex, TypeVar
+
+from . import quillmark_pb2 as wire
+
+T = TypeVar("T")
+
+
+def instance(name: str, value: object, kind: type[T]) -> T:
+    if not isinstance(value, kind):
+        raise _wrong_type(name, kind.__name__, value)
+    return value
+
+
+def data(name: str, value: object) -> bytes:
+    if not isinstance(value, str | bytes):
+        raise _wrong_type(name, "str or bytes", value)
+    return value.encode() if isinstance(value, str) else value
+
+
+def integer(name: str, value: object) -> int:
+    if isinstance(value, bool) or not isinstance(value, SupportsIndex):
+        raise _wrong_type(name, "int", value)
+    return operator.index(value)
+
+
+def seconds(name: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, Real):
+        raise _wrong_type(name, "a number of seconds", value)
+    if math.isnan(value):
+        raise ValueError(f"{name} must be a number of seconds, not NaN")
+    return float(value)
+
+
+def request(account: object, operations: object) -> wire.Request:
+    """A copy, so that nothing which the caller does afterwards can change it."""
+    built = wire.Request(account=data("account", account))
+    for operation in _items("operations", "Op", operations):
+        built.ops.append(instance("an operation", operation, wire.Op))
+    return built
+
+
+def _items(name: str, kind: str, value: object) -> Iterable[object]:
+    if isinstance(value, str | bytes) or not isinstance(value, Iterable):
+        raise _wrong_type(name, f"a list of {kind}", value)
+    return value
+
+
+def _wrong_type(name: str, wanted: str, value: object) -> TypeError:
+    return TypeError(f"{name} must be {wanted}, not {type(value).__name__}")
