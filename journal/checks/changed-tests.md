@@ -1307,3 +1307,11 @@ With one acknowledged write in ten sent again, seven of the tests that use `put`
 ## A move that must be seen to stand still
 
 `a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept` now also demands that `keep-copy` takes at least 10 s, for [bug 275](../bugs/275-kept-copy-is-leaving.md). Nothing else in it has changed.
+
+## Lone legs that cannot be told from deleted entries
+
+`a_repeated_transfer_makes_the_credit_that_a_restore_has_lost` demanded a payment in a state that [a deleted entry leaves too](../55-deleted-entries.md), so it demanded the fault.
+`a_repeated_transfer_makes_a_credit_that_a_restore_has_lost_only_if_it_is_marked` replaces it. It demands no payment in that state, and then the old test's result once the payee has its mark.
+
+Three tests of `finish_transfers.py` now pass it `--none-deleted`, and demand what they did before: `the_example_finishes_transfers_that_have_only_one_leg`,
+`the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_lost` and `the_scripts_commands_fail_as_a_whole_if_any_leg_is_not_made`.

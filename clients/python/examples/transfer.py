@@ -3,9 +3,13 @@
     python transfer.py ADDRESS send ID FROM TO AMOUNT [--crash]
     python transfer.py ADDRESS resume FROM
 
-A request is atomic within one account only. So both legs put the same entry, which describes the
-whole transfer, and each is guarded by that entry's key and runs once. The debit also notes what is
-still owed, and anyone may finish that later, as often as they like. Each payer has IDs of its own.
+A request is atomic within one account only. So the payee is first marked as due a credit. The debit
+then notes what is owed, and anyone may finish that later, as often as they like: the credit takes the
+mark away, and cannot run without it. Both legs put the same entry, which describes the whole transfer.
+
+A missing entry proves nothing, since old ones may be deleted. Where only that would speak for a
+payment, this program pays nothing and says so. Each payer has IDs of its own, and keeps each under
+`sent/`. Once that key and both entries are deleted, the ID is free for a new transfer.
 
 This is the convention of docs/backup.md, so examples/finish_transfers.py mends it after a restore.
 """
@@ -18,11 +22,21 @@ from urllib.parse import quote
 
 from quillmark import Aborted, Client, Error, Op, ops
 
-ENTRY, OWED, KEY_BYTES = "transfer/", "owed/", 256
+ENTRY, OWED, DUE, SENT, KEY_BYTES = "transfer/", "owed/", "due/", "sent/", 256
 
 
 class Impossible(Exception):
     """The transfer, or one of its legs, cannot be made as things are."""
+
+
+class CannotTell(Impossible):
+    """Whether a leg has been made."""
+
+    def __init__(self, account: str):
+        super().__init__(
+            f"cannot tell whether {account!r} has had its leg, so nothing was paid:"
+            " its entry has been deleted, or a restore has lost it"
+        )
 
 
 def name_of(transfer: str, payer: str) -> str:
@@ -40,13 +54,35 @@ def leg(name: str, entry: str, delta: int, floor: int | None = None) -> list[Op]
     return [ops.expect(key, None), ops.put(key, entry), ops.add("balance", delta, floor)]
 
 
-def run_once(client: Client, account: str, entry: str, operations: list[Op]) -> None:
-    """A leg has run already only if its guard finds the very same entry."""
+def run_once(client: Client, account: str, entry: str, operations: list[Op]) -> bool:
+    """Returns whether the leg had run already. It has only if its guard finds the very same entry."""
     try:
         client.execute(account, operations)
     except Aborted as aborted:
         if aborted.op != 0 or aborted.current != entry.encode():
             raise
+        return True
+    return False
+
+
+def rehearse(client: Client, account: str, entry: str, operations: list[Op]) -> bool:
+    """Like `run_once`, but it changes nothing: the guard comes again at the end, and aborts."""
+    try:
+        return run_once(client, account, entry, [*operations, operations[0]])
+    except Aborted as aborted:
+        if aborted.op < len(operations):
+            raise
+        return False
+
+
+def mark_as_due(client: Client, name: str, entry: str, payee: str, amount: int) -> bool:
+    """Returns whether the payee has had the credit already, and is therefore not marked."""
+    operations = leg(name, entry, amount)
+    try:
+        rehearse(client, payee, entry, operations)
+        return run_once(client, payee, entry, [operations[0], ops.put(DUE + name, "1")])
+    except Aborted as aborted:
+        raise Impossible(f"the credit would fail: {aborted}") from None
 
 
 def debit(client: Client, transfer: str, payer: str, payee: str, amount: int) -> None:
@@ -55,25 +91,34 @@ def debit(client: Client, transfer: str, payer: str, payee: str, amount: int) ->
     if "\0" in payer + payee:
         raise Impossible("no command line could name that account, to mend it after a restore")
     name, entry = name_of(transfer, payer), entry_of(payer, payee, amount)
-
-    # Rehearses the credit, with a last operation that always aborts it.
-    credit = leg(name, entry, amount)
+    sent = SENT + (transfer if len((SENT + transfer).encode()) <= KEY_BYTES else name)
+    guard, *change = leg(name, entry, -amount, floor=0)
+    traces = [ops.expect(sent, None), ops.expect(OWED + name, None)]
+    operations = [guard, *traces, *change, ops.put(sent, ""), ops.put(OWED + name, entry)]
     try:
-        run_once(client, payee, entry, [*credit, ops.expect(ENTRY + name, None)])
+        # A transfer that has been debited must never be marked again.
+        if rehearse(client, payer, entry, operations):
+            return
+        if not mark_as_due(client, name, entry, payee, amount):
+            run_once(client, payer, entry, operations)
+        elif client.get(payer, ENTRY + name) != entry.encode():  # Or another run has just made both.
+            raise CannotTell(payer)
     except Aborted as aborted:
-        if aborted.op < len(credit):
-            raise Impossible(f"the credit would fail: {aborted}") from None
-
-    operations = leg(name, entry, -amount, floor=0)
-    operations += [ops.expect(OWED + name, None), ops.put(OWED + name, entry)]
-    # Version 0.2 of this program had a guard of its own, and may have made the transfer.
-    if len(old_guard := f"sent/{transfer}".encode()) <= KEY_BYTES:
-        operations.append(ops.expect(old_guard, None))
-    try:
-        run_once(client, payer, entry, operations)
-    except Aborted as aborted:
+        if operations[aborted.op] in traces:
+            raise CannotTell(payer) from None
         why = "insufficient funds" if aborted.reason == "BELOW_FLOOR" else str(aborted)
         raise Impossible(why) from None
+
+
+def credit(client: Client, name: str, entry: str, payee: str, amount: int) -> None:
+    guard, *change = leg(name, entry, amount)
+    mark = [ops.expect(DUE + name, "1"), ops.delete(DUE + name)]
+    try:
+        run_once(client, payee, entry, [guard, *mark, *change])
+    except Aborted as aborted:
+        if aborted.op == 1:
+            raise CannotTell(payee) from None
+        raise
 
 
 def finish(client: Client, payer: str) -> dict[str, Exception]:
@@ -84,9 +129,7 @@ def finish(client: Client, payer: str) -> dict[str, Exception]:
             name, start = key.decode(errors="replace").removeprefix(OWED), key + b"\0"
             try:
                 order, entry = json.loads(value), value.decode()
-                if "from" not in order:
-                    raise Impossible("finish it with version 0.2 of this program, which began it")
-                run_once(client, order["to"], entry, leg(name, entry, order["amount"]))
+                credit(client, name, entry, order["to"], order["amount"])
                 client.execute(payer, [ops.delete(key)])
             except (Error, Impossible, KeyError, TypeError, ValueError) as error:
                 stuck[name] = error
@@ -107,10 +150,10 @@ def main(client: Client, arguments: list[str]) -> bool:
             name, entry = name_of(transfer, payer), entry_of(payer, payee, int(amount))
             # That nothing is noted as owed proves nothing: a restore may have lost the credit since.
             try:
-                run_once(client, payee, entry, leg(name, entry, int(amount)))
+                credit(client, name, entry, payee, int(amount))
                 stuck.pop(name, None)
                 is_done = True
-            except Error as error:
+            except (Error, Impossible) as error:
                 stuck[name], is_done = error, False
         case ["resume", payer]:
             stuck = finish(client, payer)

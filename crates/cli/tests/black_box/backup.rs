@@ -418,6 +418,7 @@ async fn the_example_finishes_transfers_that_have_only_one_leg() {
     let cluster = Cluster::start(3).await;
     restore_sample(&cluster).await;
     let mut example = python("examples/finish_transfers.py");
+    example.arg("--none-deleted");
     let commands = run(example.stdin(fs::File::open(format!("{SAMPLE}.jsonl")).unwrap())).await;
     let script = format!("quillmark() {{ {QUILLMARK} \"$@\"; }}\n{}", commands.succeeds());
     let mut shell = Command::new("sh");

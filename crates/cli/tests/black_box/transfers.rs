@@ -20,6 +20,27 @@ async fn set_balance(cluster: &Cluster, account: &str, value: &'static str) {
     cluster.client.put(account.to_owned(), "balance", value).await.unwrap();
 }
 
+/// Gives `export` to the script.
+async fn finish_transfers(cluster: &Cluster, export: &str, flags: &[&str]) -> Output {
+    fs::write(cluster.path("export"), export).unwrap();
+    let export = fs::File::open(cluster.path("export")).unwrap();
+    run(python("examples/finish_transfers.py").args(flags).stdin(export)).await
+}
+
+/// The manual's steps. The outcome is that of `sh finish.sh`.
+async fn mend_as_documented(cluster: &Cluster) -> Output {
+    let script = python("examples/finish_transfers.py");
+    let steps = format!(
+        "quillmark() {{ {QUILLMARK} \"$@\" ; }}
+        quillmark export > ledger.jsonl && \"$@\" < ledger.jsonl > finish.sh
+        . ./finish.sh"
+    );
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &steps, "sh"]).current_dir(cluster.path(""));
+    shell.arg(script.as_std().get_program()).args(script.as_std().get_args());
+    run(shell.env("QUILLMARK_ADDRESS", cluster.address(1))).await
+}
+
 #[tokio::test]
 async fn no_names_make_two_transfers_one_or_strand_any() {
     let cluster = Cluster::start(3).await;
@@ -70,9 +91,8 @@ async fn the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_los
     }
 
     let mend = async || {
-        fs::write(cluster.path("export"), cluster.shell("export").await.succeeds()).unwrap();
-        let export = fs::File::open(cluster.path("export")).unwrap();
-        run(python("examples/finish_transfers.py").stdin(export)).await
+        let export = cluster.shell("export").await.succeeds();
+        finish_transfers(&cluster, &export, &["--none-deleted"]).await
     };
     let script = format!("quillmark() {{ {QUILLMARK} \"$@\" ; }}\n{}", mend().await.succeeds());
     let mut shell = Command::new("sh");
@@ -88,7 +108,40 @@ async fn the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_los
 }
 
 #[tokio::test]
-async fn a_repeated_transfer_makes_the_credit_that_a_restore_has_lost() {
+async fn nothing_is_paid_again_whichever_entries_have_been_deleted() {
+    let cluster = Cluster::start(3).await;
+    let cases: [(_, _, &[&str]); 3] =
+        [("a", "b", &["b"]), ("c", "d", &["c"]), ("e", "f", &["e", "f"])];
+    for (payer, payee, pruned) in cases {
+        set_balance(&cluster, payer, "100").await;
+        let send = ["send", "1", payer, payee, "30"];
+        transfer(&cluster, &send).await.succeeds();
+        for &account in pruned {
+            let delete = Op::delete(format!("transfer/{payer}/1"));
+            cluster.client.execute(account, [delete]).await.unwrap();
+        }
+        mend_as_documented(&cluster).await.fails_with("cannot tell");
+        transfer(&cluster, &send).await.fails_with("cannot tell");
+        assert_eq!((balance(&cluster, payer).await, balance(&cluster, payee).await), (70, 30));
+    }
+}
+
+#[tokio::test]
+async fn a_credit_that_is_due_is_paid_once_though_its_entry_goes_before_the_payers_note() {
+    let cluster = Cluster::start(3).await;
+    set_balance(&cluster, "alice", "100").await;
+    transfer(&cluster, &["send", "1", "alice", "bob", "30", "--crash"]).await.exits_with(9, "");
+    mend_as_documented(&cluster).await.succeeds();
+    assert_eq!(balance(&cluster, "bob").await, 30);
+
+    cluster.client.execute("bob", [Op::delete("transfer/alice/1")]).await.unwrap();
+    transfer(&cluster, &["resume", "alice"]).await.fails_with("cannot tell");
+    mend_as_documented(&cluster).await.fails_with("cannot tell");
+    assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
+}
+
+#[tokio::test]
+async fn a_repeated_transfer_makes_a_credit_that_a_restore_has_lost_only_if_it_is_marked() {
     let cluster = Cluster::start(3).await;
     set_balance(&cluster, "alice", "100").await;
     let send = ["send", "1", "alice", "bob", "30"];
@@ -96,9 +149,29 @@ async fn a_repeated_transfer_makes_the_credit_that_a_restore_has_lost() {
     // As if the payee's group had been cut before the transfer, and the payer's after it.
     let keys = cluster.client.scan("bob", "", "", 100).await.unwrap().entries;
     cluster.client.execute("bob", keys.into_iter().map(|it| Op::delete(it.key))).await.unwrap();
+    transfer(&cluster, &send).await.fails_with("cannot tell");
+    assert_eq!(balance(&cluster, "bob").await, 0);
+    // As if it had been cut between the mark and the credit.
+    cluster.client.put("bob", "due/alice/1", "1").await.unwrap();
     for _ in 0..2 {
         transfer(&cluster, &send).await.succeeds();
         assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
+    }
+}
+
+#[tokio::test]
+async fn the_script_skips_blank_lines_and_names_a_broken_one() {
+    let cluster = Cluster::start(3).await;
+    let order = r#"{"from":"alice","to":"bob","amount":30}"#;
+    let leg = format!(r#"{{"account":"alice","key":"transfer/1","value":{order:?}}}"#);
+    let mend =
+        async |export: String| finish_transfers(&cluster, &export, &["--none-deleted"]).await;
+    let clean = mend(format!("{leg}\n")).await.succeeds();
+    assert!(clean.contains("add balance 30"), "{clean}");
+    assert_eq!(mend(format!("\u{feff}{leg}\r\n\r\n \n{leg}")).await.succeeds(), clean);
+    mend(format!("{leg}\n{}", &leg[..20])).await.fails_with("Line 2 is not JSON");
+    for line in ["[]", r#"{"account":"a","key":7,"value":""}"#] {
+        mend(format!("{leg}\n\n{line}")).await.fails_with("Line 3 lacks");
     }
 }
 
@@ -111,9 +184,7 @@ async fn the_scripts_commands_fail_as_a_whole_if_any_leg_is_not_made() {
         export += &format!(r#"{{"account":"alice","key":"transfer/{payee}","value":{order:?}}}"#);
         export.push('\n');
     }
-    fs::write(cluster.path("export"), export).unwrap();
-    let export = fs::File::open(cluster.path("export")).unwrap();
-    let commands = run(python("examples/finish_transfers.py").stdin(export)).await.succeeds();
+    let commands = finish_transfers(&cluster, &export, &["--none-deleted"]).await.succeeds();
     let script = format!("quillmark() {{ {QUILLMARK} \"$@\" ; }}\n{commands}");
     set_balance(&cluster, "bob", "much").await;
     let mut shell = Command::new("sh");
