@@ -104,6 +104,14 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     if step == Step::Doubt {
         tokio::spawn(async move {
             sleep(DOUBT_TIMEOUT).await;
+            if let Some(kept) = kept
+                && would_replace_the_rest(&node, group, applied.replica, kept).await
+            {
+                block_in_place(|| {
+                    condemn(&node, group, &applied);
+                    node.state.store_verdict(group, applied.copy, || ());
+                });
+            }
             drop(doubt);
         });
         return Ok(());
@@ -120,6 +128,24 @@ async fn carry_out(node: Arc<Node>, request: CondemnRequest) -> Result<(), Statu
     let (stored, is_stored) = oneshot::channel();
     block_in_place(|| node.state.store_verdict(group, applied.copy, || _ = stored.send(())));
     is_stored.await.map_err(|_| Status::unavailable("the node is stopping"))
+}
+
+/// Whether the `kept` copy has left, and this one, which was to give way to it, is the only one in
+/// service. It would then replace those that have given way already, and they may be the sound ones.
+async fn would_replace_the_rest(
+    node: &Node,
+    group: GroupId,
+    own: ReplicaId,
+    kept: CopyName,
+) -> bool {
+    let membership = block_in_place(|| node.state.applied(group)).map(|it| it.membership);
+    let Some(membership) = membership.filter(|it| !it.votes(ReplicaId(kept.replica))) else {
+        return false;
+    };
+    let voters = membership.members().filter(|&id| id != own && membership.votes(id));
+    let described = join_all(voters.map(|id| peers::describe(node, group, id))).await;
+    let copies = || described.iter().flatten();
+    copies().any(|it| it.is_condemned) && !copies().any(is_voters_sound_copy)
 }
 
 /// Has the copy that `applied` describes replaced by its leader's. A restart forgets it. May block.
