@@ -71,6 +71,11 @@ impl Batch {
         allowance as usize + request.ops.len().saturating_sub(1) * request.account.len()
     }
 
+    pub(crate) fn total_growth(&self) -> usize {
+        let writes = self.requests.iter().zip(&self.allowances);
+        writes.map(|(it, &allowance)| Batch::growth(it, allowance)).sum()
+    }
+
     /// The same for all the writes in an entry's data, without decoding them.
     pub fn growth_of(data: &[u8]) -> usize {
         match data.first_chunk::<HEADER_BYTES>() {
@@ -101,12 +106,22 @@ impl Batch {
         if bytes.is_empty() {
             return Some(Batch::default());
         }
-        let is_first_format = bytes[0] == format::FIRST_VERSION;
+        Batch::from_old_entry(&bytes)
+    }
+
+    /// Reads an entry of the first or the second format.
+    pub(crate) fn from_old_entry(data: &Bytes) -> Option<Batch> {
+        let is_first_format = data.first() == Some(&format::FIRST_VERSION);
         let start = if is_first_format { 1 } else { HEADER_BYTES };
-        if !format::has_known_version(&bytes) || bytes.len() < start {
+        if !format::is_unsigned(data) || data.len() < start {
             return None;
         }
-        let batch = Batch::decode(bytes.slice(start..)).ok()?;
+        Batch::from_body(data.slice(start..), is_first_format)
+    }
+
+    /// `None` unless this version fully understands it.
+    pub(crate) fn from_body(body: Bytes, is_first_format: bool) -> Option<Batch> {
+        let batch = Batch::decode(body).ok()?;
         let is_whole = is_first_format || batch.allowances.len() == batch.requests.len();
         (is_whole && batch.requests.iter().all(is_understood))
             .then_some(Batch { is_first_format, ..batch })

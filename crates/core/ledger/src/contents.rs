@@ -1,10 +1,10 @@
 //! A copy as its clients see it: accounts, keys and values, with nothing of how they are stored.
 
 use crate::{
-    Summary,
     keys::{self, Account, ENTRIES_END, NUMBERS_END, as_entry, as_number},
     outcomes,
     overlay::{Changes, Span, Visit, scan_through},
+    summary::Summary,
 };
 use bytes::Bytes;
 use quillmark_model::section;

@@ -22,11 +22,18 @@ pub(crate) struct Outline {
     serial: u32,
     pub(crate) outcomes: u32,
     earliest: u64,
+    /// What it adds to its copy's sums.
+    pub(crate) weight: u64,
 }
 
 impl Outline {
-    pub(crate) fn new((latest, serial): Record, earliest: u64, outcomes: usize) -> Outline {
-        Outline { latest, serial, outcomes: outcomes as u32, earliest }
+    pub(crate) fn new(
+        (latest, serial): Record,
+        earliest: u64,
+        outcomes: usize,
+        weight: u64,
+    ) -> Outline {
+        Outline { latest, serial, outcomes: outcomes as u32, earliest, weight }
     }
 
     pub(crate) fn record(self) -> Record {
@@ -136,7 +143,7 @@ mod tests {
             let (mut distant, mut expected) = (Distant::default(), BTreeMap::new());
             for (serial, step) in (0..).zip(steps) {
                 if let Some((latest, prints)) = step {
-                    distant.add(Outline::new((latest, serial), 0, prints.len()), &prints);
+                    distant.add(Outline::new((latest, serial), 0, prints.len(), 0), &prints);
                     expected.insert((latest, serial), prints);
                 } else {
                     let first = distant.pop_first().map(|it| (it.record(), it.outcomes as usize));

@@ -2,12 +2,18 @@
 //!
 //! Everything here is a function of the group's state and the entry being applied, so every
 //! replica reaches the same state and the same answers. Even the time comes from the entry.
+//!
+//! A replica opens a [`Stack`] to make the [`Draft`] of each [`Command`]. Whoever reads a whole copy
+//! can [`prove`] it.
 
 mod batch;
+mod command;
 mod contents;
 mod distant;
+mod draft;
 mod forgotten;
 mod format;
+mod head;
 mod keys;
 mod memory;
 mod numbers;
@@ -16,66 +22,30 @@ mod outcomes;
 mod overlay;
 mod packed;
 mod scanned;
+mod summary;
+mod sums;
 #[cfg(test)]
 mod tests;
 
 pub use batch::{Batch, Oversized};
+pub use command::{Command, Decoded};
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
+pub use draft::{Desk, Draft, Findings, Stack};
+pub use head::{Adoption, BadHead, Head, Proof, prove, receipt_of};
 pub use keys::entry_key;
 pub use memory::MemoryData;
+pub use sums::{Sums, weight_of};
 
 use bytes::Bytes;
-use numbers::NumberNames;
-use outcomes::{Identity, Index, NEAR_MICROS, Outcomes, Recall};
+use outcomes::{Identity, Index, NEAR_MICROS, Recall};
 use overlay::Overlay;
 use prost::Message;
 use quillmark_model::{Change, CopyId, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, reply::Outcome};
-use serde::{Deserialize, Serialize};
+use summary::Summary;
 
 const REUSED_ID: &str =
     "this request id was used for a write with another account, deadline or operations";
-
-/// What a group keeps beside its accounts.
-#[derive(Default, Serialize, Deserialize)]
-struct Summary {
-    version: u64,
-    /// The time of the entry that made this version.
-    changed_unix_micros: u64,
-    /// The latest deadline of any write that had an id.
-    resendable_until_unix_micros: u64,
-    numbers: NumberNames,
-    outcomes: Outcomes,
-    /// The greatest that any write has had. It follows the rest in eight bytes, unless it is 0.
-    #[serde(skip)]
-    restore_epoch: u64,
-}
-
-impl Summary {
-    /// `None` if it is malformed. A group that was never written has an empty one.
-    fn decode(bytes: &[u8]) -> Option<Summary> {
-        if bytes.is_empty() {
-            return Some(Summary::default());
-        }
-        let (mut summary, rest): (Summary, _) = format::decode_front(bytes)?;
-        match rest.try_into() {
-            Ok(epoch) if bytes[0] != format::FIRST_VERSION => {
-                summary.restore_epoch = u64::from_le_bytes(epoch);
-            }
-            _ if rest.is_empty() => {}
-            _ => return None,
-        }
-        (summary.version < format::LARGEST_COUNT && summary.outcomes.is_well_formed())
-            .then_some(summary)
-    }
-
-    fn encode(&self, version: u8) -> Bytes {
-        match self.restore_epoch {
-            0 => format::encode(version, self),
-            epoch => format::encode(version, &(self, epoch.to_le_bytes())),
-        }
-    }
-}
 
 /// What a copy keeps in memory between turns. It can be dropped at any time, and must be if the copy
 /// changes other than through a [`Ledger`].
@@ -114,8 +84,12 @@ impl<'a> Ledger<'a> {
         summary: &[u8],
         cache: &'a mut Cache,
     ) -> Ledger<'a> {
+        Ledger::over(Overlay::new(data, group, copy), summary, cache)
+    }
+
+    fn over(overlay: Overlay<'a>, summary: &[u8], cache: &'a mut Cache) -> Ledger<'a> {
         let format = summary.first().copied().unwrap_or(format::FIRST_VERSION);
-        let (overlay, index) = (Overlay::new(data, group, copy), &mut cache.outcomes);
+        let index = &mut cache.outcomes;
         let summary = overlay.demand("its summary", Summary::decode(summary)).unwrap_or_default();
         Ledger { overlay, summary, format, sweep_after: None, backdate: None, index }
     }
@@ -145,7 +119,7 @@ impl<'a> Ledger<'a> {
             return;
         }
         if !batch.is_first_format {
-            self.format = format::VERSION;
+            self.format = self.format.max(format::VERSION);
         }
         let (outcomes, overlay) = (&mut self.summary.outcomes, &mut self.overlay);
         if batch.requests.is_empty() && self.index.is_none() {
@@ -190,15 +164,29 @@ impl<'a> Ledger<'a> {
 
     /// Answers a request that does not write.
     pub fn read(&self, request: &Request) -> Reply {
-        let (outcome, changes) =
+        let (outcome, edits) =
             operations::run(request, &self.overlay, &mut { self.summary.numbers });
-        assert!(changes.is_empty(), "a write must go through the log");
+        assert!(edits.changes.is_empty(), "a write must go through the log");
         Reply { tag: 0, outcome: Some(outcome), version: self.summary.version }
     }
 
     /// The new summary and the changes, which must be stored together.
     pub fn close(self) -> (Bytes, Vec<Change>) {
-        (self.summary.encode(self.format), self.overlay.into_changes())
+        let (summary, changes) = self.finish();
+        (summary.into(), changes)
+    }
+
+    fn finish(mut self) -> (Vec<u8>, Vec<Change>) {
+        let (changes, difference) = self.overlay.into_changes();
+        self.summary.sums = self.summary.sums.plus(difference);
+        (self.summary.encode(self.format), changes)
+    }
+
+    fn adopt(&mut self, adoption: &Adoption) {
+        if self.summary.adoptions == adoption.after {
+            self.summary.sums = self.summary.sums.plus(adoption.surplus);
+            self.summary.adoptions = adoption.after.saturating_add(1);
+        }
     }
 
     /// One sweep is enough for all records, unless a clock that was far ahead left some. Nothing
@@ -240,7 +228,7 @@ impl<'a> Ledger<'a> {
 
     fn run(&mut self, request: &Request, allowance: u32) -> Result<Reply, Oversized> {
         let mut numbers = self.summary.numbers;
-        let (outcome, changes) = operations::run(request, &self.overlay, &mut numbers);
+        let (outcome, edits) = operations::run(request, &self.overlay, &mut numbers);
         let is_change = matches!(outcome, Outcome::Done(_)) && request.writes();
         let version = match request.restore_epoch {
             // It makes copies alike again, of which one may have counted a write that the others aborted.
@@ -254,7 +242,7 @@ impl<'a> Ledger<'a> {
             return Err(Oversized { reply_bytes });
         }
         (self.summary.version, self.summary.numbers) = (version, numbers);
-        self.overlay.extend(changes);
+        self.overlay.extend(edits);
         Ok(reply)
     }
 }

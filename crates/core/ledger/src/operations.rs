@@ -3,11 +3,11 @@
 use crate::{
     keys::{Account, as_entry, as_number},
     numbers::NumberNames,
-    overlay::{Changes, Overlay, Span, Visit, scan_through},
+    overlay::{Changes, Edits, Overlay, Span, Visit, scan_through},
 };
 use bytes::Bytes;
 use prost::Message;
-use quillmark_model::METADATA_GROUP;
+use quillmark_model::{Change, METADATA_GROUP};
 use quillmark_proto::{
     Aborted, Add, Done, Entry, OpResult, Refusal, Request, Scan, aborted::Reason, limits, op::Kind,
     refusal, reply::Outcome,
@@ -24,29 +24,30 @@ pub(crate) fn run(
     request: &Request,
     overlay: &Overlay<'_>,
     names: &mut NumberNames,
-) -> (Outcome, Changes) {
+) -> (Outcome, Edits) {
     let account = Account::new(&request.account);
+    let (edits, last_read) = Default::default();
     let mut attempt =
-        Attempt { overlay, account, names: *names, changes: Changes::new(), result_bytes: 0 };
+        Attempt { overlay, account, names: *names, edits, last_read, result_bytes: 0 };
     let mut results = Vec::with_capacity(request.ops.len());
     for (index, kind) in request.ops.iter().filter_map(|op| op.kind.as_ref()).enumerate() {
         let result = match attempt.run(kind) {
             Ok(result) => result,
             Err(Failure { reason, current }) => {
                 let aborted = Aborted { reason: reason.into(), op: index as u32, current };
-                return (Outcome::Aborted(aborted), Changes::new());
+                return (Outcome::Aborted(aborted), Edits::default());
             }
         };
         attempt.result_bytes += result.encoded_len();
         // A record of the map can be larger, and goes to no client.
         if attempt.result_bytes > RESULT_BYTES && overlay.group != METADATA_GROUP {
             let refusal = Refusal::new(refusal::Reason::Invalid, "the results would exceed 1 MiB");
-            return (Outcome::Refusal(refusal), Changes::new());
+            return (Outcome::Refusal(refusal), Edits::default());
         }
         results.push(result);
     }
     *names = attempt.names;
-    (Outcome::Done(Done { results }), attempt.changes)
+    (Outcome::Done(Done { results }), attempt.edits)
 }
 
 struct Failure {
@@ -58,7 +59,9 @@ struct Attempt<'a> {
     overlay: &'a Overlay<'a>,
     account: Account,
     names: NumberNames,
-    changes: Changes,
+    edits: Edits,
+    /// The entry that the overlay was last asked for. A guarded write needs it again.
+    last_read: Option<Change>,
     result_bytes: usize,
 }
 
@@ -81,8 +84,13 @@ impl Attempt<'_> {
         Ok(result)
     }
 
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.number(key).or_else(|| self.stored(&self.account.key(key)))
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
+        self.number(key).or_else(|| {
+            let key = self.account.key(key);
+            let value = self.stored(&key);
+            self.last_read = Some((key, value.clone()));
+            value
+        })
     }
 
     fn number(&self, key: &[u8]) -> Option<Bytes> {
@@ -90,26 +98,36 @@ impl Attempt<'_> {
     }
 
     fn stored(&self, key: &[u8]) -> Option<Bytes> {
-        self.changes.get(key).cloned().unwrap_or_else(|| self.overlay.get(key))
+        let last_read = || self.last_read.as_ref().filter(|it| it.0 == key).map(|it| &it.1);
+        let known = self.edits.changes.get(key).or_else(last_read);
+        known.cloned().unwrap_or_else(|| self.overlay.get(key))
     }
 
+    fn replace(&mut self, key: Vec<u8>, old: Option<&[u8]>, new: Option<Bytes>) {
+        self.edits.difference.replace(&key, old, new.as_deref());
+        self.edits.changes.insert(key, new);
+    }
+
+    /// It reads what it replaces, which must be taken from the sums. No key is both a number and an entry.
     fn set(&mut self, key: &[u8], value: Option<Bytes>) {
-        if self.number(key).is_some() {
-            self.changes.insert(self.account.number_key(key), None);
+        let (number, entry_key) = (self.number(key), self.account.key(key));
+        let entry = if number.is_none() { self.stored(&entry_key) } else { None };
+        if let Some(number) = number {
+            self.replace(self.account.number_key(key), Some(&number), None);
         }
-        self.changes.insert(self.account.key(key), value);
+        self.replace(entry_key, entry.as_deref(), value);
     }
 
     fn add(&mut self, add: &Add) -> Result<Bytes, Failure> {
         let number = self.number(&add.key);
         let entry = if number.is_none() { self.stored(&self.account.key(&add.key)) } else { None };
-        let (was_entry, current) = (entry.is_some(), number.or(entry));
-        let sum = sum(current.as_deref(), add).map_err(|reason| Failure { reason, current })?;
-        let text = Bytes::from(sum.to_string());
+        let current = number.as_ref().or(entry.as_ref());
+        let fail = |reason| Failure { reason, current: current.cloned() };
+        let text = Bytes::from(sum(current.map(|it| &it[..]), add).map_err(fail)?.to_string());
         self.names.insert(&add.key);
-        self.changes.insert(self.account.number_key(&add.key), Some(text.clone()));
-        if was_entry {
-            self.changes.insert(self.account.key(&add.key), None);
+        self.replace(self.account.number_key(&add.key), number.as_deref(), Some(text.clone()));
+        if let Some(entry) = entry {
+            self.replace(self.account.key(&add.key), Some(&entry), None);
         }
         Ok(text)
     }
@@ -154,7 +172,7 @@ impl Attempt<'_> {
 
     fn scan_stored(&self, span: Span<'_>, visit: Visit<'_>) {
         let below = |visit: Visit<'_>| self.overlay.scan(span, visit);
-        scan_through(&self.changes, span, below, visit);
+        scan_through(&self.edits.changes, span, below, visit);
     }
 }
 

@@ -17,6 +17,7 @@ use crate::{
     keys::{self, Record},
     overlay::{Overlay, Span},
     packed::Packed,
+    sums::weight,
 };
 use prost::Message;
 use quillmark_proto::{
@@ -143,7 +144,7 @@ impl Outcomes {
                     return false;
                 };
                 let count = index.outcomes.len();
-                index.add(record, &outcomes);
+                index.add(record, &outcomes, weight(key, value));
                 goes_on(&mut index, count, record.0)
             });
         }
@@ -168,7 +169,7 @@ impl Outcomes {
         while count < FORGOTTEN_PER_ENTRY
             && let Some(outline) = index.pop_before(unix_micros)
         {
-            overlay.set(keys::outcomes(outline.record()), None);
+            overlay.set(keys::outcomes(outline.record()), None, outline.weight.wrapping_neg());
             self.forgotten.insert(outline.deadlines(), unix_micros);
             self.records = overlay.demand(COUNT, self.records.checked_sub(1)).unwrap_or(0);
             count += outline.outcomes as usize;
@@ -248,8 +249,11 @@ impl Outcomes {
         let Some(latest) = deadlines(&outcomes).max() else { return };
         let record = (latest, self.next_serial);
         (self.records, self.next_serial) = (self.records + 1, self.next_serial.wrapping_add(1));
-        index.add(record, &outcomes);
-        overlay.set(keys::outcomes(record), Some(format::encode(format::FIRST_VERSION, &outcomes)));
+        let (key, value) =
+            (keys::outcomes(record), format::encode(format::FIRST_VERSION, &outcomes));
+        let weight = weight(&key, &value);
+        index.add(record, &outcomes, weight);
+        overlay.set(key, Some(value.into()), weight);
     }
 }
 
@@ -261,7 +265,8 @@ fn deadlines(outcomes: &[Kept]) -> impl Iterator<Item = u64> {
 fn decode(key: &[u8], value: &[u8]) -> Option<(Record, Vec<Kept>)> {
     let (record, outcomes): (_, Vec<Kept>) = (keys::record_of(key)?, format::decode(value)?);
     let has_replies = outcomes.iter().all(|it| it.reply().is_some());
-    (has_replies && deadlines(&outcomes).max() == Some(record.0)).then_some((record, outcomes))
+    (has_replies && format::is_unsigned(value) && deadlines(&outcomes).max() == Some(record.0))
+        .then_some((record, outcomes))
 }
 
 /// Whether a stored record is well formed.

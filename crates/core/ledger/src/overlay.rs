@@ -1,12 +1,19 @@
 //! Reading through changes that have not been stored yet.
 
-use crate::scanned::Scanned;
+use crate::{Draft, Sums, scanned::Scanned};
 use bytes::Bytes;
 use quillmark_model::{Change, CopyId, Data, GroupId};
 use std::{cell::RefCell, collections::BTreeMap, iter, ops::Bound};
 
 /// New values by key. `None` is a deletion.
 pub(crate) type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+/// Changes, and what they add to the copy's sums.
+#[derive(Default)]
+pub(crate) struct Edits {
+    pub(crate) changes: Changes,
+    pub(crate) difference: Sums,
+}
 
 /// Sees one key and value of a scan, and says whether to go on.
 pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
@@ -28,12 +35,14 @@ impl<'a> Span<'a> {
     }
 }
 
-/// A stored copy with changes on top.
+/// A stored copy with drafts on top, and then the changes of the present entry.
 pub(crate) struct Overlay<'a> {
     data: &'a dyn Data,
     pub(crate) group: GroupId,
     copy: CopyId,
-    changes: Changes,
+    drafts: &'a [Draft],
+    is_careful: bool,
+    edits: Edits,
     prefetch: RefCell<Prefetch>,
     scanned: RefCell<Scanned>,
 }
@@ -49,12 +58,19 @@ struct Prefetch {
 
 impl<'a> Overlay<'a> {
     pub(crate) fn new(data: &'a dyn Data, group: GroupId, copy: CopyId) -> Overlay<'a> {
-        let (changes, prefetch, scanned) = Default::default();
-        Overlay { data, group, copy, changes, prefetch, scanned }
+        let (edits, prefetch, scanned) = Default::default();
+        Overlay { data, group, copy, drafts: &[], is_careful: false, edits, prefetch, scanned }
+    }
+
+    pub(crate) fn over(self, drafts: &'a [Draft], is_careful: bool) -> Overlay<'a> {
+        Overlay { drafts, is_careful, ..self }
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Bytes> {
-        match self.changes.get(key) {
+        let in_draft = |Draft { changes, .. }: &'a Draft| {
+            changes.binary_search_by(|(it, _)| it[..].cmp(key)).ok().map(|at| &changes[at].1)
+        };
+        match self.edits.changes.get(key).or_else(|| self.drafts.iter().rev().find_map(in_draft)) {
             Some(changed) => changed.clone(),
             None => self.stored(key),
         }
@@ -83,10 +99,13 @@ impl<'a> Overlay<'a> {
         if let Some((_, value)) = prefetch.found.iter().find(|(found, _)| found == key) {
             return value.clone();
         }
+        if !prefetch.is_under_way && self.is_careful {
+            return self.data.get_uncached(self.group, self.copy, key);
+        }
         if !prefetch.is_under_way {
             return self.data.get(self.group, self.copy, key);
         }
-        prefetch.has_missed |= prefetch.bytes > MAX_PREFETCH_BYTES;
+        prefetch.has_missed |= self.is_careful || prefetch.bytes > MAX_PREFETCH_BYTES;
         let cached =
             (!prefetch.has_missed).then(|| self.data.get_cached(self.group, self.copy, key));
         let Some(value) = cached.flatten() else {
@@ -106,25 +125,42 @@ impl<'a> Overlay<'a> {
             false => self.data.scan(self.group, self.copy, start, end, visit),
             true => self.data.scan_reverse(self.group, self.copy, start, end, visit),
         };
-        let below = |visit: Visit<'_>| self.scanned.borrow_mut().scan(span, stored, visit);
-        scan_through(&self.changes, span, below, visit);
+        let stored = |visit: Visit<'_>| self.scanned.borrow_mut().scan(span, stored, visit);
+        let below = |visit: Visit<'_>| scan_drafts(self.drafts, span, &stored, visit);
+        scan_through(&self.edits.changes, span, below, visit);
     }
 
-    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Bytes>) {
-        self.changes.insert(key, value);
+    /// Makes one change, which adds `weight` to the copy's sums.
+    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Bytes>, weight: u64) {
+        self.edits.difference.add_weight(&key, weight);
+        self.edits.changes.insert(key, value);
     }
 
-    pub(crate) fn extend(&mut self, changes: Changes) {
-        if self.changes.is_empty() {
-            self.changes = changes;
+    pub(crate) fn extend(&mut self, Edits { changes, difference }: Edits) {
+        self.edits.difference = self.edits.difference.plus(difference);
+        if self.edits.changes.is_empty() {
+            self.edits.changes = changes;
         } else {
-            self.changes.extend(changes);
+            self.edits.changes.extend(changes);
         }
     }
 
-    pub(crate) fn into_changes(self) -> Vec<Change> {
-        self.changes.into_iter().collect()
+    pub(crate) fn into_changes(self) -> (Vec<Change>, Sums) {
+        (self.edits.changes.into_iter().collect(), self.edits.difference)
     }
+}
+
+/// Scans a span of what is `stored`, as amended by `drafts`.
+fn scan_drafts(drafts: &[Draft], span: Span<'_>, stored: &dyn Fn(Visit<'_>), visit: Visit<'_>) {
+    for (place, Draft { changes, .. }) in drafts.iter().enumerate().rev() {
+        let first_from = |bound: &[u8]| changes.partition_point(|(key, _)| **key < *bound);
+        let within = changes.get(first_from(span.start)..first_from(span.end)).unwrap_or_default();
+        if !within.is_empty() {
+            let below = |visit: Visit<'_>| scan_drafts(&drafts[..place], span, stored, visit);
+            return amend(within.iter().map(|(key, it)| (key, it)), span.reverse, below, visit);
+        }
+    }
+    stored(visit);
 }
 
 /// Scans a span of what `below` scans, as amended by `changes`.
@@ -134,11 +170,19 @@ pub(crate) fn scan_through(
     below: impl FnOnce(Visit<'_>),
     visit: Visit<'_>,
 ) {
-    if start >= end {
-        return;
+    if start < end {
+        let range = (Bound::Included(start), Bound::Excluded(end));
+        amend(changes.range::<[u8], _>(range), reverse, below, visit);
     }
-    let range = (Bound::Included(start), Bound::Excluded(end));
-    let mut within = changes.range::<[u8], _>(range);
+}
+
+/// The same, given just the changes `within` the span, ascending.
+fn amend<'a>(
+    mut within: impl DoubleEndedIterator<Item = (&'a Vec<u8>, &'a Option<Bytes>)>,
+    reverse: bool,
+    below: impl FnOnce(Visit<'_>),
+    visit: Visit<'_>,
+) {
     let mut changed =
         iter::from_fn(|| if reverse { within.next_back() } else { within.next() }).peekable();
     let is_reached = |next: &[u8], key: &[u8]| if reverse { next >= key } else { next <= key };

@@ -16,7 +16,7 @@ pub struct Applied {
     pub position: Position,
     /// The membership as of that entry.
     pub membership: Membership,
-    /// The ledger's own summary of the group. Empty for a group that was never written.
+    /// The ledger's own summary of the group, with its sums and its receipt. Empty for a group that was never written.
     pub summary: Bytes,
 }
 
@@ -58,6 +58,16 @@ pub trait Data {
     /// The same without waiting, or `None` if that would take a read of a file.
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
         Some(self.get(group, copy, key))
+    }
+
+    /// The same, past any cache or filter that could itself be wrong.
+    fn get_uncached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        let mut found = None;
+        self.scan(group, copy, key, &[key, &[0]].concat(), &mut |_, value| {
+            found = Some(Bytes::copy_from_slice(value));
+            false
+        });
+        found
     }
 
     /// Shows `visit` the keys in `[start, end)` of a copy, ascending, until it returns false.

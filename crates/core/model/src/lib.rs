@@ -11,6 +11,7 @@ mod membership;
 mod message;
 mod position;
 mod protocol;
+mod receipt;
 mod stamp;
 mod time;
 mod world;
@@ -30,6 +31,7 @@ pub use position::Position;
 pub use protocol::{
     CORROBORATING_PROTOCOL, MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion,
 };
+pub use receipt::Receipt;
 pub use stamp::Stamp;
 pub use time::{Moment, STEP_PROBATION};
 pub use world::{Bootstrap, Presence, Willingness, World};

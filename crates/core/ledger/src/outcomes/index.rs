@@ -23,12 +23,19 @@ pub(crate) struct Index {
 /// What it takes to forget a record without reading it.
 pub(super) struct Contents {
     earliest_deadline: u64,
+    weight: u64,
     fingerprints: SmallVec<[u32; 4]>,
 }
 
 impl Index {
-    pub(super) fn add(&mut self, record @ (latest, serial): Record, outcomes: &[Kept]) {
+    pub(super) fn add(
+        &mut self,
+        record @ (latest, serial): Record,
+        outcomes: &[Kept],
+        weight: u64,
+    ) {
         let contents = Contents {
+            weight,
             earliest_deadline: deadlines(outcomes).fold(latest, u64::min),
             fingerprints: outcomes.iter().map(|kept| fingerprint(&kept.write.id)).collect(),
         };
@@ -66,7 +73,12 @@ impl Index {
         if self.outcomes.len() < self.outcomes.capacity() / 8 {
             self.outcomes.shrink_to_fit(|it| spread(it.0));
         }
-        Outline::new(record, contents.earliest_deadline, contents.fingerprints.len())
+        Outline::new(
+            record,
+            contents.earliest_deadline,
+            contents.fingerprints.len(),
+            contents.weight,
+        )
     }
 
     /// The records that may hold the outcome for `id`.

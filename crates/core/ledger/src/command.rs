@@ -1,0 +1,160 @@
+//! What an entry of the log says, and how that is encoded.
+//!
+//! | Bytes | |
+//! |---|---|
+//! | 1 | A mark that no older entry begins with |
+//! | 4 | Its [growth](Batch::growth) |
+//! | 1 | The kind of command |
+//! | 8 | A checksum of all the rest |
+//! | | The last receipt that its proposer knew two copies to have had |
+//! | | The command |
+
+use crate::{Adoption, Batch, format};
+use bytes::Bytes;
+use prost::Message;
+use quillmark_model::{Entry, EntryKind, Membership, Receipt};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const MARK: u8 = 0x83;
+const KIND_AT: usize = 5;
+const CHECKSUM_AT: usize = 6;
+const HEADER_BYTES: usize = 14;
+/// No receipt takes more, nor any command but a batch or a membership.
+const USUAL_BYTES: usize = 80;
+/// An older entry without requests is no longer.
+const OLD_BARE_BYTES: usize = 14;
+
+const WRITES: u8 = 1;
+const SWEEP: u8 = 2;
+const CONFIGURE: u8 = 3;
+const ADOPT: u8 = 4;
+
+/// What an entry has a copy do.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Command {
+    /// Nothing. It begins a leader's term, and has no data.
+    BeginTerm,
+    /// Run these requests.
+    Writes(Batch),
+    /// Forget the outcomes whose deadlines are before this time.
+    Sweep(u64),
+    /// Take this for the group's membership.
+    Configure(Membership),
+    /// Correct the sums.
+    Adopt(Adoption),
+}
+
+/// An entry that has been read.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Decoded {
+    /// What it says.
+    pub command: Command,
+    /// `None` if it begins a term, or is of an older format.
+    pub checksum: Option<u64>,
+}
+
+impl Command {
+    /// The entry for it, by a proposer that has stored its copy as far as `agreed`.
+    pub fn to_entry(&self, term: u64, agreed: Option<Receipt>) -> Entry {
+        let (kind, growth, length) = match self {
+            Command::BeginTerm => {
+                return Entry { term, kind: EntryKind::Requests, data: Bytes::new() };
+            }
+            Command::Writes(batch) => (WRITES, batch.total_growth(), batch.encoded_len()),
+            Command::Sweep(_) => (SWEEP, 0, 0),
+            Command::Configure(_) => (CONFIGURE, 0, 0),
+            Command::Adopt(_) => (ADOPT, 0, 0),
+        };
+        let mut data = Vec::with_capacity(HEADER_BYTES + USUAL_BYTES + length);
+        data.push(MARK);
+        data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
+        data.push(kind);
+        data.resize(HEADER_BYTES, 0);
+        let encoded = postcard::to_extend(&agreed, data).and_then(|mut data| match self {
+            Command::BeginTerm => Ok(data),
+            Command::Writes(batch) => {
+                batch.encode_raw(&mut data);
+                Ok(data)
+            }
+            Command::Sweep(time) => postcard::to_extend(time, data),
+            Command::Configure(membership) => postcard::to_extend(membership, data),
+            Command::Adopt(adoption) => postcard::to_extend(adoption, data),
+        });
+        let mut data = encoded.expect("plain data always encodes");
+        let checksum = checksum(&data);
+        data[CHECKSUM_AT..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        let kind = if kind == CONFIGURE { EntryKind::Membership } else { EntryKind::Requests };
+        Entry { term, kind, data: data.into() }
+    }
+
+    /// The reverse. `None` if it is damaged, or anything that this version does not fully understand.
+    pub fn decode(entry: &Entry) -> Option<Decoded> {
+        let data = &entry.data;
+        if data.first() != Some(&MARK) {
+            let command = match entry.kind {
+                EntryKind::Membership => Command::Configure(postcard::from_bytes(data).ok()?),
+                EntryKind::Requests if data.is_empty() => Command::BeginTerm,
+                EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
+            };
+            return Some(Decoded { command, checksum: None });
+        }
+        let (checksum, (_, body)) = (verified_checksum(entry)?, split(data)?);
+        let command = match data[KIND_AT] {
+            WRITES => Command::Writes(Batch::from_body(data.slice_ref(body), false)?),
+            SWEEP => Command::Sweep(postcard::from_bytes(body).ok()?),
+            CONFIGURE => Command::Configure(postcard::from_bytes(body).ok()?),
+            ADOPT => Command::Adopt(postcard::from_bytes(body).ok()?),
+            _ => return None,
+        };
+        Some(Decoded { command, checksum: Some(checksum) })
+    }
+
+    /// Whether an entry matches its checksum. An older one has none, so only a membership can fail.
+    pub fn is_intact(entry: &Entry) -> bool {
+        match (entry.kind, entry.data.first()) {
+            (EntryKind::Membership, _) => Command::decode(entry).is_some(),
+            (_, Some(&MARK)) => verified_checksum(entry).is_some(),
+            _ => entry.data.is_empty() || format::is_unsigned(&entry.data),
+        }
+    }
+
+    /// The receipt that an entry's proposer knew two copies to have had.
+    pub fn agreed_in(entry: &Entry) -> Option<Receipt> {
+        entry.data.first().filter(|&&first| first == MARK).and_then(|_| split(&entry.data)?.0)
+    }
+
+    /// What an entry's writes may store that its size does not show.
+    pub fn growth_of(entry: &Entry) -> usize {
+        match (entry.kind, entry.data.first_chunk::<5>()) {
+            (EntryKind::Requests, Some(&[MARK | format::VERSION, ref growth @ ..])) => {
+                u32::from_le_bytes(*growth) as usize
+            }
+            _ => 0,
+        }
+    }
+
+    /// Whether an entry holds neither a request nor a membership, so that it can only free space.
+    pub fn is_bare(entry: &Entry) -> bool {
+        entry.kind == EntryKind::Requests
+            && match entry.data.first() {
+                Some(&MARK) => entry.data.get(KIND_AT) != Some(&WRITES),
+                _ => entry.data.len() <= OLD_BARE_BYTES,
+            }
+    }
+}
+
+fn split(data: &[u8]) -> Option<(Option<Receipt>, &[u8])> {
+    postcard::take_from_bytes(data.get(HEADER_BYTES..)?).ok()
+}
+
+fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {
+    let stored = u64::from_le_bytes(*data.get(CHECKSUM_AT..)?.first_chunk()?);
+    let is_of_its_kind = (data[KIND_AT] == CONFIGURE) == (*kind == EntryKind::Membership);
+    (is_of_its_kind && checksum(data) == stored).then_some(stored)
+}
+
+fn checksum(data: &[u8]) -> u64 {
+    let mut front = [0; 8];
+    front[..CHECKSUM_AT].copy_from_slice(&data[..CHECKSUM_AT]);
+    xxh3_64_with_seed(&data[HEADER_BYTES..], u64::from_le_bytes(front))
+}

@@ -1,0 +1,109 @@
+//! A copy's head, its receipt, and the proof of a copy against it.
+//!
+//! The head is the copy's [`Applied`]. Its summary ends with a link, which covers the previous receipt,
+//! the last entry and its replies, and then with the receipt: a hash of the whole head.
+
+use crate::{Sums, format, summary::Summary};
+use quillmark_model::{Applied, Membership, Position, Receipt, ReplicaId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The link and the receipt.
+pub(crate) const SIGNATURE_BYTES: usize = 16;
+
+/// What a copy says of itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Head {
+    /// `None` until the group's first entry of the present format.
+    pub receipt: Option<Receipt>,
+    /// What its records add up to, if it [is whole](Head::is_whole).
+    pub sums: Sums,
+    adoptions: u32,
+}
+
+/// A head that is malformed, or that does not match its own receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BadHead;
+
+/// Makes a group's sums those of one copy as it is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    /// How many the group had had. It has no effect after any other number, so it can be repeated.
+    pub after: u32,
+    /// What that copy holds beyond its sums. It is the same at every index.
+    pub surplus: Sums,
+    /// A replica that an operator has chosen. It stores all up to this entry on its own word.
+    pub trusted: Option<ReplicaId>,
+}
+
+/// What comes of adding a copy up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Proof {
+    /// It holds just what two copies have agreed on.
+    Sound,
+    /// Its head cannot be trusted.
+    BadHead,
+    /// It does not add up, and would after this.
+    Damaged(Adoption),
+    /// Its sums leave out what was stored before there were any. It would add up after this, which
+    /// cannot be told until the head has a receipt.
+    Unadopted(Option<Adoption>),
+}
+
+impl Head {
+    /// `None` if it is [bad](BadHead).
+    pub fn of(applied: &Applied) -> Option<Head> {
+        let (receipt, summary) = (receipt_of(applied).ok()?, Summary::decode(&applied.summary)?);
+        Some(Head { receipt, sums: summary.sums, adoptions: summary.adoptions })
+    }
+
+    /// Whether its sums cover all that the copy should hold.
+    pub fn is_whole(&self) -> bool {
+        self.adoptions > 0
+    }
+}
+
+/// Judges a frozen copy whose head is `applied`, and whose records add up to `found`.
+pub fn prove(applied: &Applied, found: Sums) -> Proof {
+    let Some(head) = Head::of(applied) else { return Proof::BadHead };
+    let adoption =
+        Adoption { after: head.adoptions, surplus: found.minus(head.sums), trusted: None };
+    match head.is_whole() {
+        true if found == head.sums => Proof::Sound,
+        true => Proof::Damaged(adoption),
+        false => Proof::Unadopted(head.receipt.map(|_| adoption)),
+    }
+}
+
+/// The receipt in a head, if it has one, once that has been checked.
+pub fn receipt_of(applied: &Applied) -> Result<Option<Receipt>, BadHead> {
+    let Applied { position, membership, summary, .. } = applied;
+    if summary.first() != Some(&format::SIGNED_VERSION) {
+        return Ok(None);
+    }
+    let (signed, stored) = summary.split_last_chunk().ok_or(BadHead)?;
+    let hash = hash(*position, membership, signed);
+    let is_good = hash == u64::from_le_bytes(*stored);
+    is_good.then_some(Some(Receipt { position: *position, hash })).ok_or(BadHead)
+}
+
+/// Fills in the end of an encoded summary.
+pub(crate) fn sign(
+    position: Position,
+    membership: &Membership,
+    summary: &mut [u8],
+    link: u64,
+) -> Receipt {
+    let start = summary.len() - SIGNATURE_BYTES;
+    summary[start..][..8].copy_from_slice(&link.to_le_bytes());
+    let (signed, end) = summary.split_at_mut(start + 8);
+    let hash = hash(position, membership, signed);
+    end.copy_from_slice(&hash.to_le_bytes());
+    Receipt { position, hash }
+}
+
+fn hash(position: Position, membership: &Membership, summary: &[u8]) -> u64 {
+    let place = postcard::to_extend(&(position, membership), SmallVec::<[u8; 128]>::new());
+    xxh3_64_with_seed(summary, xxh3_64(&place.expect("plain data always encodes")))
+}

@@ -1,0 +1,57 @@
+//! What a copy's records add up to.
+//!
+//! A write takes away the record that it finds, and adds the new one. So a copy in which a record has
+//! been changed, lost or added never adds up again, even once that record has been written over.
+
+use crate::keys::Account;
+use quillmark_model::section::{NUMBERS, OUTCOMES};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The wrapping sums of the weights of a copy's entries, of its numbers, and of its records of outcomes.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sums([u64; 3]);
+
+impl Sums {
+    /// Counts a record, given its key within the copy.
+    pub fn add(&mut self, key: &[u8], value: &[u8]) {
+        self.add_weight(key, weight(key, value));
+    }
+
+    /// The sum of all that clients can see: of [`weight_of`] each key of each account.
+    pub fn contents(self) -> u64 {
+        self.0[0].wrapping_add(self.0[1])
+    }
+
+    pub(crate) fn replace(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        let weigh = |value: Option<&[u8]>| value.map_or(0, |value| weight(key, value));
+        self.add_weight(key, weigh(new).wrapping_sub(weigh(old)));
+    }
+
+    pub(crate) fn add_weight(&mut self, key: &[u8], weight: u64) {
+        let sum = match key.first() {
+            Some(&NUMBERS) => &mut self.0[1],
+            Some(&OUTCOMES) => &mut self.0[2],
+            _ => &mut self.0[0],
+        };
+        *sum = sum.wrapping_add(weight);
+    }
+
+    pub(crate) fn plus(self, other: Sums) -> Sums {
+        Sums(std::array::from_fn(|at| self.0[at].wrapping_add(other.0[at])))
+    }
+
+    pub(crate) fn minus(self, other: Sums) -> Sums {
+        Sums(std::array::from_fn(|at| self.0[at].wrapping_sub(other.0[at])))
+    }
+}
+
+/// What one key of an account adds to [`Sums::contents`].
+pub fn weight_of(account: &[u8], key: &[u8], value: &[u8]) -> u64 {
+    weight(&Account::new(account).key(key), value)
+}
+
+/// It leaves out the key's section, which a backup does not record.
+pub(crate) fn weight(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(key.get(1..).unwrap_or_default()))
+}

@@ -1,0 +1,13 @@
+//! How two copies find out that they have worked out the same.
+
+use crate::Position;
+use serde::{Deserialize, Serialize};
+
+/// A hash of a copy's head, and of every entry and reply up to it. Two copies whose receipts are
+/// equal have agreed on all entries so far.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Receipt {
+    pub position: Position,
+    pub hash: u64,
+}
