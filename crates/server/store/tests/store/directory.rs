@@ -91,7 +91,7 @@ fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format()
         "server/store/src/state/record.rs",
         "server/store/src/state/history.rs",
     ];
-    let rows = [(6, [2, 2, 1, 1, 2])];
+    let rows = [(6, [2, 2, 1, 1, 2]), (9, [3, 2, 1, 1, 2])];
 
     let latest_version = |source| {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(source);
