@@ -1,6 +1,6 @@
 //! The node as its client port sees it.
 
-use crate::admin::{changes, init, moves, revival, status};
+use crate::admin::{changes, faults, init, moves, revival, status};
 use crate::{Node, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
@@ -146,19 +146,7 @@ impl Backend for Front {
     }
 
     fn inject_fault(&self, request: InjectFaultRequest) -> Result<(), Status> {
-        if !self.0.settings.allow_fault_injection {
-            return Err(Status::failed_precondition(
-                "this node was not started with --allow-fault-injection",
-            ));
-        }
-        self.0.log.set_sync_delay(Duration::from_micros(request.sync_delay_micros));
-        request.alter_group.into_iter().for_each(|group| self.0.state.alter(group));
-        request.garble_group.into_iter().for_each(|group| self.0.state.garble(group));
-        request.malform_group.into_iter().for_each(|group| self.0.state.malform(group));
-        if request.fail_next_sync {
-            self.0.log.fail_next_sync();
-        }
-        Ok(())
+        faults::inject(&self.0, request)
     }
 }
 

@@ -40,7 +40,7 @@ pub use recovery::Recovered;
 pub use room::Room;
 pub use spool::Spool;
 pub use state::{
-    AppointmentId, Caveat, ChunkBuilder, Draft, Origin, Passage, Reading, Shelved, SnapshotReader,
-    Staging, State, Suspension,
+    AppointmentId, Caveat, ChunkBuilder, Draft, Fault, Origin, Passage, Reading, Shelved,
+    SnapshotReader, Staging, State, Suspension,
 };
 pub use store::Store;

@@ -1,6 +1,7 @@
 //! What operators ask of a node: bootstrap, moves, and its status.
 
 pub(crate) mod changes;
+pub(crate) mod faults;
 pub(crate) mod init;
 pub(crate) mod moves;
 pub(crate) mod removals;

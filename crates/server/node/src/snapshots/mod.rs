@@ -48,6 +48,8 @@ pub(crate) struct Snapshots {
     interrupted: Mutex<FxHashMap<(GroupId, ReplicaId), resumption::Interrupted>>,
     partials: Mutex<resumption::Partials>,
     has_taken_entries: AtomicBool,
+    /// An injected fault: none is sent.
+    pub(crate) are_withheld: AtomicBool,
     /// Of snapshots that a full disk is taking.
     replacing_bytes: AtomicU64,
     shortage: shortage::Shortage,
@@ -67,6 +69,7 @@ impl Snapshots {
             interrupted: Mutex::default(),
             partials: Mutex::default(),
             has_taken_entries: AtomicBool::default(),
+            are_withheld: AtomicBool::default(),
             replacing_bytes: AtomicU64::default(),
             shortage: <_>::default(),
             measuring: <_>::default(),

@@ -18,7 +18,12 @@ use quillmark_wiring::{
     custody::{self, Recipient},
     snapshots::{Header, check_receiver, check_sender},
 };
-use std::{io, iter, sync::Arc, thread, time::Duration};
+use std::{
+    io, iter,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 use tokio::{runtime::Handle, sync::mpsc, task::block_in_place, time::Instant};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -192,6 +197,9 @@ fn check_copy(
     order: SnapshotOrder,
     applied: &Applied,
 ) -> io::Result<()> {
+    if node.snapshots.are_withheld.load(Relaxed) {
+        return Err(io::Error::other("a fault was injected"));
+    }
     if node.scrubber.doubts.contains(group, applied.copy) {
         return Err(io::Error::other("its copy may be about to be condemned"));
     }

@@ -19,11 +19,17 @@ impl Data for State {
     }
 
     fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        if self.0.faults.hides(group, copy, key) {
+            return None;
+        }
         let options = self.0.caching.options(Table::of(key));
         self.0.damage.check(group, self.look_up(Key::Data(group, copy, key), options))?
     }
 
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
+        if self.0.faults.hides(group, copy, key) {
+            return Some(None);
+        }
         let found = self.look_up(Key::Data(group, copy, key), &self.0.caching.cached_only);
         found.inspect_err(|_| self.0.lookups.uncached.add(1)).ok()
     }
@@ -81,14 +87,14 @@ impl Data for State {
         let (number, (current, record)) =
             (keys::number_of(group, applied.copy), self.current(group, applied));
         let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
-        let mut is_condemned = false;
+        let (lost, mut is_condemned) = (self.lost_change(group, applied.copy, changes), false);
         self.write_buffer(group, |stripe| {
             // It may have been surrendered or suspended while this waited. The log must then keep these entries.
             is_condemned = self.is_stopped(group, applied.copy);
             if is_condemned {
                 return;
             }
-            for (key, value) in changes {
+            for (key, value) in changes.iter().filter(|(key, _)| Some(&key[..]) != lost) {
                 Table::of(key).write_key(number, key, &mut encoded);
                 self.change(stripe, &encoded, value.as_deref());
             }

@@ -20,6 +20,7 @@ mod condemnation;
 mod damage;
 mod data;
 mod detour;
+mod faults;
 mod filter;
 mod flusher;
 mod garbage;
@@ -50,6 +51,7 @@ mod window;
 
 pub use caveats::{Caveat, Draft};
 pub use chunk::ChunkBuilder;
+pub use faults::Fault;
 pub use garbage::Origin;
 pub(crate) use history::Callback;
 pub(crate) use keys::{Key, Records};
@@ -78,6 +80,7 @@ use compaction::{Compaction, Filters};
 use condemnation::Condemnations;
 use damage::Damage;
 use dashmap::DashMap;
+use faults::Faults;
 use flusher::Flusher;
 use garbage::Garbage;
 use history::History;
@@ -97,7 +100,6 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     thread::JoinHandle,
-    time::Duration,
 };
 use suspension::Suspensions;
 use warming::Warming;
@@ -134,6 +136,7 @@ struct Inner {
     cleanup: Cleanup,
     warming: Warming,
     damage: Damage,
+    faults: Faults,
     condemnations: Condemnations,
     suspensions: Suspensions,
     caveats: Caveats,
@@ -185,6 +188,7 @@ impl State {
             cleanup: Cleanup::new(sizes.delete_delay),
             warming: Warming::default(),
             damage: Damage::default(),
+            faults: Faults::default(),
             condemnations: Condemnations::default(),
             suspensions: Suspensions::default(),
             caveats: Caveats::default(),
@@ -243,44 +247,6 @@ impl State {
     pub fn headroom_bytes(&self) -> u64 {
         let buffered_bytes = self.0.buffer.bytes();
         self.room().headroom_bytes(buffered_bytes)
-    }
-
-    /// For testing: adds a key to the group's copy that no entry of its log put there.
-    pub fn alter(&self, group: GroupId) {
-        if let Some(Applied { copy, .. }) = self.applied(group) {
-            self.commit(group, [setting(Key::Data(group, copy, &[section::ENTRIES, 0xff]), &0)]);
-            self.after_flush(Duration::ZERO, || ());
-        }
-    }
-
-    /// For testing: flips a bit in the last entry of the group's copy, as bad memory would.
-    pub fn garble(&self, group: GroupId) {
-        self.change_last(group, section::ENTRIES, |it| {
-            *it.last_mut().expect("it is not empty") ^= 1
-        });
-    }
-
-    /// For testing: cuts the last record of outcomes in the group's copy short.
-    pub fn malform(&self, group: GroupId) {
-        self.change_last(group, section::OUTCOMES, |it| _ = it.pop());
-    }
-
-    fn change_last(&self, group: GroupId, section: u8, change: impl FnOnce(&mut Vec<u8>)) {
-        let Some(mut reader) = self.snapshot(group) else { return };
-        let mut last = None;
-        let mut visit = |key: &[u8], value: &[u8]| {
-            if key.first() == Some(&section) && !value.is_empty() {
-                last = Some((key.to_vec(), value.to_vec()));
-            }
-            true
-        };
-        while reader.read_on(&mut visit).is_ok_and(|is_done| !is_done) {}
-        if let Some((key, mut value)) = last {
-            change(&mut value);
-            let key = Key::Data(group, reader.applied().copy, &key);
-            self.commit(group, [(key.encode(), Some(value))]);
-            self.after_flush(Duration::ZERO, || ());
-        }
     }
 
     /// The index of the log's last synced commit.

@@ -1,0 +1,134 @@
+//! For testing: what bad memory might do to a copy. It all happens beneath the ledger, so no sum
+//! is ever updated.
+
+use super::{Current, Key, State, decode, encode};
+use parking_lot::Mutex;
+use quillmark_model::{Change, CopyId, Data, GroupId, section};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// A way to damage a copy. One that finds no record to act on does nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    /// Adds a key that no entry of the log put there.
+    Alter,
+    /// Flips a bit in the last entry.
+    Garble,
+    /// Cuts the last record of outcomes short.
+    Malform,
+    /// Drops the last entry.
+    Drop,
+    /// Loses the next change to an entry or a number that exists, so that its older version stays.
+    Stale,
+    /// Has the cache of numbers hold one too many for the last number.
+    Miscache,
+    /// Has lookups miss the last entry, as with a bad filter. Scans still find it.
+    Misfilter,
+    /// Flips a bit in the stored head.
+    Behead,
+}
+
+/// The faults that lie in wait.
+#[derive(Default)]
+pub(super) struct Faults {
+    /// Until there is one, the locks below are spared.
+    is_armed: AtomicBool,
+    hidden: Mutex<BTreeSet<(GroupId, CopyId, Vec<u8>)>>,
+    losing: Mutex<BTreeSet<GroupId>>,
+}
+
+impl Faults {
+    /// Whether a lookup is to miss this key.
+    pub(super) fn hides(&self, group: GroupId, copy: CopyId, key: &[u8]) -> bool {
+        self.is_armed.load(Relaxed) && self.hidden.lock().contains(&(group, copy, key.to_vec()))
+    }
+}
+
+impl State {
+    /// Damages the group's current copy. May block.
+    pub fn inject(&self, group: GroupId, fault: Fault) {
+        let Some(copy) = self.applied(group).map(|it| it.copy) else { return };
+        let faults = &self.0.faults;
+        faults.is_armed.store(true, Relaxed);
+        let set = |key: &[u8], value| {
+            self.commit(group, [(Key::Data(group, copy, key).encode(), value)]);
+        };
+        let section = match fault {
+            Fault::Malform => section::OUTCOMES,
+            Fault::Miscache => section::NUMBERS,
+            _ => section::ENTRIES,
+        };
+        match (fault, self.last_record(group, section)) {
+            (Fault::Alter, _) => set(&[section, 0xff], Some(encode(&0))),
+            (Fault::Stale, _) => _ = faults.losing.lock().insert(group),
+            (Fault::Behead, _) => self.behead(group),
+            (_, None) => {}
+            (Fault::Garble, Some((key, mut value))) => {
+                *value.last_mut().expect("it is not empty") ^= 1;
+                set(&key, Some(value));
+            }
+            (Fault::Malform, Some((key, mut value))) => {
+                value.pop();
+                set(&key, Some(value));
+            }
+            (Fault::Drop, Some((key, _))) => set(&key, None),
+            (Fault::Misfilter, Some((key, _))) => {
+                _ = faults.hidden.lock().insert((group, copy, key))
+            }
+            (Fault::Miscache, Some((key, value))) => {
+                let number: i64 = String::from_utf8_lossy(&value).parse().unwrap_or(0);
+                let wrong = number.wrapping_add(1).to_string();
+                self.0.balances.set(&Key::Data(group, copy, &key).encode(), Some(wrong.as_bytes()));
+            }
+        }
+        self.after_flush(Duration::ZERO, || ());
+    }
+
+    /// The key among `changes` whose change is to be lost, if any.
+    pub(super) fn lost_change<'a>(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        changes: &'a [Change],
+    ) -> Option<&'a [u8]> {
+        let Faults { is_armed, losing, .. } = &self.0.faults;
+        if !is_armed.load(Relaxed) || !losing.lock().contains(&group) {
+            return None;
+        }
+        let overwrites = |(key, value): &&Change| {
+            key.first() != Some(&section::OUTCOMES)
+                && self.get(group, copy, key).is_some_and(|old| Some(old) != *value)
+        };
+        let (key, _) = changes.iter().find(overwrites)?;
+        losing.lock().remove(&group);
+        Some(key)
+    }
+
+    fn behead(&self, group: GroupId) {
+        let key = Key::Current(group);
+        let Ok(Some(stored)) = self.read::<Current>(key) else { return };
+        self.write_buffer(group, |stripe| {
+            let newer = stripe.get(&key.encode()).flatten().and_then(|it| decode(it).ok());
+            let mut current: Current = newer.unwrap_or(stored);
+            let mut summary = current.applied.summary.to_vec();
+            summary.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+            current.applied.summary = summary.into();
+            self.change(stripe, &key.encode(), Some(&encode(&current)));
+        });
+    }
+
+    /// The last one of `section` that has a value.
+    fn last_record(&self, group: GroupId, section: u8) -> Option<(Vec<u8>, Vec<u8>)> {
+        let (reader, mut last) = (self.snapshot(group)?, None);
+        _ = reader.scan(&[section], &[section + 1], &mut |key, value| {
+            if !value.is_empty() {
+                last = Some((key.to_vec(), value.to_vec()));
+            }
+            true
+        });
+        last
+    }
+}
