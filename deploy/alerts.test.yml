@@ -37,6 +37,23 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quillmark_groups_exposed{job="quillmark",instance="ill"}
+        values: 0x4 7x25
+      - series: quillmark_groups_exposed{job="quillmark",instance="well"}
+        values: 0x30
+    alert_rule_test:
+      - alertname: QuillmarkGroupsExposed
+        eval_time: 5m
+      - alertname: QuillmarkGroupsExposed
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Some groups would not survive the loss of a zone, and `quillmark status` names it.
+              runbook: docs/operations.md#zones
+
+  - interval: 1m
+    input_series:
       - series: up{job="quillmark",instance="ill"}
         values: 0x20
       - series: up{job="quillmark",instance="well"}

@@ -19,6 +19,14 @@ groups:
           summary: Some groups are short of a copy, so one more failure may stop them.
           runbook: docs/operations.md#is-the-cluster-well
 
+      - alert: QuillmarkGroupsExposed
+        expr: max(quillmark_groups_exposed) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Some groups would not survive the loss of a zone, and `quillmark status` names it.
+          runbook: docs/operations.md#zones
+
       - alert: QuillmarkNodeDown
         expr: up{job="quillmark"} == 0
         for: 1m

@@ -1,6 +1,9 @@
 //! `quillmark init`
 
-use crate::target::{TLS_VARIABLE, credentials, inherited_path};
+use crate::{
+    output::warn,
+    target::{TLS_VARIABLE, credentials, inherited_path},
+};
 use anyhow::{Result, anyhow};
 use quillmark_client::{Init, InitError};
 use quillmark_config::ClusterFile;
@@ -24,7 +27,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { cluster, tls, timeout }: Arguments) -> Result<()> {
-    let ClusterFile { groups, nodes } = ClusterFile::load(cluster)?;
+    let file = ClusterFile::load(cluster)?;
+    warn(file.zone_warnings());
+    let ClusterFile { groups, nodes } = file;
     let tls = tls.or_else(|| inherited_path(TLS_VARIABLE));
     let count = nodes.len();
     let init = Init {

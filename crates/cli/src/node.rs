@@ -91,8 +91,10 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
     let _flushed_on_return = crate::logging::start(flags.log_json, data.join(AUDIT_LOG))?;
     let memory = flags.memory.unwrap_or_else(quillmark_node::default_memory);
     crate::allocator::keep_within(memory)?;
+    let cluster = ClusterFile::load(cluster)?;
+    cluster.zone_warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     quillmark_node::run(Settings {
-        cluster: ClusterFile::load(cluster)?,
+        cluster,
         id,
         data,
         workers: flags.workers.into(),

@@ -37,6 +37,11 @@ pub(crate) fn remark(text: impl Display) {
     let _ = write!(anstream::stderr(), "{text}");
 }
 
+/// Prints each of `warnings` to standard error.
+pub(crate) fn warn(warnings: Vec<String>) {
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+}
+
 fn note(written: io::Result<()>) {
     if let Err(error) = written
         && error.kind() != io::ErrorKind::BrokenPipe

@@ -1,6 +1,6 @@
 //! Listing a new node in `cluster.toml`. It joins by being started with that file.
 
-use crate::target::Target;
+use crate::{output::warn, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::NodeConnection;
@@ -64,6 +64,7 @@ pub(super) async fn list_node(arguments: Arguments, target: &Target) -> Result<N
     if !is_listed {
         append(path, &file, entry.clone())?;
     }
+    warn(ClusterFile::load(path)?.zone_warnings());
     let id = entry.id;
     let tls = target.tls().map(|path| format!(" --tls {}", path.display()));
     println!(

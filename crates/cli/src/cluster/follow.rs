@@ -2,6 +2,7 @@
 
 use super::shelf;
 use crate::{
+    output::warn,
     progress::Progress,
     survey::survey,
     target::{Supplanted, Target},
@@ -108,6 +109,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
     let mut last_unreached = Instant::now();
     let mut standstill = Standstill::new();
     let calm = if matches!(goal, Goal::Joined(..) | Goal::Settled) { CALM } else { Duration::ZERO };
+    let mut warnings = Vec::new();
     let description = loop {
         let Distance { mut remaining, mut description } =
             match goal.measure(target, &client, version).await {
@@ -141,6 +143,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
             client = reconnect(target, client).await?;
             let health = survey(target, &client, &[]).await.health();
             if Verdict::of(&health) == Verdict::Healthy && health.moving == 0 {
+                warnings = health.warnings;
                 break "every group can serve, has three copies that have caught up, and is not moving".into();
             }
             remaining = health.unavailable + health.under_replicated;
@@ -151,6 +154,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
     };
     let seconds = progress.seconds();
     drop(progress);
+    warn(warnings);
     println!("Done in {seconds:.1} s: {description}.");
     Ok(())
 }

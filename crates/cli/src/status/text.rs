@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use std::fmt::{self, Display, Formatter};
 
-const NODE_COLUMNS: [&str; 15] = [
+const NODE_COLUMNS: [&str; 16] = [
     "NODE",
     "ADDRESS",
     "STANDING",
@@ -24,6 +24,7 @@ const NODE_COLUMNS: [&str; 15] = [
     "MEMORY",
     "DISK FREE",
     "SPOOL",
+    "ZONE",
 ];
 
 impl Display for Overview {
@@ -75,6 +76,8 @@ impl Display for Group {
 fn node_row(node: &Node) -> Vec<String> {
     let mut row = cells([&node.id, &node.address, &node.standing, &node.health]);
     row.extend(node.figures.iter().flat_map(figure_cells));
+    row.resize(NODE_COLUMNS.len() - 1, String::new());
+    row.push(or_dash((!node.zone.is_empty()).then(|| node.zone.escape_debug())));
     row
 }
 

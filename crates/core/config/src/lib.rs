@@ -3,10 +3,12 @@
 mod address;
 mod error;
 mod limits;
+mod zones;
 
 pub use address::is_loopback;
 pub use error::{Error, Invalid};
 pub use limits::{MIN_NODES, NODE_ID_LIMIT};
+pub use zones::{zone_named, zone_warnings};
 
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, path::Path};
@@ -61,6 +63,11 @@ impl ClusterFile {
     /// The entry of node `id`, if the file lists it.
     pub fn node(&self, id: u32) -> Option<&NodeEntry> {
         self.nodes.iter().find(|node| node.id == id)
+    }
+
+    /// What suggests that a zone is missing or misspelt.
+    pub fn zone_warnings(&self) -> Vec<String> {
+        zone_warnings(self.nodes.iter().map(|node| (node.id, node.zone.as_deref())))
     }
 
     /// Checks that a cluster could run from this file.

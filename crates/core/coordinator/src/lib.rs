@@ -22,6 +22,7 @@ mod removals;
 mod reviews;
 mod view;
 mod waiting;
+mod warnings;
 
 pub use advice::{notices, objection_to_destroying};
 pub use coordinator::Coordinator;
@@ -34,3 +35,4 @@ pub use metadata::layout::{VERSION_RECORD, is_damaged_version};
 pub use quillmark_liveness::{DiskReport, Gate, Health, StoreReport, StrainGauge, TimeOfDay};
 pub use removals::{RemovalReport, RemovalWatch, Word};
 pub use view::View;
+pub use warnings::Warnings;

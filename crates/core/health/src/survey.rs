@@ -52,6 +52,8 @@ impl Survey {
         }
         let newest = censuses.values().max_by_key(|census| census.map_version);
         rest.moving = newest.map_or(0, |census| census.groups_moving);
+        rest.exposed = newest.map_or(0, |census| census.groups_exposed);
+        rest.warnings = newest.map(|census| census.warnings.clone()).unwrap_or_default();
         rest.awaited.sort_unstable();
         rest.awaited.dedup();
         rest.waiting.truncate(MAX_EXAMPLES);

@@ -66,7 +66,8 @@ impl Verdict {
         ];
         let lists = lists.into_iter().filter(|(_, items)| !items.is_empty());
         let lines = lists.map(|(title, items)| format!("{title}: {items}"));
-        lines.chain(health.waiting.iter().chain(&health.notices).cloned()).collect()
+        let said = [&health.waiting, &health.warnings, &health.notices];
+        lines.chain(said.into_iter().flatten().cloned()).collect()
     }
 }
 

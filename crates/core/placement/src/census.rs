@@ -1,5 +1,6 @@
 //! Totals over all the spans, kept up to date by each edit so that nobody need visit every span.
 
+use crate::layout::Trio;
 use quillmark_model::{Assignment, NodeId, ReplicaId};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,6 +13,8 @@ pub(crate) struct Share {
     pub(crate) load: Load,
     /// The other nodes that some group lists beside this one.
     pub(crate) peers: BTreeMap<NodeId, Link>,
+    /// How many groups are wanted on each trio of which it is the lowest node.
+    trios: BTreeMap<Trio, u64>,
 }
 
 /// What two nodes have in common.
@@ -28,6 +31,11 @@ impl Census {
         self.0.get(&node).map(Arc::as_ref)
     }
 
+    /// Each set of nodes that groups are wanted on, and how many are.
+    pub(crate) fn trios(&self) -> impl Iterator<Item = (Trio, u64)> {
+        self.0.values().flat_map(|share| &share.trios).map(|(&trio, &groups)| (trio, groups))
+    }
+
     /// Counts that many more `groups`, or fewer if it is negative, as having `assignment`.
     pub(crate) fn count(&mut self, assignment: &Assignment, groups: i64) {
         let add = |count: &mut u64, applies: bool| {
@@ -35,7 +43,8 @@ impl Census {
         };
         let is_wanted = |rank| rank < assignment.wanted.len();
         for (rank, replica) in assignment.replicas().enumerate() {
-            let Share { load, peers } = Arc::make_mut(self.0.entry(replica.node()).or_default());
+            let Share { load, peers, .. } =
+                Arc::make_mut(self.0.entry(replica.node()).or_default());
             add(&mut load.replicas, is_wanted(rank));
             add(&mut load.leaders, rank == 0);
             add(&mut load.arriving, is_wanted(rank) && is_arriving(assignment, replica));
@@ -48,6 +57,16 @@ impl Census {
                 if link.listed == 0 {
                     peers.remove(&other.node());
                 }
+            }
+        }
+        // A map is counted before it is validated.
+        if let [first, second, third] = assignment.wanted[..] {
+            let mut trio = [first, second, third].map(ReplicaId::node);
+            trio.sort_unstable();
+            let trios = &mut Arc::make_mut(self.0.entry(trio[0]).or_default()).trios;
+            add(trios.entry(trio).or_default(), true);
+            if trios[&trio] == 0 {
+                trios.remove(&trio);
             }
         }
     }

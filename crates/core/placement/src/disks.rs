@@ -51,9 +51,10 @@ impl Draft<'_> {
             record.disks.push((version, disk));
         }
         record.states.remove(&disk);
+        let is_rezoned = record.location.zone != location.zone;
         record.location = location.clone();
         let was_given_up = std::mem::take(&mut record.given_up);
-        self.map.rebalancer.has_work |= was_given_up;
+        self.map.rebalancer.has_work |= was_given_up || is_rezoned;
         self.set_node(node, record);
         if was_given_up {
             self.recall_repairs(node);

@@ -20,6 +20,7 @@ mod command_clock;
 mod delta;
 mod disks;
 mod draft;
+mod exposure;
 mod full_disks;
 mod invalid;
 mod layout;
@@ -55,6 +56,7 @@ pub use command::{
 };
 pub use command_clock::CommandClock;
 pub use delta::Delta;
+pub use exposure::Exposure;
 pub use invalid::Invalid;
 pub use map::{CommandId, Map};
 pub use mounts::Mounts;

@@ -33,7 +33,7 @@ pub struct Map {
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rebalancer {
     pub(crate) paused: bool,
-    /// Set when a node joins or leaves, and cleared once the consequences are dealt with.
+    /// Set when a node joins, leaves or changes its zone, and cleared once the consequences are dealt with.
     pub(crate) has_work: bool,
 }
 
@@ -209,7 +209,7 @@ impl Map {
         self.rebalancer.paused
     }
 
-    /// Whether the rebalancer has yet to finish with the last node that joined or left.
+    /// Whether the rebalancer has yet to finish with the last node that joined, left or changed its zone.
     pub fn is_rebalancing(&self) -> bool {
         self.rebalancer.has_work
     }

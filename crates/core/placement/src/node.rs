@@ -120,7 +120,12 @@ impl NodeRecord {
 
     /// Whether the node is meant to go on holding replicas.
     pub fn stays(&self) -> bool {
-        matches!(self.standing, NodeState::Active | NodeState::Drained) && !self.given_up
+        !self.is_outgoing() && !self.given_up
+    }
+
+    /// Whether an operator has had it retired, be that done or not.
+    pub(crate) fn is_outgoing(&self) -> bool {
+        matches!(self.standing, NodeState::Retiring | NodeState::Retired)
     }
 
     /// Whether the cluster has stopped waiting for the node.

@@ -47,7 +47,7 @@ impl<'a> Survey<'a> {
         let stays = |node| draft.map.node(node).is_some_and(|record| record.stays());
         let tally = |node| {
             let mut tally = Tally { open: draft.is_open(node), ..Tally::default() };
-            if let Some(Share { load, peers }) = draft.map.spans.census().share(node) {
+            if let Some(Share { load, peers, .. }) = draft.map.spans.census().share(node) {
                 (tally.replicas, tally.leaders) = (load.replicas, load.leaders);
                 let peers = peers.iter().filter(|&(&peer, link)| link.wanted > 0 && stays(peer));
                 tally.peers = peers.map(|(&peer, link)| (peer, link.wanted)).collect();

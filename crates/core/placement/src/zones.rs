@@ -1,6 +1,7 @@
 //! Which nodes may fail together.
 
 use crate::NodeRecord;
+use quillmark_config::zone_named;
 use quillmark_model::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +11,9 @@ pub(crate) struct Zones(BTreeMap<NodeId, NodeId>);
 impl Zones {
     pub(crate) fn of(nodes: &BTreeMap<NodeId, NodeRecord>) -> Zones {
         let mut first_in = BTreeMap::new();
-        let zones = nodes.iter().map(|(&node, record)| match &record.location.zone {
-            Some(name) => (node, *first_in.entry(name).or_insert(node)),
-            None => (node, node),
+        let zones = nodes.iter().map(|(&node, record)| {
+            let name = zone_named(record.location.zone.as_deref());
+            (node, name.map_or(node, |name| *first_in.entry(name).or_insert(node)))
         });
         Zones(zones.collect())
     }
@@ -28,6 +29,12 @@ impl Zones {
     /// How many different zones there are.
     pub(crate) fn count(&self) -> usize {
         self.0.values().collect::<BTreeSet<_>>().len()
+    }
+
+    /// The zone that has most of `nodes`, if one does.
+    pub(crate) fn holding_most(&self, nodes: &[NodeId]) -> Option<NodeId> {
+        let zones = || nodes.iter().map(|&node| self.zone(node));
+        zones().find(|&zone| zones().filter(|&it| it == zone).count() * 2 > nodes.len())
     }
 
     /// How many different zones three nodes are in.

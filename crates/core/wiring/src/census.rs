@@ -1,6 +1,6 @@
 //! A look at every replica that the map places on this node.
 
-use quillmark_coordinator::{View, notices};
+use quillmark_coordinator::{View, Warnings, notices};
 use quillmark_model::{Condition, GroupId, METADATA_GROUP, World};
 use quillmark_proto::Census;
 
@@ -13,7 +13,10 @@ pub fn census(view: &View, condition_of: impl Fn(GroupId) -> Option<Condition>) 
     let look_at = |group| (group, condition_of(group).unwrap_or(Condition::Recovering));
     let (conditions, on_full_disk) =
         (own().map(look_at), own().take_while(|_| view.is_disk_full()));
+    let Warnings { groups_exposed, lines: warnings } = Warnings::of(view.map());
     Census {
+        groups_exposed,
+        warnings,
         without_room: quillmark_health::without_room(on_full_disk.map(look_at)),
         awaited: view.awaited().iter().copied().collect(),
         notices: notices(view),

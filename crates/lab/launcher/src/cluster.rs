@@ -89,9 +89,13 @@ impl LocalCluster {
 
     fn change_ports(&mut self, id: u32) -> Result<(), Error> {
         let (client, peer) = (loopback(self.ports.free()?), loopback(self.ports.free()?));
+        self.edit_entry(id, |entry| (entry.client, entry.peer) = (client, peer))
+    }
+
+    /// Edits the node's entry in `cluster.toml`. It takes effect when the node is next started.
+    pub fn edit_entry(&mut self, id: u32, edit: impl FnOnce(&mut NodeEntry)) -> Result<(), Error> {
         let entry = self.file.nodes.iter_mut().find(|node| node.id == id);
-        let entry = entry.ok_or(Error::UnknownNode(id))?;
-        (entry.client, entry.peer) = (client, peer);
+        edit(entry.ok_or(Error::UnknownNode(id))?);
         write_file(&self.cluster_file_path(), &self.file)
     }
 

@@ -2,14 +2,14 @@
 
 use super::{pool::take_groups, step::Step};
 use crate::{
-    NodeState, REPLICAS, Span,
+    NodeState, Span,
     quorum::has_majority,
     survey::{others, trio},
 };
 use quillmark_model::NodeId;
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
 };
 
 /// Why a replica cannot stay.
@@ -53,10 +53,10 @@ impl Step<'_> {
 
     fn evictions(&self, reason: Reason) -> VecDeque<Eviction> {
         let survey = &self.survey;
-        let zones: BTreeSet<_> = survey.nodes.keys().map(|&node| survey.zones.zone(node)).collect();
+        let zones = survey.draft.map.best_spread(&survey.zones);
         let mut alike: BTreeMap<_, Vec<Span>> = BTreeMap::new();
         for span in survey.draft.map.spans() {
-            if let Some(from) = self.evicted(span, reason, zones.len().min(REPLICAS)) {
+            if let Some(from) = self.evicted(span, reason, zones) {
                 let key = (from, trio(&span.assignment), &span.assignment.leaving, &span.pins);
                 alike.entry(key).or_default().push(span.clone());
             }

@@ -1,4 +1,4 @@
-//! The steps that follow a node's joining or leaving.
+//! The moves that nobody asked for: after a node has joined or left, and to keep zones apart.
 //!
 //! The rebalancer remembers nothing: each step is worked out from the map alone, counting moves in
 //! flight as done, so any leader of the metadata group can carry on where the last one stopped.
@@ -19,7 +19,17 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
     let mut draft = Draft::new(map, conditions);
     // These two depend on the conditions, which change without any edit to set `has_work`.
     draft.mend_metadata();
-    if draft.avoid_full_disks() || !map.rebalancer.has_work {
+    if draft.avoid_full_disks() {
+        return draft.into_delta();
+    }
+    if !map.rebalancer.has_work {
+        // Zones are kept apart whatever has brought them together.
+        if !map.rebalancer.paused && map.is_crowded() {
+            let mut step = Step::new(&draft);
+            step.evict(Reason::SharedZone);
+            let edits = step.edits;
+            draft.overwrite(edits);
+        }
         return draft.into_delta();
     }
     let mut swapped =

@@ -12,3 +12,4 @@ mod rebalancing;
 mod recall;
 mod refusals;
 mod seats;
+mod zones;

@@ -96,3 +96,25 @@ fn a_node_that_is_stopped_as_it_is_cut_off_from_its_peers_has_none_of_them_fence
         );
     }
 }
+
+#[test]
+fn zones_that_are_named_later_take_effect_though_each_node_crashes_to_get_its_own() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 6, 20);
+        simulation.scenario.zones = Some(3);
+        for node in 1..=6 {
+            simulation.machine(node).file = None;
+            simulation.crash(node);
+            simulation.run_for(SECOND + seed * 400 * MILLISECOND);
+        }
+        simulation.recover_unaided();
+        simulation.await_state("the zones are apart", |it| {
+            let map = it.latest_map();
+            map.zone_warnings().is_empty() && map.exposure().is_empty()
+        });
+        simulation.recover_unaided();
+        [1, 4].into_iter().for_each(|node| simulation.begin_absence(Absence::Down(node)));
+        simulation.run_for(5 * SECOND);
+        simulation.demand_writes(0);
+    }
+}

@@ -169,5 +169,10 @@ fn export_health(telemetry: &Telemetry, health: &ClusterHealth) {
         "Groups in the whole cluster that serve but are short of a copy, the metadata group included",
         health.under_replicated + u64::from(health.metadata_serves && !health.metadata_replicated),
     );
+    set(
+        "groups_exposed",
+        "Groups in the whole cluster that would not survive the loss of some zone, the metadata group included",
+        health.exposed,
+    );
     set("nodes_awaited", "Nodes that a restarted replica waits for", health.awaited.len() as u64);
 }

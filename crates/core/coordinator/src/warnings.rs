@@ -1,0 +1,33 @@
+//! What an operator should know of where the groups are, even while every one serves.
+
+use crate::waiting::MAX_NAMED;
+use quillmark_placement::{Exposure, Map};
+
+/// They speak of the whole cluster, so one node's will do.
+#[derive(Debug)]
+pub struct Warnings {
+    /// How many groups would not survive the loss of some zone, the metadata group included.
+    pub groups_exposed: u64,
+    /// A line for each thing that is amiss.
+    pub lines: Vec<String>,
+}
+
+impl Warnings {
+    /// What is amiss in `map`.
+    pub fn of(map: &Map) -> Warnings {
+        let exposure = map.exposure();
+        let describe = |(zone, &Exposure { groups, metadata })| {
+            let stopped = match (groups, metadata) {
+                (0, _) => "The metadata group".into(),
+                (_, false) => format!("{groups} groups"),
+                (_, true) => format!("{groups} groups and the metadata group"),
+            };
+            format!("{stopped} would not survive the loss of zone {zone:?}")
+        };
+        let exposed = exposure.iter().take(MAX_NAMED).map(describe);
+        Warnings {
+            groups_exposed: exposure.values().map(|it| it.groups + u64::from(it.metadata)).sum(),
+            lines: exposed.chain(map.zone_warnings()).collect(),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Which groups are placed less safely than they should be, by the map alone.
+
+use crate::{Map, REPLICAS, provisional::first_voters, zones::Zones};
+use quillmark_config::{zone_named, zone_warnings};
+use quillmark_model::{Assignment, NodeId, ReplicaId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What would stop with one zone.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Exposure {
+    /// The data groups that have most of their voters there.
+    pub groups: u64,
+    /// Whether the metadata group has.
+    pub metadata: bool,
+}
+
+impl Map {
+    /// The zones that some group would not survive the loss of. A group that is moving needs a
+    /// majority of its old voters too. The cost follows the nodes and the moves, and not the groups.
+    pub fn exposure(&self) -> BTreeMap<String, Exposure> {
+        let zones = Zones::of(&self.nodes);
+        let mut exposed: BTreeMap<NodeId, Exposure> = BTreeMap::new();
+        for (trio, groups) in self.spans.census().trios() {
+            if let Some(zone) = zones.holding_most(&trio) {
+                exposed.entry(zone).or_default().groups += groups;
+            }
+        }
+        let holding_most = |replicas: &[ReplicaId]| {
+            zones.holding_most(&replicas.iter().map(|id| id.node()).collect::<Vec<_>>())
+        };
+        let before_and_after =
+            |it: &Assignment| [holding_most(&first_voters(it)), holding_most(&it.wanted)];
+        for span in self.moving_spans() {
+            let [before, after] = before_and_after(&span.assignment);
+            if let Some(zone) = before.filter(|_| before != after) {
+                exposed.entry(zone).or_default().groups += span.count();
+            }
+        }
+        for zone in before_and_after(&self.metadata).into_iter().flatten() {
+            exposed.entry(zone).or_default().metadata = true;
+        }
+        let name = |zone| zone_named(self.nodes[&zone].location.zone.as_deref());
+        exposed.into_iter().filter_map(|(zone, it)| Some((name(zone)?, it))).collect()
+    }
+
+    /// What suggests that the zone of a node which is meant to stay is missing or misspelt.
+    pub fn zone_warnings(&self) -> Vec<String> {
+        let members = self.nodes.iter().filter(|(_, record)| !record.is_outgoing());
+        zone_warnings(members.map(|(&node, record)| (node, record.location.zone.as_deref())))
+    }
+
+    /// How many zones a group can be in, on the nodes that stay.
+    pub(crate) fn best_spread(&self, zones: &Zones) -> usize {
+        let staying = self.nodes.iter().filter(|(_, record)| record.stays());
+        staying.map(|(&node, _)| zones.zone(node)).collect::<BTreeSet<_>>().len().min(REPLICAS)
+    }
+
+    /// Whether some data group is wanted in fewer zones than that.
+    pub(crate) fn is_crowded(&self) -> bool {
+        let zones = Zones::of(&self.nodes);
+        let best = self.best_spread(&zones);
+        self.spans.census().trios().any(|(trio, _)| zones.spread(trio) < best)
+    }
+}
