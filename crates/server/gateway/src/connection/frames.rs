@@ -6,10 +6,18 @@ const HEADER_BYTES: usize = 9;
 /// A whole PING, which is as much as is kept of any frame.
 pub(super) const PING_BYTES: usize = HEADER_BYTES + 8;
 
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const RESET: u8 = 3;
 const PUSH_PROMISE: u8 = 5;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
+
+/// The stream of the frame that begins with `start`, if it is of a kind that waits in its stream's queue.
+pub(super) fn queued_on(start: &[u8]) -> Option<u32> {
+    let &[_, _, _, DATA | HEADERS | RESET, _, a, b, c, d, ..] = start else { return None };
+    Some(u32::from_be_bytes([a, b, c, d]))
+}
 
 #[derive(Default)]
 pub(super) struct Frames {

@@ -8,7 +8,7 @@ use crate::{
     connection::roll_call::RollCall,
     connection::round_trip::{age_of_new, is_empty},
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
-    connection::{EXECUTE_PATH, PIPELINE_PATH},
+    connection::{EXECUTE_PATH, PIPELINE_PATH, STREAMS_PER_CONNECTION},
     shared::{Shared, pool::Pool},
 };
 use axum::Router;
@@ -49,7 +49,6 @@ const WINDOWS_PER_CONNECTION: u32 = 4;
 /// One in so many places is kept for newcomers, who must be known before anyone gives way to them.
 const PLACES_PER_NEWCOMER: usize = 16;
 const HTTP1_BUFFER_BYTES: usize = 32 << 10;
-const STREAMS_PER_CONNECTION: u32 = 1_024;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// Failing to accept usually means no file descriptors, which retrying at once will not cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -210,7 +209,7 @@ impl Server {
             return Ok(());
         }
         let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
-        let stream = caller.roll_call.attend(stream, descriptor, opened);
+        let stream = caller.roll_call.attend(stream, descriptor, opened, caller.round_trip);
         let (used, backlog) = (AtomicBool::new(false), Backlog::new(memory.clone()));
         let service = service_fn(|mut request: Request<Incoming>| {
             used.store(true, Relaxed);

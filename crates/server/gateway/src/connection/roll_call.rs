@@ -1,13 +1,14 @@
 //! Learns whether a caller still waits, and how long its bytes lay unread.
 //!
 //! A gRPC timeout is relative, so a call that was held up looks like a fresh one. But a client
-//! cancels a call whose time has run out, and it answers a PING only behind all that it has sent
-//! before. So once a PING that left after the call came has been answered, any such cancellation
-//! has been read. The HTTP/2 server has no way to ask for a PING, so they are put in beneath it.
+//! cancels a call whose time has run out. So once a PING that left after the call came has been
+//! answered, and [what that answer overtook](super::answers) has come too, any such cancellation has
+//! been read. The HTTP/2 server does not show the order of frames, so this is done beneath it.
 
 use crate::connection::{
     absence::Absence,
-    frames::{Frames, PING_BYTES, PREFACE},
+    answers::{Answers, Progress},
+    frames::{Frames, PING_BYTES, PREFACE, queued_on},
     round_trip::{is_empty, since_last_data},
 };
 use futures::task::AtomicWaker;
@@ -25,6 +26,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::watch,
+    task::yield_now,
     time::{Sleep, sleep},
 };
 
@@ -55,7 +57,7 @@ struct Shared {
     /// The PINGs are numbered from 1.
     wanted: AtomicU64,
     sent: AtomicU64,
-    answered: watch::Sender<u64>,
+    progress: watch::Sender<Progress>,
     connection: AtomicWaker,
     epoch: Epoch,
     /// When the latest bytes that were read had come, since the epoch. It may be before that.
@@ -64,13 +66,21 @@ struct Shared {
 }
 
 impl RollCall {
-    /// Waits until all that the client had sent by now has been acted on.
+    /// Waits until all that the client had sent or queued by now has been acted on.
     pub(crate) async fn take(&self) {
-        if self.0.is_http2.load(SeqCst) {
-            let next = self.0.sent.load(SeqCst) + 1;
+        if !self.0.is_http2.load(SeqCst) {
+            return;
+        }
+        let (first, mut progress) = (self.0.sent.load(SeqCst) + 1, self.0.progress.subscribe());
+        for next in first.. {
             self.0.wanted.fetch_max(next, SeqCst);
             self.0.connection.wake();
-            _ = self.0.answered.subscribe().wait_for(|&answered| answered >= next).await;
+            _ = progress.wait_for(|it| it.answered >= next || it.settled >= first).await;
+            if progress.borrow().settled >= first {
+                return;
+            }
+            // A call that has been cancelled is dropped here, and asks no further.
+            yield_now().await;
         }
     }
 
@@ -89,7 +99,13 @@ impl RollCall {
 
     /// Wraps the connection's plain bytes. `socket` is the one that `stream` owns, and none of
     /// them came before `opened`.
-    pub(crate) fn attend<S>(&self, stream: S, socket: RawFd, opened: Instant) -> Attended<S> {
+    pub(crate) fn attend<S>(
+        &self,
+        stream: S,
+        socket: RawFd,
+        opened: Instant,
+        round_trip: Duration,
+    ) -> Attended<S> {
         let absence = Absence::new(opened);
         Attended {
             stream,
@@ -99,7 +115,7 @@ impl RollCall {
             incoming: Frames::default(),
             outgoing: Frames::default(),
             unsent: &[],
-            heard: 0,
+            answers: Answers::new(round_trip),
             last_fresh: None,
             alarm: Box::pin(sleep(absence.wait())),
             absence,
@@ -117,8 +133,7 @@ pub(crate) struct Attended<S> {
     outgoing: Frames,
     /// The rest of a PING.
     unsent: &'static [u8],
-    /// How many answers have been read.
-    heard: u64,
+    answers: Answers,
     /// When bytes were last read that had only just come.
     last_fresh: Option<Instant>,
     absence: Absence,
@@ -155,7 +170,8 @@ impl<S> Attended<S> {
         }
     }
 
-    fn look_for_answer(&mut self, bytes: &mut [u8]) {
+    /// `is_all` says that no more bytes had come.
+    fn look_for_answer(&mut self, bytes: &mut [u8], is_all: bool) {
         let Some(preface) = self.preface else { return };
         let (start, bytes) = bytes.split_at_mut(preface.len().min(bytes.len()));
         self.preface = preface.strip_prefix(&*start);
@@ -165,14 +181,19 @@ impl<S> Attended<S> {
         self.shared.is_http2.store(true, SeqCst);
         let mut answer_end = None;
         self.incoming.pass(bytes, |frame, end| {
-            answer_end = if frame == ANSWER { Some(end) } else { answer_end };
-        });
-        if let Some(end) = answer_end {
-            self.heard = self.shared.sent.load(SeqCst);
-            // The server would only log a warning about an answer that it had not asked for.
-            if let Some(start) = end.checked_sub(PING_BYTES) {
-                bytes[start + KIND] = UNKNOWN_KIND;
+            if let Some(stream) = queued_on(frame) {
+                self.answers.note_turn(stream);
+            } else if frame == ANSWER {
+                self.answers.note_answer(Instant::now());
+                answer_end = Some(end);
             }
+        });
+        if is_all && self.incoming.is_at_gap() {
+            self.answers.note_pause();
+        }
+        // The server would only log a warning about an answer that it had not asked for.
+        if let Some(start) = answer_end.and_then(|end| end.checked_sub(PING_BYTES)) {
+            bytes[start + KIND] = UNKNOWN_KIND;
         }
     }
 }
@@ -190,10 +211,11 @@ impl<S: AsyncWrite + Unpin> Attended<S> {
 
     /// Begins a PING, if one is wanted and may go now.
     fn ping(&mut self) {
-        let sent = self.shared.sent.load(SeqCst);
-        let is_wanted = self.shared.wanted.load(SeqCst) > sent && self.heard == sent;
-        if is_wanted && self.unsent.is_empty() && self.outgoing.is_at_gap() {
-            self.shared.sent.store(sent + 1, SeqCst);
+        if self.unsent.is_empty()
+            && self.outgoing.is_at_gap()
+            && let Some(number) = self.answers.ask(self.shared.wanted.load(SeqCst), Instant::now)
+        {
+            self.shared.sent.store(number, SeqCst);
             self.unsent = PING;
         }
     }
@@ -205,9 +227,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        // The server comes back for more only when it has acted on what came before the answer.
-        if *self.shared.answered.borrow() != self.heard {
-            self.shared.answered.send_replace(self.heard);
+        // The server comes back for more only when it has acted on all that it was given.
+        if *self.shared.progress.borrow() != self.answers.progress() {
+            self.shared.progress.send_replace(self.answers.progress());
         }
         let before = buffer.filled().len();
         if self.absence.is_resting() {
@@ -222,7 +244,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
         }
         self.note_lag();
         self.shared.received.fetch_add((buffer.filled().len() - before) as u64, SeqCst);
-        self.look_for_answer(&mut buffer.filled_mut()[before..]);
+        let is_all = buffer.remaining() > 0;
+        self.look_for_answer(&mut buffer.filled_mut()[before..], is_all);
         Poll::Ready(Ok(()))
     }
 }

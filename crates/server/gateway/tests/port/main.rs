@@ -2,6 +2,7 @@
 
 mod cancelled;
 mod certificates;
+mod congested;
 mod cross_site;
 mod execute;
 mod greed;

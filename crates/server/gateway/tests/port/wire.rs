@@ -41,9 +41,14 @@ pub(crate) fn open_with(stream: u32, method: &str, field: [&str; 2]) -> Vec<u8> 
     frame(HEADERS, END_HEADERS, stream, &block.concat())
 }
 
-pub(crate) fn message(stream: u32, message: impl Message) -> Vec<u8> {
+/// As gRPC sends it.
+pub(crate) fn framed(message: impl Message) -> Vec<u8> {
     let length = (message.encoded_len() as u32).to_be_bytes();
-    frame(DATA, END_STREAM, stream, &[&[0], &length[..], &message.encode_to_vec()].concat())
+    [&[0], &length[..], &message.encode_to_vec()].concat()
+}
+
+pub(crate) fn message(stream: u32, message: impl Message) -> Vec<u8> {
+    frame(DATA, END_STREAM, stream, &framed(message))
 }
 
 pub(crate) fn cancel(stream: u32) -> Vec<u8> {
@@ -53,9 +58,14 @@ pub(crate) fn cancel(stream: u32) -> Vec<u8> {
 pub(crate) struct Wire(pub(crate) TcpStream);
 
 impl Wire {
-    pub(crate) async fn to(port: &Port) -> Wire {
-        let mut wire = Wire(TcpStream::connect(port.address).await.unwrap());
+    pub(crate) async fn unopened(port: &Port) -> Wire {
+        let wire = Wire(TcpStream::connect(port.address).await.unwrap());
         wire.0.set_nodelay(true).unwrap();
+        wire
+    }
+
+    pub(crate) async fn to(port: &Port) -> Wire {
+        let mut wire = Wire::unopened(port).await;
         wire.send([b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".into(), frame(SETTINGS, 0, 0, &[])]).await;
         wire.await_reading().await;
         wire
