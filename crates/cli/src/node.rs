@@ -3,6 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use quillmark_config::ClusterFile;
+use quillmark_model::Versions;
 use quillmark_node::{AUDIT_LOG, MIN_MEMORY, Settings, last_words};
 use std::{path::PathBuf, time::Duration};
 
@@ -78,6 +79,12 @@ pub(crate) struct Flags {
     /// For testing: cut the state store's merged files at this size
     #[arg(long, value_name = "SIZE", value_parser = parse_file_size)]
     inject_file_size: Option<u64>,
+    // Gains tests of a rolling upgrade with one build; there is nothing to measure. Off because a
+    // cluster that is raised to such a version would be misread by the build that really has it. Turn
+    // it on only where the data can be thrown away: journal/53-cluster-version.md.
+    /// For testing: claim to run one cluster version more than this build does
+    #[arg(long, hide = true, requires = "allow_fault_injection")]
+    inject_next_version: bool,
     // Gains tests of failed syncs and of the scrubber on real nodes; there is nothing to measure.
     // Off because an admin's call could then damage data. Turn it on only where the data can be
     // thrown away: journal/33-scrubber.md.
@@ -113,6 +120,10 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
         sync_delay: flags.inject_fsync_delay,
         delete_delay: flags.inject_delete_delay,
         state_file_bytes: flags.inject_file_size,
+        versions: Versions {
+            newest: Versions::BUILD.newest + u16::from(flags.inject_next_version),
+            ..Versions::BUILD
+        },
         allow_fault_injection: flags.allow_fault_injection,
     })?;
     Ok(())

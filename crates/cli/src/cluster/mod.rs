@@ -9,6 +9,7 @@ mod reach;
 mod recover;
 mod second_copy;
 mod shelf;
+mod upgrade;
 
 use crate::{confirm::confirm, target::Target};
 use anyhow::Result;
@@ -80,6 +81,10 @@ enum Action {
         #[arg(long)]
         yes: bool,
     },
+    /// Raise the cluster's version, once every node runs the new build
+    ///
+    /// Until then each node can go back to its earlier build. Afterwards none can.
+    Upgrade,
     /// Wait until it is safe to stop a node: every group serves, has caught up, and is not moving
     Wait,
 }
@@ -104,6 +109,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         }
         Action::KeepCopy(arguments) => return keep_copy::run(arguments, &target).await,
         Action::DiscardShelved { node, yes } => return discard_shelved(node, yes, &target).await,
+        Action::Upgrade => return upgrade::run(&target, no_wait).await,
         Action::Wait => (None, Some(Goal::Settled)),
     };
     let version = match change {

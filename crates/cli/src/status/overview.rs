@@ -21,6 +21,7 @@ pub(super) struct Overview {
     pub(super) health: Health,
     pub(super) groups: u64,
     pub(super) map_version: u64,
+    pub(super) cluster_version: u32,
     pub(super) groups_moving: u64,
     pub(super) rebalancer_paused: bool,
     pub(super) metadata: Vec<u32>,
@@ -43,6 +44,9 @@ pub(super) struct Node {
 
 #[derive(Serialize)]
 pub(super) struct Figures {
+    /// The cluster versions that it can run.
+    pub(super) oldest_version: u32,
+    pub(super) newest_version: u32,
     pub(super) replicas: u64,
     pub(super) leaders: u64,
     pub(super) elections: u64,
@@ -100,6 +104,7 @@ pub(super) async fn survey(target: &Target, client: &Client) -> Overview {
         health: cluster,
         groups: map.groups(),
         map_version: answered.first().map_or(map.version(), |sample| sample.status.map_version),
+        cluster_version: newest.cluster_version,
         groups_moving: newest.groups_moving,
         rebalancer_paused: newest.rebalancer_paused,
         nodes: map.nodes().iter().zip(&samples).map(node).collect(),
@@ -157,6 +162,8 @@ impl Sample {
         let Sample { status, before, after } = self;
         let micros = after.uptime_micros.saturating_sub(before.uptime_micros).max(1) as f64;
         Figures {
+            oldest_version: after.oldest_version,
+            newest_version: after.newest_version,
             replicas: status.replicas,
             leaders: status.leaders,
             elections: status.elections,

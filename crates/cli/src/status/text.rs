@@ -6,7 +6,10 @@ use super::{
 };
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
-use std::fmt::{self, Display, Formatter};
+use std::{
+    cmp::Ordering,
+    fmt::{self, Display, Formatter},
+};
 
 const NODE_COLUMNS: [&str; 16] = [
     "NODE",
@@ -38,12 +41,13 @@ impl Display for Overview {
         let rebalancer = if self.rebalancer_paused { "paused" } else { "on" };
         writeln!(
             out,
-            "\n{} groups, {} moving; rebalancer {rebalancer}; map version {}, kept by nodes {}\n",
+            "\n{} groups, {} moving; rebalancer {rebalancer}; map version {}, kept by nodes {}",
             self.groups,
             self.groups_moving,
             self.map_version,
             list(&self.metadata)
         )?;
+        writeln!(out, "{}\n", versions(self))?;
         writeln!(out, "{}\n", table(&NODE_COLUMNS, self.nodes.iter().map(node_row)))?;
         if !self.hottest.is_empty() {
             let rows = self.hottest.iter().map(|spot| {
@@ -61,6 +65,22 @@ impl Display for Overview {
         }
         Ok(())
     }
+}
+
+/// The cluster's version, and how far an upgrade has got.
+fn versions(Overview { cluster_version, nodes, .. }: &Overview) -> String {
+    let whose_newest = |order: Ordering| -> Vec<u32> {
+        let fits = |it: &Figures| it.newest_version.cmp(cluster_version) == order;
+        nodes.iter().filter(|it| it.figures.as_ref().is_some_and(fits)).map(|it| it.id).collect()
+    };
+    let (behind, ahead) = (whose_newest(Ordering::Less), whose_newest(Ordering::Greater));
+    let remark = match ahead.len() {
+        _ if !behind.is_empty() => format!("; too old a build is on nodes {}", list(&behind)),
+        0 => String::new(),
+        all if all == nodes.len() => "; `quillmark cluster upgrade` can raise it".into(),
+        _ => format!("; a newer build is on nodes {}", list(&ahead)),
+    };
+    format!("cluster version {cluster_version}{remark}")
 }
 
 impl Display for Group {

@@ -70,4 +70,5 @@ mod startup;
 mod stuck_file;
 mod surrender;
 mod transfers;
+mod upgrades;
 mod zones;

@@ -113,6 +113,7 @@ impl Coordinator {
                 (disk, has_past),
                 location,
                 repair_after,
+                settings.versions,
                 PendingRequests::new(node, boot),
             ),
             placement_driver: PlacementDriver::default(),

@@ -1,6 +1,6 @@
 //! Why a node cannot start or go on, and why a command fails.
 
-use quillmark_model::NodeId;
+use quillmark_model::{ClusterVersion, NodeId, Versions};
 use quillmark_placement::Refused;
 
 /// Why a command was not, or may not have been, carried out.
@@ -47,6 +47,11 @@ pub enum StopReason {
     Superseded,
     #[error("cluster.toml says {file} groups, but the cluster has {cluster}; correct the file")]
     GroupCount { file: u64, cluster: u64 },
+    #[error(
+        "the cluster is at version {cluster}, and this build runs only {node}; its data has been \
+         left alone; start this node with the same build as the others"
+    )]
+    Version { cluster: ClusterVersion, node: Versions },
     #[error("the cluster cannot be bootstrapped from this cluster.toml: {0}")]
     CannotBootstrap(quillmark_placement::Invalid),
 }

@@ -6,7 +6,7 @@ use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
 use quillmark_model::{
     BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId,
-    ReadRound, Stamp, Urgency,
+    ReadRound, Stamp, Urgency, Versions,
 };
 use quillmark_placement::{Command, Location};
 use quillmark_proto::{Reply, Request};
@@ -25,6 +25,8 @@ pub struct Settings {
     pub boot: BootId,
     /// Used if the disk is empty. It must be freshly drawn.
     pub disk: DiskId,
+    /// The cluster versions that this node can run.
+    pub versions: Versions,
 }
 
 impl Settings {

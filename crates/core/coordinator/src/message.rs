@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_liveness::{Heartbeat, Probation};
-use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId};
+use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId, Versions};
 use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -126,13 +126,14 @@ pub(crate) struct Blank {
     pub(crate) location: Location,
     pub(crate) disk: DiskId,
     pub(crate) boot: BootId,
+    pub(crate) versions: Versions,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum MetadataRequest {
     Command(Command),
-    /// Asks which version is current.
-    Confirm,
+    /// Asks which version of the map is current, and says which cluster versions the sender can run.
+    Confirm(Versions),
     Absent(Absent),
     /// The sender's disk is too full to take a replica. It is repeated for as long as that lasts.
     Full,

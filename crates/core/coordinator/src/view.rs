@@ -3,8 +3,8 @@
 use crate::recovery::Verdict;
 use quillmark_liveness::{Health, LivenessSnapshot, TimeOfDay};
 use quillmark_model::{
-    Assignment, BootId, Bootstrap, Disk, DiskId, GroupId, MapVersion, NodeId, Presence, ReplicaId,
-    VoteFloor, World,
+    Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId,
+    Presence, ReplicaId, VoteFloor, World,
 };
 use quillmark_placement::Map;
 use std::{collections::BTreeSet, sync::Arc};
@@ -157,6 +157,10 @@ impl View {
 impl World for View {
     fn node(&self) -> NodeId {
         self.disk.node
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.facts.map.cluster_version()
     }
 
     fn assignment(&self, group: GroupId) -> Option<&Assignment> {

@@ -14,6 +14,7 @@ mod protocol;
 mod receipt;
 mod stamp;
 mod time;
+mod versions;
 mod world;
 
 pub use applied::{Applied, Change, Data, section};
@@ -28,8 +29,9 @@ pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, DialFailure, Envelope, Landmark, Urgency};
 pub use position::Position;
-pub use protocol::{CORROBORATING_PROTOCOL, MAP_PROTOCOL_VERSIONS, ProtocolVersion, Versions};
+pub use protocol::{CORROBORATING_PROTOCOL, ProtocolVersion};
 pub use receipt::Receipt;
 pub use stamp::Stamp;
 pub use time::{Moment, STEP_PROBATION};
+pub use versions::{ClusterVersion, Versions};
 pub use world::{Bootstrap, Presence, Willingness, World};

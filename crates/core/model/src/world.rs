@@ -1,6 +1,8 @@
 //! What a replica may know about the cluster.
 
-use crate::{Assignment, BootId, GroupId, NodeId, ReplicaId, Replicas, VoteFloor};
+use crate::{
+    Assignment, BootId, ClusterVersion, GroupId, NodeId, ReplicaId, Replicas, Versions, VoteFloor,
+};
 
 /// One node's view of the map and of its peers, fixed for the length of a turn.
 ///
@@ -9,6 +11,12 @@ use crate::{Assignment, BootId, GroupId, NodeId, ReplicaId, Replicas, VoteFloor}
 pub trait World {
     /// This node.
     fn node(&self) -> NodeId;
+
+    /// A version that the cluster has reached. It may be used in whatever is sent or proposed, but an
+    /// entry is applied by what it holds alone. A change brings no review.
+    fn cluster_version(&self) -> ClusterVersion {
+        Versions::FIRST
+    }
 
     /// What the map, as durably stored here, says about `group`.
     fn assignment(&self, group: GroupId) -> Option<&Assignment>;

@@ -69,7 +69,7 @@ impl Map {
             metadata: metadata.wanted.clone(),
         };
         Ok(Map {
-            protocol: Versions::BUILD.newest,
+            cluster_version: Versions::BUILD.newest,
             version: 1,
             bootstrap: Arc::new(bootstrap),
             nodes: Arc::new(nodes),

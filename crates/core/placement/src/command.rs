@@ -1,9 +1,14 @@
 //! What can be asked of the map, and the possible answers.
 
 use crate::{CommandId, Holder, Location, Map, NodeState};
-use quillmark_model::{Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId};
+use quillmark_model::{
+    ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId, Versions,
+};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// The most groups that one command may name.
 pub const MAX_GROUPS_PER_COMMAND: usize = 100_000;
@@ -17,6 +22,8 @@ pub struct Conditions {
     pub unwilling: BTreeSet<NodeId>,
     /// The nodes whose disks are believed to be too full to take a replica.
     pub full: BTreeSet<NodeId>,
+    /// What nodes have lately said that they can run.
+    pub versions: BTreeMap<NodeId, Versions>,
     /// The time, by a [`CommandClock`](crate::CommandClock).
     pub now: Duration,
 }
@@ -87,6 +94,8 @@ pub enum Change {
     Retire(NodeId),
     /// Pauses or resumes evening out and retirements. Repairs go on regardless.
     PauseRebalancer(bool),
+    /// Raises the cluster's version to this, if every node can follow. It never lowers it.
+    Upgrade(ClusterVersion),
 }
 
 impl From<Change> for Command {
@@ -186,6 +195,8 @@ pub enum Refused {
     Provisional { group: GroupId, node: NodeId, other: NodeId },
     #[error("id {0} has been given to another node")]
     IdTaken(NodeId),
+    #[error("node {node} is down, or has not said that it can run version {version}")]
+    CannotFollow { node: NodeId, version: ClusterVersion },
 }
 
 impl Refused {

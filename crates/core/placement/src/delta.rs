@@ -2,11 +2,12 @@
 
 use crate::{
     CommandId, Invalid, Map, NodeRecord, Span,
+    invalid::require,
     map::{Rebalancer, RecentCommand},
     span::Pins,
 };
-use quillmark_model::{Assignment, GroupId, MapVersion, NodeId};
-use serde::{Deserialize, Serialize};
+use quillmark_model::{Assignment, ClusterVersion, GroupId, MapVersion, NodeId};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// So many commands are remembered whatever the time, in case the clock has jumped.
@@ -23,6 +24,13 @@ pub struct Delta {
     metadata: Option<Assignment>,
     rebalancer: Rebalancer,
     commands: Vec<(CommandId, RecentCommand)>,
+    #[serde(deserialize_with = "none_if_missing")]
+    cluster_version: Option<ClusterVersion>,
+}
+
+/// A delta that Quillmark 0.2 stored ends before its last field.
+fn none_if_missing<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<ClusterVersion>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 /// Leaves `skip` groups after the last run alone, and gives the next `count` a placement.
@@ -54,13 +62,15 @@ impl Delta {
             metadata: (new.metadata != old.metadata).then(|| new.metadata.clone()),
             rebalancer: new.rebalancer,
             commands: changed_entries(&old.recent_commands, &new.recent_commands),
+            cluster_version: Some(new.cluster_version).filter(|&it| it != old.cluster_version),
         };
         delta.pack(new.spans.changed_since(&old.spans));
         let same = delta.nodes.is_empty()
             && delta.runs.is_empty()
             && delta.metadata.is_none()
             && delta.rebalancer == old.rebalancer
-            && delta.commands.is_empty();
+            && delta.commands.is_empty()
+            && delta.cluster_version.is_none();
         (!same).then_some(delta)
     }
 
@@ -125,6 +135,10 @@ impl Map {
         }
         let mut next = Map { version: delta.version, rebalancer: delta.rebalancer, ..self.clone() };
         next.validate_version()?;
+        if let Some(version) = delta.cluster_version {
+            require(version > self.cluster_version(), Invalid::ClusterVersion)?;
+            next.cluster_version = version;
+        }
         for (node, record) in &delta.nodes {
             next.validate_node_change(*node, self.node(*node), record)?;
             Arc::make_mut(&mut next.nodes).insert(*node, record.clone());

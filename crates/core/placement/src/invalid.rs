@@ -1,6 +1,6 @@
 //! Why something that arrived is not taken.
 
-use quillmark_model::{GroupId, MapVersion, NodeId, ProtocolVersion};
+use quillmark_model::{GroupId, MapVersion, NodeId};
 
 /// Why a map, a delta or a bootstrap was rejected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -10,8 +10,8 @@ pub enum Invalid {
     OutOfOrder { map: MapVersion, delta: MapVersion },
     #[error("the version is out of range")]
     Version,
-    #[error("the cluster uses protocol version {0}, which this node does not speak")]
-    Protocol(ProtocolVersion),
+    #[error("the cluster's version does not rise")]
+    ClusterVersion,
     #[error("the groups are out of range")]
     Groups,
     #[error("the record of node {0} is malformed, repeated, or goes back in time")]

@@ -46,6 +46,7 @@ mod standing;
 mod survey;
 mod tally;
 mod tree;
+mod upgrade;
 mod validate;
 mod zones;
 

@@ -2,7 +2,7 @@
 
 use crate::{DiskState, Load, NodeRecord, Span, bootstrap_record::BootstrapRecord, spans::Spans};
 use quillmark_model::{
-    Assignment, ClusterId, Disk, GroupId, METADATA_GROUP, MapVersion, NodeId, ProtocolVersion,
+    Assignment, ClusterId, ClusterVersion, Disk, GroupId, METADATA_GROUP, MapVersion, NodeId,
     ReplicaId,
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
@@ -19,8 +19,8 @@ pub type CommandId = [u8; 16];
 /// Where every replica belongs. Cheap to clone, and validated when it is decoded.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Map {
-    /// The version of the protocol that the cluster began with. It comes first in every format.
-    pub(crate) protocol: ProtocolVersion,
+    /// It comes first in every format. Read it through [`Map::cluster_version`].
+    pub(crate) cluster_version: ClusterVersion,
     pub(crate) version: MapVersion,
     pub(crate) bootstrap: Arc<BootstrapRecord>,
     pub(crate) nodes: Arc<BTreeMap<NodeId, NodeRecord>>,
@@ -225,7 +225,7 @@ impl Map {
 #[derive(Deserialize)]
 #[serde(remote = "Map")]
 struct Unchecked {
-    protocol: ProtocolVersion,
+    cluster_version: ClusterVersion,
     version: MapVersion,
     bootstrap: Arc<BootstrapRecord>,
     nodes: Arc<BTreeMap<NodeId, NodeRecord>>,

@@ -55,6 +55,7 @@ impl Draft<'_> {
                     Change::Resume(node) => self.resume(node)?,
                     Change::Retire(node) => self.retire(node)?,
                     Change::PauseRebalancer(paused) => self.map.rebalancer.paused = paused,
+                    Change::Upgrade(version) => self.upgrade(version)?,
                 }
                 self.remember(*id)?;
             }

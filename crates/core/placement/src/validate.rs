@@ -4,7 +4,7 @@ use crate::{
     DiskState, Invalid, Location, Map, NodeRecord, NodeState, REPLICAS, invalid::require,
     span::Pins,
 };
-use quillmark_model::{Assignment, GroupId, MAP_PROTOCOL_VERSIONS, MapVersion, NodeId, ReplicaId};
+use quillmark_model::{Assignment, GroupId, MapVersion, NodeId, ReplicaId};
 
 // A replica's id has 20 bits for its node and 44 for its version.
 pub(crate) const NODE_ID_LIMIT: NodeId = 1 << 20;
@@ -20,7 +20,6 @@ pub(crate) fn is_admissible(node: NodeId, location: &Location) -> bool {
 
 impl Map {
     pub(crate) fn validate(&self) -> Result<(), Invalid> {
-        require(MAP_PROTOCOL_VERSIONS.contains(&self.protocol), Invalid::Protocol(self.protocol))?;
         self.validate_version()?;
         require((1..=MAX_GROUPS).contains(&self.groups()), Invalid::Groups)?;
         self.bootstrap.validate(self.groups())?;

@@ -2,7 +2,7 @@
 
 use crate::memory::Shares;
 use quillmark_config::ClusterFile;
-use quillmark_model::NodeId;
+use quillmark_model::{NodeId, Versions};
 use std::{path::PathBuf, time::Duration};
 
 /// How to run a node.
@@ -36,6 +36,8 @@ pub struct Settings {
     pub delete_delay: Duration,
     /// The size of the state store's files. By default it follows the size of the disk.
     pub state_file_bytes: Option<u64>,
+    /// The cluster versions that it says it can run.
+    pub versions: Versions,
     /// Whether admins may inject faults at run time.
     pub allow_fault_injection: bool,
 }

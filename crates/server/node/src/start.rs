@@ -133,6 +133,7 @@ fn assemble(
         repair_after: settings.repair_after,
         boot,
         disk: DiskId(rand::random()),
+        versions: settings.versions,
     };
     let coordinator = Coordinator::start(coordinator_settings, values, clock.now())?;
     let gate = coordinator.gate();
@@ -142,6 +143,7 @@ fn assemble(
     let transport_options =
         quillmark_transport::Options { tls: identity.clone(), connection_limit, ..usual };
     let transport = Transport::new(settings.id, transport_options, telemetry.clone(), links);
+    transport.set_versions(settings.versions);
     let (control, mailbox) = Control::new(Report::of(&coordinator));
     let bulk_runtime = start_runtime("snapshot", threads(2))?;
     let snapshots = Snapshots::new(bulk_runtime.clone());

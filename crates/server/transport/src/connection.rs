@@ -91,7 +91,7 @@ async fn introduce(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Resu
             Box::new(revocation::watch(stream, twin, to, identity.clone(), holder))
         }
     };
-    say(&mut stream, hello).await?;
+    say(&mut stream, hello, shared).await?;
     let (answer, versions) = hear(&mut stream).await?;
     if answer != hello.answer() {
         return Err(Violation::Identity.into());
@@ -140,7 +140,7 @@ pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(
     tune(SockRef::from(&twin), hello.purpose, options)?;
     if let Err(violation) = meet(hello.from, versions, shared) {
         // So the dialer can say why, too.
-        say(&mut stream, hello.answer()).await?;
+        say(&mut stream, hello.answer(), shared).await?;
         return Err(violation.into());
     }
     Ok((stream, hello))
@@ -149,7 +149,7 @@ pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(
 /// Refuses a peer that has no version in common with this node. Only the first refusal in a row is
 /// logged, since a peer dials ten times a second.
 fn meet(peer: NodeId, theirs: Versions, shared: &Shared) -> Result<(), Violation> {
-    let ours = Versions::BUILD;
+    let ours = *shared.own_versions.read();
     // Without certificates anyone can give any id, and so only a known one is noted.
     let is_news = shared.links.load().contains_key(&peer)
         && shared.versions.write().insert(peer, theirs) != Some(theirs);
@@ -163,8 +163,9 @@ fn meet(peer: NodeId, theirs: Versions, shared: &Shared) -> Result<(), Violation
     Err(violation)
 }
 
-pub(crate) async fn say(stream: &mut Stream, hello: Hello) -> io::Result<()> {
-    stream.write_all(&hello.encode(Versions::BUILD)).await?;
+pub(crate) async fn say(stream: &mut Stream, hello: Hello, shared: &Shared) -> io::Result<()> {
+    let versions = *shared.own_versions.read();
+    stream.write_all(&hello.encode(versions)).await?;
     stream.flush().await
 }
 

@@ -71,7 +71,8 @@ impl Acceptor {
             .then(|| self.bulk_slots.clone().try_acquire_owned())
             .transpose()
             .map_err(|_| io::ErrorKind::ResourceBusy)?;
-        timeout(options.handshake_timeout, say(&mut stream, hello.answer())).await??;
+        timeout(options.handshake_timeout, say(&mut stream, hello.answer(), &self.shared))
+            .await??;
         match hello.purpose {
             Purpose::Link => match self.serve_link(stream, hello.from).await? {},
             Purpose::Bulk => {

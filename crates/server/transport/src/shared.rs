@@ -23,6 +23,8 @@ pub(crate) struct Shared {
     pub(crate) reassembly_budget: Arc<Semaphore>,
     /// Those that have been given something since the last flush.
     pub(crate) unflushed: Mutex<Vec<Arc<Link>>>,
+    /// The cluster versions that this node links in.
+    pub(crate) own_versions: RwLock<Versions>,
     /// Those that each peer could run when it last connected.
     pub(crate) versions: RwLock<FxHashMap<NodeId, Versions>>,
     pub(crate) inbound: OnceLock<Arc<dyn Inbound>>,

@@ -16,7 +16,7 @@ use crate::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Envelope, NodeId, ProtocolVersion, Urgency};
+use quillmark_model::{Envelope, NodeId, ProtocolVersion, Urgency, Versions};
 use quillmark_telemetry::Telemetry;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -57,6 +57,7 @@ impl Transport {
             return_paths: ReturnPaths::default(),
             reassembly_budget: Arc::new(Semaphore::new(REASSEMBLY_BUDGET)),
             unflushed: Mutex::default(),
+            own_versions: Versions::BUILD.into(),
             versions: <_>::default(),
             inbound: OnceLock::new(),
         }))
@@ -123,6 +124,11 @@ impl Transport {
         for (to, batch) in batches {
             self.post(to, batch.into_parcels(now));
         }
+    }
+
+    /// From now on, links only to peers that can run one of `versions`. At first they are this build's.
+    pub fn set_versions(&self, versions: Versions) {
+        *self.0.own_versions.write() = versions;
     }
 
     /// Whether `peer` spoke `version` or a later one when it last connected.

@@ -10,7 +10,7 @@ use crate::{
     message::{Blank, Body, PendingId, Terms},
     outbox::Actions,
 };
-use quillmark_model::{BootId, ClusterId, DiskId, Moment, NodeId};
+use quillmark_model::{BootId, ClusterId, ClusterVersion, DiskId, Moment, NodeId, Versions};
 use quillmark_placement::{Head, InitialNode, Invalid, Location, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +31,7 @@ const RETREAT: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Unbootstrapped {
     own: InitialNode,
+    versions: Versions,
     terms: Terms,
     roster: BTreeSet<NodeId>,
     /// Only a map that answers this pending request may be adopted.
@@ -47,6 +48,8 @@ pub(crate) struct Unbootstrapped {
 #[derive(Debug)]
 struct Survey {
     cluster: ClusterId,
+    /// The newest that all who have answered can run.
+    version: ClusterVersion,
     deadline: Moment,
     /// Who has yet to answer, and who has.
     missing: BTreeSet<NodeId>,
@@ -71,6 +74,7 @@ impl Unbootstrapped {
         let ids: Vec<u8> = roster.iter().flat_map(|node| node.to_be_bytes()).collect();
         Unbootstrapped {
             own: InitialNode { node: settings.node, location, disk, boot: settings.boot },
+            versions: settings.versions,
             terms: Terms { groups: settings.file.groups, roster: xxhash_rust::xxh3::xxh3_64(&ids) },
             roster,
             pending_id: PendingId { boot: settings.boot, number: 0 },
@@ -115,6 +119,7 @@ impl Unbootstrapped {
         let deadline = now + INIT_TIMEOUT;
         let survey = self.survey.get_or_insert_with(|| Survey {
             cluster,
+            version: self.versions.newest,
             deadline,
             missing: self.roster.iter().copied().skip(1).collect(),
             present: BTreeMap::from([(self.own.node, self.own.clone())]),
@@ -139,15 +144,17 @@ impl Unbootstrapped {
             self.pending_id.number += 1;
         }
         let InitialNode { location, disk, boot, .. } = self.own.clone();
-        outbox.send(from, Body::Blank(Blank { asked_by, location, disk, boot }));
+        let blank = Blank { asked_by, location, disk, boot, versions: self.versions };
+        outbox.send(from, Body::Blank(blank));
     }
 
     pub(crate) fn count(&mut self, node: NodeId, blank: Blank, outbox: &mut Actions) {
-        let Blank { asked_by, location, disk, boot } = blank;
+        let Blank { asked_by, location, disk, boot, versions } = blank;
         if let Some(survey) = &mut self.survey
             && asked_by == self.own.boot
             && self.roster.contains(&node)
         {
+            survey.version = survey.version.min(versions.newest);
             survey.present.insert(node, InitialNode { node, location, disk, boot });
             if survey.missing.remove(&node) {
                 survey.ask_more(1, &Body::Survey(asked_by, self.terms), outbox);
@@ -165,7 +172,8 @@ impl Unbootstrapped {
         let survey = self.survey.as_mut()?;
         let Some(&last) = survey.missing.last() else {
             let initial_nodes: Vec<_> = survey.present.values().cloned().collect();
-            return Some(Map::initial(survey.cluster, self.terms.groups, &initial_nodes));
+            let map = Map::initial(survey.cluster, self.terms.groups, &initial_nodes);
+            return Some(map.map(|map| map.founded_at(survey.version)));
         };
         if now >= survey.next_round {
             survey.next_round = now + SURVEY_INTERVAL;

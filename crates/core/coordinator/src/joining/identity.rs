@@ -34,6 +34,12 @@ pub(crate) fn check(settings: &Settings, disk: Disk, map: &Map) -> Result<(), St
     if map.groups() != settings.file.groups {
         return Err(StopReason::GroupCount { file: settings.file.groups, cluster: map.groups() });
     }
+    if !settings.versions.contains(map.cluster_version()) {
+        return Err(StopReason::Version {
+            cluster: map.cluster_version(),
+            node: settings.versions,
+        });
+    }
     match map.node(disk.node) {
         // A retired disk first has to give its word.
         Some(own)

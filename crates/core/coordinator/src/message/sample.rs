@@ -20,8 +20,13 @@ fn location(node: NodeId) -> Location {
 }
 
 fn every_command() -> Vec<Command> {
-    let changes =
-        [Change::Drain(1), Change::Resume(1), Change::Retire(1), Change::PauseRebalancer(true)];
+    let changes = [
+        Change::Drain(1),
+        Change::Resume(1),
+        Change::Retire(1),
+        Change::PauseRebalancer(true),
+        Change::Upgrade(10),
+    ];
     let others = [
         Command::Move { groups: vec![0], from: 1, to: 4, move_id: Some([1; 16]) },
         Command::Done(vec![(0, 2)]),
@@ -38,7 +43,7 @@ fn every_command() -> Vec<Command> {
 
 fn every_request() -> Vec<MetadataRequest> {
     let others = [
-        MetadataRequest::Confirm,
+        MetadataRequest::Confirm(Versions::BUILD),
         MetadataRequest::Absent(Absent {
             version: 2,
             down: vec![1, 2],
@@ -79,7 +84,13 @@ fn every_body() -> Vec<Body> {
         Body::Heartbeat(monitor.heartbeats().remove(0).1),
         Body::Announce,
         Body::Survey(BOOT, Terms { groups: 1, roster: 2 }),
-        Body::Blank(Blank { asked_by: BOOT, location: location(1), disk: DISK.id, boot: BOOT }),
+        Body::Blank(Blank {
+            asked_by: BOOT,
+            location: location(1),
+            disk: DISK.id,
+            boot: BOOT,
+            versions: Versions::BUILD,
+        }),
         Body::Moved(vec![(2, "n2:3".into())]),
         Body::AskWord,
         Body::Word(Word { disk: DISK.id, enforced: 2 }),
@@ -95,7 +106,7 @@ fn every_body() -> Vec<Body> {
         Body::Probation(decode(&encode(&(1_u64, (2_u64, 3_u32)))).unwrap()),
         Body::AskWitness([BOOT; 2]),
         Body::Witness(DISK, [BOOT; 2]),
-        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm),
+        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::BUILD)),
         Body::Unreached,
         Body::Relayed(Relayed { passed: vec![2], ahead: vec![3], note: "note".into() }),
     ];

@@ -11,7 +11,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_liveness::{Monitor, SUSPICION};
-use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId};
+use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId, Versions};
 use quillmark_placement::{Command, DiskState, Location, Map, Refused};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,6 +39,7 @@ pub(crate) struct MetadataClient {
     has_past: bool,
     location: Location,
     repair_after: Duration,
+    versions: Versions,
     pub(crate) pending_requests: PendingRequests,
     /// A version that the metadata group called current during this boot.
     pub(crate) confirmed: Option<MapVersion>,
@@ -57,6 +58,7 @@ pub(crate) struct MetadataClient {
     next_full: Moment,
     next_destroy: Moment,
     next_needs: Moment,
+    next_versions: Moment,
     urged_until: Moment,
     /// The last report on missing neighbours.
     reported: Absent,
@@ -69,6 +71,7 @@ impl MetadataClient {
         (disk, has_past): (Disk, bool),
         location: Location,
         repair_after: Duration,
+        versions: Versions,
         pending_requests: PendingRequests,
     ) -> MetadataClient {
         MetadataClient {
@@ -76,6 +79,7 @@ impl MetadataClient {
             has_past,
             location,
             repair_after,
+            versions,
             pending_requests,
             confirmed: None,
             awaited: BTreeSet::new(),
@@ -90,6 +94,7 @@ impl MetadataClient {
             next_full: Moment(0),
             next_destroy: Moment(0),
             next_needs: Moment(0),
+            next_versions: Moment(0),
             urged_until: Moment(0),
             reported: Absent::default(),
             is_unanswered: false,
@@ -150,7 +155,12 @@ impl MetadataClient {
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
             Some(
-                Purpose::Done | Purpose::Needs | Purpose::Full | Purpose::Depart | Purpose::Destroy,
+                Purpose::Versions
+                | Purpose::Done
+                | Purpose::Needs
+                | Purpose::Full
+                | Purpose::Depart
+                | Purpose::Destroy,
             )
             | None => {}
         }
@@ -182,13 +192,16 @@ impl MetadataClient {
         let join = if unconfirmed { None } else { self.join(map, now) };
         let absent = self.absent(map, monitor, now);
         let is_asking = self.pending_requests.is_running(Purpose::Witness);
-        let mut witness = if is_asking { None } else { self.witnesses.ask() };
-        if witness.take_if(|_| Witnesses::are_gone(map)).is_some() {
+        let mut witness = !is_asking && self.witnesses.ask();
+        if witness && Witnesses::are_gone(map) {
+            witness = false;
             outbox.push(Action::Witnessed(self.witnesses.take_answered()));
         }
+        let question = MetadataRequest::Confirm(self.versions);
         let metadata_requests = [
-            (Purpose::Confirm, confirm.then_some(MetadataRequest::Confirm), TIMEOUT),
-            (Purpose::Witness, witness, TIMEOUT),
+            (Purpose::Confirm, confirm.then(|| question.clone()), TIMEOUT),
+            (Purpose::Witness, witness.then(|| question.clone()), TIMEOUT),
+            (Purpose::Versions, self.offers_upgrade(map, now).then_some(question), REPEAT),
             (Purpose::Needs, self.needs(map, monitor, now), REPEAT),
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Done, self.done(map, now).map(MetadataRequest::Command), TIMEOUT),
@@ -296,6 +309,15 @@ impl MetadataClient {
             self.next_full = now + ABSENCE_INTERVAL;
             MetadataRequest::Full
         })
+    }
+
+    /// A node that could run a later version keeps saying so, since it may be replaced by one that cannot.
+    fn offers_upgrade(&mut self, map: &Map, now: Moment) -> bool {
+        let is_due = self.versions.newest > map.cluster_version() && now >= self.next_versions;
+        if is_due {
+            self.next_versions = now + ABSENCE_INTERVAL;
+        }
+        is_due
     }
 
     /// A fenced disk may be cut off from the metadata group, and yet be needed here.

@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     Depart,
     Confirm,
     Witness,
+    Versions,
     Done,
     Absent,
     Full,

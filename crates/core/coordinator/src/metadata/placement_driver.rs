@@ -14,7 +14,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
-use quillmark_model::{Disk, MapVersion, Moment, NodeId};
+use quillmark_model::{Disk, MapVersion, Moment, NodeId, Versions};
 use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, Request, refusal::Reason, reply};
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
@@ -45,6 +45,8 @@ pub(crate) struct PlacementDriver {
     findings: Findings,
     /// When each node last said that its disk is full.
     full: BTreeMap<NodeId, Moment>,
+    /// What each node last said that it can run, and when.
+    versions: BTreeMap<NodeId, (Versions, Moment)>,
     next_round: Moment,
     next_routine: Moment,
     next_rebalance: Moment,
@@ -142,7 +144,10 @@ impl PlacementDriver {
                 report = Some(metadata_request);
                 None
             }
-            MetadataRequest::Confirm => None,
+            MetadataRequest::Confirm(versions) => {
+                self.versions.insert(from, (versions, desk.now));
+                None
+            }
             MetadataRequest::Command(command) if self.is_still_missing(&command, &desk) => {
                 return desk.answer((from, way), pending_id, Err(Refused::StillMissing(from)));
             }
@@ -273,7 +278,9 @@ impl PlacementDriver {
     fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &Desk) -> Work {
         let missed_here = desk.monitor.absent_for(Duration::ZERO);
         self.full.retain(|_, at| desk.now - *at <= REPORT_LIFE);
+        self.versions.retain(|_, (_, at)| desk.now - *at <= REPORT_LIFE);
         let conditions = Conditions {
+            versions: self.versions.iter().map(|(&node, &(it, _))| (node, it)).collect(),
             full: self.full.keys().copied().collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             unwilling: desk.monitor.unwilling(),

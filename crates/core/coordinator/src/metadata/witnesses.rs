@@ -4,7 +4,6 @@
 //! once a majority of the metadata group has stored its boot. So any later verdict comes with a roll
 //! that names it, and the original stops before it acts on that verdict.
 
-use crate::message::MetadataRequest;
 use quillmark_model::{GroupId, ReadRound};
 use quillmark_placement::{DiskState, Map};
 use std::{collections::BTreeMap, mem};
@@ -29,9 +28,9 @@ impl Witnesses {
     }
 
     /// The next request, once the last has ended. Replicas ask again if that had no answer.
-    pub(super) fn ask(&mut self) -> Option<MetadataRequest> {
+    pub(super) fn ask(&mut self) -> bool {
         self.asked = mem::take(&mut self.waiting);
-        (!self.asked.is_empty()).then_some(MetadataRequest::Confirm)
+        !self.asked.is_empty()
     }
 
     pub(super) fn take_answered(&mut self) -> BTreeMap<GroupId, ReadRound> {

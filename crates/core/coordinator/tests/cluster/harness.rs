@@ -130,6 +130,7 @@ impl Cluster {
             repair_after: REPAIR_AFTER,
             boot: BootId(boot),
             disk: DiskId(disk),
+            versions: self.hosts[&node].versions,
         };
         let coordinator = Coordinator::start(settings, values.clone(), self.now)?;
         if values.is_empty() {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_coordinator::{Coordinator, Event, StopReason, View, Word};
-use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId, VoteFloor, World};
+use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId, Versions, VoteFloor, World};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -21,6 +21,8 @@ pub(crate) struct Host {
     pub(crate) file: Arc<ClusterFile>,
     pub(crate) disk: Disk,
     pub(crate) sync_time: Duration,
+    /// Those of the build that it starts next.
+    pub(crate) versions: Versions,
     /// What each of its replicas would set.
     pub(crate) floor: VoteFloor,
     pub(crate) process: Option<Process>,
@@ -47,7 +49,15 @@ pub(crate) struct Process {
 impl Host {
     pub(crate) fn new(file: Arc<ClusterFile>) -> Host {
         let (disk, sync_time) = (Disk::default(), Duration::from_millis(1));
-        Host { file, disk, sync_time, floor: VoteFloor::default(), process: None, stopped: None }
+        Host {
+            file,
+            disk,
+            sync_time,
+            versions: Versions::BUILD,
+            floor: VoteFloor::default(),
+            process: None,
+            stopped: None,
+        }
     }
 }
 

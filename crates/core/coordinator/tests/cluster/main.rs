@@ -12,3 +12,4 @@ mod harness;
 mod host;
 mod placement_driver;
 mod removals;
+mod upgrades;

@@ -87,12 +87,3 @@ fn a_bad_bootstrap_is_an_error() {
     assert_eq!(refusal(1, &initial_nodes(2, 0)), Invalid::Bootstrap);
     assert_eq!(refusal(1, &[initial_nodes(3, 0), initial_nodes(1, 0)].concat()), Invalid::Node(1));
 }
-
-#[test]
-fn a_map_that_names_an_unknown_protocol_is_refused() {
-    let mut bytes = postcard::to_stdvec(&Cluster::new(3, 6, 0).map).unwrap();
-    assert_eq!(u16::from(bytes[0]), quillmark_model::Versions::BUILD.newest);
-    assert!(postcard::from_bytes::<Map>(&bytes).is_ok());
-    bytes[0] += 1;
-    assert!(postcard::from_bytes::<Map>(&bytes).is_err());
-}

@@ -46,6 +46,7 @@ impl Simulation {
             repair_after: Duration::from_micros(self.scenario.repair_after),
             boot: next_boot(node, &machine.disk.values, wall, self.rng.any()),
             disk: DiskId(self.rng.any()),
+            versions: machine.build.unwrap_or(quillmark_model::Versions::BUILD),
         };
         let (boot, disk) = (settings.boot, &mut machine.disk);
         if !self.disaster.ghosts.contains_key(&node) {

@@ -22,6 +22,7 @@ mod silences;
 mod slow_disks;
 mod surveys;
 mod twins;
+mod upgrades;
 mod zones;
 
 use crate::{
@@ -61,6 +62,23 @@ impl Simulation {
         simulation.recover_unaided();
         simulation.demand_full_service(SECOND);
         simulation
+    }
+
+    /// Passing faults, writes and moves for `duration`, and `also` a few times a second.
+    fn weather(&mut self, duration: Micros, mut also: impl FnMut(&mut Simulation)) {
+        use crate::world::{Event, Fault::*};
+        self.scenario.faults = vec![Crash, Terminate, Pause, Isolate, CutLinks, BadWeather];
+        self.storm_until = self.event_queue.now() + duration;
+        self.event_queue.after(0, Event::NextOperation);
+        self.event_queue.after(0, Event::NextFault);
+        while self.is_raging() {
+            if self.rng.percent(20) {
+                self.move_groups();
+            }
+            also(self);
+            let pause = self.rng.duration(10 * MILLISECOND..SECOND);
+            self.run_for(pause);
+        }
     }
 
     /// Ends every fault, and demands a full recovery without an operator.

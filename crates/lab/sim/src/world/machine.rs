@@ -33,6 +33,8 @@ pub(crate) struct Machine {
     pub(crate) slowness: (Micros, Micros),
     pub(crate) stalled_until: Micros,
     pub(crate) retired: bool,
+    /// What the build that it starts next can run, if that is another than this one.
+    pub(crate) build: Option<quillmark_model::Versions>,
     pub(crate) file: Option<ClusterFile>,
     /// How often its address has changed.
     pub(crate) relocations: u32,

@@ -19,6 +19,10 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::Resume(node) => once(Change::Resume(node)),
         Asked::Retire(node) => once(Change::Retire(node)),
         Asked::PauseRebalancer(paused) => once(Change::PauseRebalancer(paused)),
+        Asked::Upgrade(version) => match version.try_into() {
+            Ok(version) => once(Change::Upgrade(version)),
+            Err(_) => return Err(Status::invalid_argument("there is no such version")),
+        },
         Asked::Reserve(Reservation { node, client_address, peer_address }) => {
             Command::Reserve(node, holder_at(&client_address, &peer_address))
         }

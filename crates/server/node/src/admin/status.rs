@@ -124,6 +124,8 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
     let own = Inspection {
         id: node.settings.id,
         disk: node.disk.0,
+        oldest_version: node.settings.versions.oldest.into(),
+        newest_version: node.settings.versions.newest.into(),
         listed_addresses: node.settings.cluster.nodes.iter().map(|it| it.client.clone()).collect(),
         ..Inspection::default()
     };
@@ -131,6 +133,7 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
     let map = view.map();
     Inspection {
         cluster: map.cluster().0,
+        cluster_version: map.cluster_version().into(),
         map_version: map.version(),
         nodes: node_views(node, &view),
         groups_moving: groups_moving(map),

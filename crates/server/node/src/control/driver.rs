@@ -13,7 +13,7 @@ use quillmark_coordinator::{
     CommandError, Committed, Coordinator, DiskReport, Event, StopReason, StoreReport, StrainGauge,
     View, Word,
 };
-use quillmark_model::{Data, GroupId, NodeId, Strain};
+use quillmark_model::{Data, GroupId, NodeId, Strain, Versions};
 use quillmark_proto::unix_micros;
 use quillmark_store::Store;
 use quillmark_wiring::control::{ControlIo, carry_out};
@@ -147,6 +147,9 @@ impl ControlIo for Driver {
 
     fn publish(&mut self, view: Arc<View>) {
         let node = &self.node;
+        // A node that cannot run the cluster's version could not read what this one sends.
+        let oldest = view.map().cluster_version();
+        node.transport.set_versions(Versions { oldest, ..node.settings.versions });
         node.view.store(Some(view));
         self.loader.get_or_insert_with(|| loading::start(node.clone()));
     }

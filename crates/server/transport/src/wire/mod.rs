@@ -29,10 +29,7 @@ pub const ITEM_LIMIT: usize = 20 << 20;
 pub(crate) enum Violation {
     #[error("the other end does not speak the peer protocol")]
     Magic,
-    #[error(
-        "the other end runs {theirs} and this node {ours}, so they cannot link; to upgrade from \
-         Quillmark 0.2 stop every node first, and otherwise go one release at a time"
-    )]
+    #[error("the other end runs {theirs} and this node {ours}: {}", remedy(*.theirs, *.ours))]
     Versions { theirs: Versions, ours: Versions },
     #[error("the other end is not the node expected, or expects another node")]
     Identity,
@@ -44,6 +41,16 @@ pub(crate) enum Violation {
     Malformed,
     #[error("too much memory is held by unfinished messages")]
     OverBudget,
+}
+
+fn remedy(theirs: Versions, ours: Versions) -> &'static str {
+    if theirs.newest < Versions::FIRST {
+        "that is Quillmark 0.2, so stop every node of 0.2, and start it with this build"
+    } else if theirs.newest < ours.oldest {
+        "start that node with this build"
+    } else {
+        "start this node with the same build as that one"
+    }
 }
 
 impl From<Violation> for io::Error {

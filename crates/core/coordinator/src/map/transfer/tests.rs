@@ -109,6 +109,7 @@ impl Pair {
             repair_after: Duration::MAX,
             boot: BootId(1),
             disk: DiskId(FETCHER.into()),
+            versions: quillmark_model::Versions::BUILD,
         };
         let (now, mut map_store) = (Moment(1), MapStore::default());
         map_store.replace(Arc::new(map));
