@@ -50,10 +50,10 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { location, full, resume, uncompared, verify, id, list, target } = arguments;
     if list {
-        return list_backups(&Repository::open(&location)?).await;
+        return list_backups(&Repository::open(&location).await?).await;
     }
     if verify {
-        let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
+        let backup = Backup::open(&Repository::open(&location).await?, id.as_deref()).await?;
         let (name, disputed) = (describe(&backup), backup.disputed.clone());
         let (_, done) = check(backup).await?;
         ensure!(
@@ -61,7 +61,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             "backup {name} is as it was written, but {}. Keep the backups before it",
             dispute(&disputed)
         );
-        return Ok(output::line(format_args!("Backup {name} is intact: {done}."))?);
+        println!("Backup {name} is intact: {done}.");
+        return Ok(());
     }
     let mode = match (full, resume) {
         (true, _) => Mode::Full,
@@ -70,7 +71,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         _ => Mode::Incremental,
     };
     let (reader, tally) = (target.reader().await?, Tally::default());
-    let repository = Repository::create(&location)?;
+    let repository = Repository::create(&location).await?;
     let (Saved { id, disputed, uncompared }, done) =
         follow("Backing up", &tally, back_up(&reader, &repository, mode, &tally)).await?;
     for (node, reason) in reader.relayed() {
@@ -88,9 +89,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if let Some(doubt) = doubt(&uncompared) {
         eprintln!("Warning: {doubt}. Keep the backups before it, and back up again.");
     }
-    Ok(output::line(format_args!(
-        "Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged."
-    ))?)
+    println!("Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged.");
+    Ok(())
 }
 
 async fn list_backups(repository: &Repository) -> Result<()> {

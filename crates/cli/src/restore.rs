@@ -1,7 +1,7 @@
 //! `quillmark restore`
 
 use crate::backup::{check, describe, dispute, follow};
-use crate::{output, target::Target};
+use crate::target::Target;
 use anyhow::{Context, Result, ensure};
 use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
 
@@ -18,6 +18,12 @@ pub(crate) struct Arguments {
     /// The backup to restore, from `backup --list` [default: the latest]
     #[arg(long)]
     id: Option<String>,
+    // Gains a cluster whose backups go on in the same series; there is nothing to measure. Off because
+    // a drill's backup would then hide the real ledger. Turn it on for a real recovery:
+    // journal/52-backup-locations.md.
+    /// This cluster replaces the one that was backed up, so let it add to that series. Not for a drill
+    #[arg(long)]
+    take_over: bool,
     // Gains up to 60 s, by design; it was not measured. Off because a backup has no request ids, so
     // a write that is resent within its deadline would run twice. Turn it on only if no client of
     // the old cluster is still running: journal/31-backup.md.
@@ -35,8 +41,8 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { location, id, no_wait, accept_disputed, target } = arguments;
-    let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
+    let Arguments { location, id, take_over, no_wait, accept_disputed, target } = arguments;
+    let backup = Backup::open(&Repository::open(&location).await?, id.as_deref()).await?;
     ensure!(
         accept_disputed || backup.disputed.is_empty(),
         "backup {} was not restored, since {}. Name another with --id, or add --accept-disputed \
@@ -52,7 +58,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         eprintln!("Going on with an unfinished restore of this backup.");
     }
     let (verified, _) = check(backup).await.context("nothing was written")?;
-    let (restored, done) = follow("Restoring", &tally, restore(&reader, &verified, &tally)).await?;
+    let (restored, done) =
+        follow("Restoring", &tally, restore(&reader, &verified, take_over, &tally)).await?;
     if let Some(warning) = &restored.warning {
         eprintln!("{warning}");
     }
@@ -66,5 +73,6 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if !no_wait {
         restored.outlast_resends(&reader).await?;
     }
-    Ok(output::line(format_args!("Restored backup {name}: {done}."))?)
+    println!("Restored backup {name}: {done}.");
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use crate::backup_faults::Running;
 use crate::harness::{
-    Cluster, Filling, FsyncFault, GROUPS, Load, Move, QUILLMARK, UNTHROTTLED, account_in,
+    Cluster, Filling, FsyncFault, GROUPS, Load, Move, QUILLMARK, TIMEOUT, UNTHROTTLED, account_in,
     quillmark, request, run, scratch, until,
 };
 use crate::python::python;
@@ -17,7 +17,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
     process::{Child, Command},
 };
 
@@ -289,10 +290,29 @@ impl S3 {
     }
 
     pub(crate) fn command(&self, cluster: &Cluster, line: &str) -> Command {
-        let mut command = cluster.command(&format!("{line} s3://ledger/nightly"));
-        command.env("AWS_ENDPOINT_URL", &self.endpoint).env("AWS_ACCESS_KEY_ID", "operator");
-        command.env("AWS_SECRET_ACCESS_KEY", "hush-hush");
+        self.command_at(cluster, line, "s3://ledger/nightly")
+    }
+
+    /// Whatever it makes of its keys or its location, it reaches no server but this one.
+    pub(crate) fn command_at(&self, cluster: &Cluster, line: &str, location: &str) -> Command {
+        let mut command = cluster.command(&format!("{line} {location}"));
         command
+            .env("AWS_ENDPOINT_URL", &self.endpoint)
+            .env("AWS_METADATA_ENDPOINT", &self.endpoint);
+        command.env("AWS_ACCESS_KEY_ID", "operator").env("AWS_SECRET_ACCESS_KEY", "hush-hush");
+        command
+    }
+
+    /// The answer to a request without a body, which must succeed.
+    pub(crate) async fn ask(&self, method: &str, path: &str) -> String {
+        let mut socket = TcpStream::connect(&self.endpoint["http://".len()..]).await.unwrap();
+        let host = socket.peer_addr().unwrap();
+        let request = format!("{method} {path} HTTP/1.0\r\nHost: {host}\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        tokio::time::timeout(TIMEOUT, socket.read_to_string(&mut answer)).await.unwrap().unwrap();
+        assert!(answer.starts_with("HTTP/1.1 20"), "{answer}");
+        answer
     }
 }
 
@@ -396,11 +416,8 @@ async fn only_an_admin_may_back_up_but_any_client_may_list() {
     assert_eq!(cluster.client.list_accounts("", 0).await.unwrap().accounts.len() as u64, GROUPS);
 }
 
-/// From a copy, since a restore leaves a file beside its backup.
 async fn restore_sample(cluster: &Cluster) {
-    let copy = cluster.path("sample");
-    run(Command::new("cp").args(["-R", SAMPLE]).arg(&copy)).await.succeeds();
-    cluster.shell(&format!("restore --no-wait {}", copy.display())).await.succeeds();
+    cluster.shell(&format!("restore --no-wait {SAMPLE}")).await.succeeds();
 }
 
 /// The sample is a full backup and a later one that shares its parts. Never make it anew: a new

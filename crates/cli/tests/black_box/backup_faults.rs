@@ -11,8 +11,6 @@ use nix::{
 use quillmark_client::Op;
 use std::{fs, path::Path, process::Stdio};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
     process::{Child, Command},
     time::timeout,
 };
@@ -184,12 +182,6 @@ async fn a_backup_that_was_resumed_is_not_spoilt_when_its_first_command_wakes() 
     verify(path).await;
 }
 
-pub(crate) async fn get(s3: &S3, path: &str) {
-    let mut socket = TcpStream::connect(&s3.endpoint["http://".len()..]).await.unwrap();
-    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
-    tokio::time::timeout(TIMEOUT, socket.read_u8()).await.unwrap().unwrap();
-}
-
 #[tokio::test]
 async fn a_backup_in_s3_is_resumed_beside_its_first_command_only_by_conditional_writes() {
     let (s3, cluster) = (S3::start(None).await, Cluster::start(3).await);
@@ -200,7 +192,7 @@ async fn a_backup_in_s3_is_resumed_beside_its_first_command_only_by_conditional_
     };
     populate(&cluster).await;
     let first = Running::start(&mut command("backup", "slow"));
-    get(&s3, "/held").await;
+    s3.ask("GET", "/held").await;
     let careless = run(&mut command("backup --resume", "careless")).await;
     careless.fails_with("ignores conditional writes");
 
@@ -209,7 +201,7 @@ async fn a_backup_in_s3_is_resumed_beside_its_first_command_only_by_conditional_
     first.pause().await;
     run(&mut resume).await.succeeds();
     // The writes that were held arrive now.
-    get(&s3, "/release").await;
+    s3.ask("GET", "/release").await;
     run(&mut verify).await.succeeds();
     drop(first.finish().await);
     assert!(run(&mut verify).await.succeeds().contains("intact: 120 keys"));
@@ -270,7 +262,7 @@ async fn a_new_cluster_joins_a_series_only_once_it_has_been_restored() {
     let (expected, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
     cluster.shell(&backup).await.fails_with("this cluster is empty");
     assert_eq!(fs::read_dir(path).unwrap().count(), 1);
-    cluster.shell(&format!("restore --no-wait {}", path.display())).await.succeeds();
+    cluster.shell(&format!("restore --no-wait --take-over {}", path.display())).await.succeeds();
     assert_eq!(export(&cluster).await, expected);
     cluster.shell(&backup).await.succeeds();
 }

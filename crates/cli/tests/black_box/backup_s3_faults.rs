@@ -1,7 +1,7 @@
 //! A bucket that fails may cost another attempt, but never a backup that is wrong.
 
 use crate::backup::{S3, export, populate, replace};
-use crate::backup_faults::{get, id_in};
+use crate::backup_faults::id_in;
 use crate::harness::{Cluster, GROUPS, Output, account_in, run};
 use quillmark_client::Op;
 
@@ -10,7 +10,7 @@ const FAULTS: u32 = 24;
 
 /// Runs `line` against faults until it succeeds. It must never crash.
 async fn insist(s3: &S3, cluster: &Cluster, line: &str) -> String {
-    get(s3, &format!("/misfortune?{FAULTS}")).await;
+    s3.ask("GET", &format!("/misfortune?{FAULTS}")).await;
     let mut failure: Option<Output> = None;
     for _ in 0..=FAULTS {
         let output = run(s3.command(cluster, line).env("AWS_ACCESS_KEY_ID", "unlucky")).await;

@@ -22,13 +22,28 @@ async fn a_new_cluster_that_a_client_has_written_to_does_not_take_over_a_series(
 }
 
 #[tokio::test]
+async fn a_cluster_that_was_restored_for_a_drill_does_not_take_over_the_series() {
+    let (real, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
+    let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
+    real.client.put("shop", "owed", "30").await.unwrap();
+    real.shell(&backup).await.succeeds();
+    let (before, drill) = (files(path, ""), Cluster::launch(3, |it| it.groups = 1).await);
+    let output = drill.shell(&format!("restore --no-wait {}", path.display())).await;
+    assert!(format!("{output:?}").contains("--take-over"), "{output:?}");
+    output.succeeds();
+    drill.shell(&backup).await.fails_with("with --take-over");
+    assert_eq!(files(path, ""), before);
+    real.shell(&backup).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_cluster_that_was_replaced_does_not_hide_the_backups_of_its_heir() {
     let (mut cluster, directory) = (Cluster::start(3).await, scratch());
     let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
     populate(&cluster).await;
     cluster.shell(&backup).await.succeeds();
     cluster = replace(cluster, 3, GROUPS).await;
-    cluster.shell(&format!("restore --no-wait {}", path.display())).await.succeeds();
+    cluster.shell(&format!("restore --no-wait --take-over {}", path.display())).await.succeeds();
     let own = cluster.shell(&backup).await.succeeds();
 
     // As a later heir's backup would be: the same files, with a plan that names another cluster.
@@ -50,7 +65,7 @@ async fn a_restore_that_cannot_record_its_cluster_succeeds_and_names_the_file_to
     let (expected, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
     // Root may write anywhere, but not into a file.
     fs::write(path.join(&id).join("heirs"), "").unwrap();
-    let output = cluster.shell(&format!("restore --no-wait {}", path.display())).await;
+    let output = cluster.shell(&format!("restore --no-wait --take-over {}", path.display())).await;
     let name = format!("{id}/heirs/{}", cluster.client.map().cluster());
     assert!(format!("{output:?}").contains(&name), "{output:?}");
     output.succeeds();
@@ -103,7 +118,8 @@ async fn a_bookmark_that_comes_and_goes_during_a_backup_does_not_spoil_it() {
 async fn a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back() {
     let (first, directory) = (Cluster::start(3).await, scratch());
     let path = directory.path().display();
-    let (backup, restore) = (format!("backup {path}"), format!("restore --no-wait {path}"));
+    let (backup, restore) =
+        (format!("backup {path}"), format!("restore --no-wait --take-over {path}"));
     populate(&first).await;
     let id = id_in(&first.shell(&backup).await.succeeds()).to_owned();
     let drill = replace(first, 3, GROUPS).await;
@@ -124,7 +140,8 @@ async fn a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back
 async fn a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it() {
     let (real, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
     let path = directory.path().display();
-    let (backup, restore) = (format!("backup {path}"), format!("restore --no-wait {path}"));
+    let (backup, restore) =
+        (format!("backup {path}"), format!("restore --no-wait --take-over {path}"));
     real.client.put("shop", "owed", "30").await.unwrap();
     real.shell(&backup).await.succeeds();
     let drill = Cluster::launch(3, |it| it.groups = 1).await;

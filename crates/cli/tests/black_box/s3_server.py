@@ -2,17 +2,20 @@
 
 Given a directory, it serves HTTPS, and leaves there the certificate to trust, as authority.pem.
 
-Three access keys are treated badly. For `slow`, each write of an index waits until someone gets /release, and
+Four access keys are treated badly. For `slow`, each write of an index waits until someone gets /release, and
 a get of /held waits until one does. For `careless`, the conditions on writes are ignored.
 For `unlucky`, after a get of /misfortune?N, one request in five meets a fault until there have been N.
+For `rude`, the first conditional write of each file is done, and then its connection is reset.
 """
 
 import io
 import itertools
 import logging
+import os
 import random
 import socket
 import ssl
+import struct
 import subprocess
 import sys
 import threading
@@ -40,6 +43,7 @@ if len(sys.argv) > 1:
 logging.getLogger("werkzeug").setLevel(logging.ERROR)
 s3 = DomainDispatcherApplication(create_backend_app)
 held, released = threading.Event(), threading.Event()
+reset = set()
 faults_left, drawing, serving = 0, threading.Lock(), threading.Lock()
 FAULTS = {
     "PUT": ["failed", "throttled", "dropped", "conflict", "done but failed", "done but dropped", "stored in part"],
@@ -79,6 +83,16 @@ def serve_unluckily(request, respond):
         raise ConnectionError
 
 
+def serve_and_reset(request):
+    b"".join(s3(request, lambda *_: None))
+    connection = request["werkzeug.socket"]
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    # Closing it would wait for the server's own references to go.
+    with socket.socket() as other:
+        os.dup2(other.fileno(), connection.fileno())
+    raise ConnectionError
+
+
 def application(request, respond):
     global faults_left
     path, signature = request["PATH_INFO"], request.get("HTTP_AUTHORIZATION", "")
@@ -95,6 +109,9 @@ def application(request, respond):
     if "Credential=slow/" in signature and request["REQUEST_METHOD"] == "PUT" and "/index/" in path:
         held.set()
         released.wait()
+    if "Credential=rude/" in signature and "HTTP_IF_NONE_MATCH" in request and path not in reset:
+        reset.add(path)
+        serve_and_reset(request)
     if "Credential=careless/" in signature:
         request.pop("HTTP_IF_NONE_MATCH", None)
     return s3(request, respond)

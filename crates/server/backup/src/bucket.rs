@@ -1,17 +1,17 @@
 //! Reaching an S3 bucket. A node's caller chooses the address, so the node trusts nothing there.
 
-use anyhow::{Result, ensure};
-use futures::TryStreamExt;
+mod http;
+
+pub(crate) use http::Intake;
+
+use anyhow::{Context, Result, bail, ensure};
 use object_store::{
     ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-        HttpService, ReqwestConnector,
-    },
+    path::Path,
     prefix::PrefixStore,
 };
-use std::{collections::BTreeMap, env, time::Duration};
+use std::{collections::BTreeMap, env};
 
 pub(crate) type Settings = BTreeMap<String, String>;
 
@@ -29,21 +29,17 @@ pub(crate) const SHARED_SETTINGS: [&str; 11] = [
     "AWS_SERVER_SIDE_ENCRYPTION",
     "AWS_SSE_KMS_KEY_ID",
 ];
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The library reads none of the files that these refer to, and would act as the machine instead.
+const PROFILE_SETTINGS: [&str; 4] =
+    ["AWS_PROFILE", "AWS_DEFAULT_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"];
 
-/// What this process takes from a repository.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Intake {
-    pub(crate) max_bytes: usize,
-    /// Whether an error may quote the page that came with it.
-    quotes_pages: bool,
-}
-
-impl Intake {
-    /// An index grows by about 100 bytes for each block.
-    pub(crate) const COMMAND: Intake = Intake { max_bytes: 2 << 30, quotes_pages: true };
-    /// It reads only plans, and its errors go to a caller who may not be able to reach that address.
-    pub(crate) const NODE: Intake = Intake { max_bytes: 1 << 20, quotes_pages: false };
+/// `address` as it is meant, and as it is with some characters percent-encoded. Versions up to 0.2
+/// wrote under the second.
+pub(crate) fn spellings(address: &str) -> [String; 2] {
+    let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
+    let folders = prefix.split('/').filter(|it| !it.is_empty()).collect::<Vec<_>>().join("/");
+    [folders, Path::from(prefix).into()]
+        .map(|it| format!("{name}/{it}").trim_end_matches('/').into())
 }
 
 /// `address` is `BUCKET/PREFIX`. The process's own credentials go only to its own endpoint.
@@ -61,6 +57,7 @@ pub(crate) fn open(
         text.chars().all(|it| it.is_ascii_alphanumeric() || marks.contains(it))
     };
     ensure!(is_plain(name, "-_."), "that is not the name of a bucket");
+    let prefix = Path::parse(prefix).context("that is not a prefix of keys")?;
     let mut regions = ["AWS_REGION", "AWS_DEFAULT_REGION"].iter().filter_map(|it| lent.get(*it));
     ensure!(regions.all(|it| is_plain(it, "-_")), "that is not the name of a region");
 
@@ -74,7 +71,20 @@ pub(crate) fn open(
         "it was given no keys, and keeps its own for its own endpoint"
     );
 
-    let mut builder = AmazonS3Builder::new();
+    let is_set = |name: &str| own.get(name).is_some_and(|it| !it.is_empty());
+    if !has_keys
+        && !is_set("AWS_ACCESS_KEY_ID")
+        && let Some(name) = PROFILE_SETTINGS.into_iter().find(|it| is_set(it))
+    {
+        bail!(
+            "{name} is set, but profiles are not read. Unset it to use this machine's role, or set \
+             the keys, as `aws configure export-credentials --format env` prints them"
+        );
+    }
+
+    // `Intake` bounds silence instead, so that a slow link only takes longer.
+    let options = ClientOptions::new().with_timeout_disabled();
+    let mut builder = AmazonS3Builder::new().with_client_options(options);
     for (name, value) in &own {
         match name.to_ascii_lowercase().parse() {
             Ok(Key::AccessKeyId | Key::SecretAccessKey | Key::Token) if has_keys => {}
@@ -89,7 +99,7 @@ pub(crate) fn open(
     if let Some(chosen) = chosen {
         builder = builder.with_config(Key::S3Endpoint, chosen);
     }
-    let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+    let retry = RetryConfig { retry_timeout: intake.retry_for, ..RetryConfig::default() };
     // Plain HTTP is used only if the endpoint says so.
     let builder = builder.with_allow_http(true).with_retry(retry).with_http_connector(intake);
     Ok(PrefixStore::new(builder.with_bucket_name(name).build()?, prefix))
@@ -98,32 +108,4 @@ pub(crate) fn open(
 fn endpoint(settings: &Settings) -> Option<&str> {
     let mut names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].into_iter();
     names.find_map(|name| settings.get(name)).map(|it| it.trim_end_matches('/'))
-}
-
-impl HttpConnector for Intake {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Bounded(ReqwestConnector::default().connect(options)?, *self)))
-    }
-}
-
-/// Reads each answer whole, since the library would set aside as much memory as one claims to need.
-#[derive(Debug)]
-struct Bounded(HttpClient, Intake);
-
-#[tonic::async_trait]
-impl HttpService for Bounded {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Bounded(client, Intake { max_bytes, quotes_pages }) = self;
-        let (head, body) = client.execute(request).await?.into_parts();
-        let (mut chunks, mut body) = (body.bytes_stream(), Vec::new());
-        while (head.status.is_success() || *quotes_pages)
-            && let Some(chunk) = chunks.try_next().await?
-        {
-            if body.len() + chunk.len() > *max_bytes {
-                return Err(HttpError::new_boxed(HttpErrorKind::Decode, "it is too large".into()));
-            }
-            body.extend_from_slice(&chunk);
-        }
-        Ok(HttpResponse::from_parts(head, body.into()))
-    }
 }

@@ -29,6 +29,8 @@ mod export;
 mod freezer;
 mod listing;
 mod local;
+mod location;
+mod names;
 mod pack;
 mod patience;
 mod progress;

@@ -2,7 +2,7 @@
 //!
 //! A node does this with its own blocks if it can reach the repository, and the command otherwise.
 
-use crate::{Pieces, Repository, patience::Patience, repository::new_part_name};
+use crate::{Pieces, Repository, names::new_part_name, patience::Patience};
 use futures::{StreamExt, stream};
 use quillmark_proto::{Block, Extent, Piece, piece::Kind};
 use std::mem;

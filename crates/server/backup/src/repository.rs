@@ -4,6 +4,8 @@ use crate::{
     FORMAT,
     bucket::{self, Intake, SHARED_SETTINGS, Settings},
     local,
+    location::Location,
+    names::{is_id, place_of},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -12,7 +14,7 @@ use object_store::{
 };
 use prost::Message;
 use quillmark_proto::{BackupDestination, Extent};
-use std::{env, fs, sync::Arc};
+use std::{env, fs, io, path::PathBuf, sync::Arc};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,41 +31,65 @@ pub struct Repository {
 
 impl Repository {
     /// Like [`Repository::open`], but makes a directory that is missing.
-    pub fn create(location: &str) -> Result<Repository> {
-        if let Some(path) = directory(location) {
-            fs::create_dir_all(path).with_context(|| format!("cannot create {path}"))?;
+    pub async fn create(location: &str) -> Result<Repository> {
+        if let Location::Directory(path) = Location::parse(location)? {
+            local::make_location(path.as_ref()).with_context(|| format!("cannot create {path}"))?;
         }
-        Repository::open(location)
+        Repository::open(location).await
     }
 
     /// Opens a path, or `s3://BUCKET/PREFIX` as the `AWS_*` variables describe it.
-    pub fn open(location: &str) -> Result<Repository> {
-        let location = match directory(location) {
-            Some(path) => {
-                let absolute =
-                    fs::canonicalize(path).with_context(|| format!("cannot open {path}"));
-                absolute?.to_str().context("the path is not UTF-8")?.to_owned()
+    pub async fn open(location: &str) -> Result<Repository> {
+        match Location::parse(location)? {
+            Location::Directory(path) => {
+                let path = fs::canonicalize(path).with_context(|| format!("cannot open {path}"))?;
+                let location = path.to_str().context("the path is not UTF-8")?.to_owned();
+                Repository::at(location, Settings::new(), Intake::COMMAND)
             }
-            None => location.trim_end_matches('/').to_owned(),
-        };
-        let names = SHARED_SETTINGS.into_iter().filter(|_| directory(&location).is_none());
-        let settings = names.filter_map(|name| Some((name.into(), env::var(name).ok()?))).collect();
-        Repository::at(
-            &BackupDestination { location, settings, backup: String::new() },
-            Intake::COMMAND,
-        )
+            Location::Bucket(address) => Repository::in_bucket(address).await,
+        }
     }
 
-    pub(crate) fn at(destination: &BackupDestination, intake: Intake) -> Result<Repository> {
-        let BackupDestination { location, settings, .. } = destination.clone();
-        let store: Arc<dyn ObjectStore> =
-            match (directory(&location), location.strip_prefix("s3://")) {
-                (Some(path), _) => {
-                    Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
-                }
-                (_, Some(address)) => Arc::new(bucket::open(address, &settings, intake)?),
-                _ => bail!("{location} is neither a directory nor s3://BUCKET/PREFIX"),
-            };
+    /// A series stays under the spelling of its prefix at which it began.
+    async fn in_bucket(address: &str) -> Result<Repository> {
+        let lend = |name: &str| Some((name.into(), env::var(name).ok()?));
+        let settings: Settings = SHARED_SETTINGS.into_iter().filter_map(lend).collect();
+        let at =
+            |address| Repository::at(format!("s3://{address}"), settings.clone(), Intake::COMMAND);
+        let [typed, encoded] = bucket::spellings(address);
+        if typed == encoded {
+            return at(typed);
+        }
+        let has_backups = async |it: &Repository| match it.backups().await {
+            // A policy may name either spelling alone. The library gives a listing's status only in words.
+            Err(error) if format!("{error:#}").contains("403 Forbidden") => Ok(false),
+            listed => listed.map(|it| !it.is_empty()),
+        };
+        let (typed, encoded) = (at(typed), at(encoded)?);
+        if !has_backups(&encoded).await? {
+            return typed;
+        }
+        if let Ok(typed) = typed {
+            ensure!(
+                !has_backups(&typed).await?,
+                "there are backups both at {} and at {}, where earlier versions put them. Name the \
+                 second as it is spelt here, or move one series elsewhere",
+                typed.location,
+                encoded.location
+            );
+        }
+        Ok(encoded)
+    }
+
+    /// `location` is an absolute path, or `s3://BUCKET/PREFIX` as its keys spell it.
+    pub(crate) fn at(location: String, settings: Settings, intake: Intake) -> Result<Repository> {
+        let store: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
+            Some(address) => Arc::new(bucket::open(address, &settings, intake)?),
+            None if location.starts_with('/') => {
+                Arc::new(LocalFileSystem::new_with_prefix(&location)?)
+            }
+            None => bail!("{location} is neither a directory nor s3://BUCKET/PREFIX"),
+        };
         Ok(Repository { store, location, settings, intake })
     }
 
@@ -74,28 +100,40 @@ impl Repository {
 
     /// The ids of its backups, finished or not, oldest first.
     pub async fn backups(&self) -> Result<Vec<String>> {
-        let listing = self.store.list_with_delimiter(None).await;
-        let folders = listing.with_context(|| format!("cannot list {}", self.location))?;
-        let names = folders.common_prefixes.iter().map(Path::to_string);
-        let mut ids: Vec<_> = names.filter(|name| serial_of(name).is_some()).collect();
+        let names = match self.is_directory() {
+            true => self.on_disk("", local::folders).await,
+            false => match self.store.list_with_delimiter(None).await {
+                Ok(listing) => Ok(listing.common_prefixes.iter().map(Path::to_string).collect()),
+                Err(error) => Err(error.into()),
+            },
+        };
+        let mut ids = names.with_context(|| format!("cannot list {}", self.location))?;
+        ids.retain(|name| is_id(name));
         ids.sort_by(|a, b| place_of(a).cmp(&place_of(b)));
         Ok(ids)
     }
 
+    /// Closes the backups in a directory to other users. Versions up to 0.2 left them open.
+    pub(crate) async fn close_to_others(&self) -> Result<()> {
+        if !self.is_directory() {
+            return Ok(());
+        }
+        let ids = self.backups().await?;
+        let close = move |root: &std::path::Path| {
+            ids.iter().for_each(|id| local::close_to_others(&root.join(id)));
+            Ok(())
+        };
+        self.on_disk("", close).await
+    }
+
     pub(crate) async fn put_part(&self, name: &str, blocks: Vec<Bytes>) -> Result<()> {
-        let Some(root) = directory(&self.location) else {
-            let written = self.store.put(&name.into(), blocks.into_iter().collect()).await;
-            return written
-                .map(drop)
-                .with_context(|| format!("cannot write {}", self.path_of(name)));
+        let written = match self.is_directory() {
+            true => self.on_disk(name, move |path| local::write_gently(path, &blocks)).await,
+            false => {
+                let written = self.store.put(&name.into(), blocks.into_iter().collect()).await;
+                written.map(drop).map_err(Into::into)
+            }
         };
-        let (root, part) = (root.to_owned(), Path::from(name));
-        let write = move || {
-            // The name comes in part from the caller, so it must not lead out of the directory.
-            let path = LocalFileSystem::new_with_prefix(root)?.path_to_filesystem(&part)?;
-            anyhow::Ok(local::write_gently(&path, &blocks)?)
-        };
-        let written = spawn_blocking(write).await?;
         written.with_context(|| format!("cannot write {}", self.path_of(name)))
     }
 
@@ -124,21 +162,39 @@ impl Repository {
 
     /// False if the file exists.
     pub(crate) async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
+        let failed = |means| format!("cannot write {}, which takes a {means}", self.path_of(name));
+        if self.is_directory() {
+            let written = self.on_disk(name, move |path| local::write_new(path, &bytes)).await;
+            return written.with_context(|| failed("hard link"));
+        }
         match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
             Err(Error::AlreadyExists { .. }) => Ok(false),
-            written => written.map(|_| true).with_context(|| {
-                let means = directory(&self.location).map_or("conditional write", |_| "hard link");
-                format!("cannot write {}, which takes a {means}", self.path_of(name))
-            }),
+            written => written.map(|_| true).with_context(|| failed("conditional write")),
         }
     }
 
     /// Makes durable the names in a folder and those that lead to it, whichever command made them.
     pub(crate) async fn sync(&self, folder: &str) -> Result<()> {
-        let Some(root) = directory(&self.location) else { return Ok(()) };
-        let path = std::path::Path::new(root).join(folder);
-        let synced = spawn_blocking(move || local::sync_path(&path)).await?;
+        if !self.is_directory() {
+            return Ok(());
+        }
+        let synced = self.on_disk(folder, local::sync_path).await;
         synced.with_context(|| format!("cannot sync {}", self.path_of(folder)))
+    }
+
+    fn is_directory(&self) -> bool {
+        self.location.starts_with('/')
+    }
+
+    /// Has `work` done with the path of `name` in a directory, on a thread that may block.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        // The name may come in part from a node's caller. This escapes what could lead out of the directory.
+        let path = PathBuf::from(&self.location).join(Path::from(name).as_ref());
+        Ok(spawn_blocking(move || work(&path)).await??)
     }
 
     pub(crate) async fn has(&self, name: &str) -> Result<bool> {
@@ -209,46 +265,4 @@ impl Repository {
     pub(crate) fn damage(&self, name: &str, how: &str) -> String {
         format!("{} is damaged: {how}", self.path_of(name))
     }
-}
-
-fn directory(location: &str) -> Option<&str> {
-    location.strip_prefix("file://").or((!location.contains("://")).then_some(location))
-}
-
-/// An id counts up. Its random half keeps two backups that begin together apart.
-pub(crate) fn id_after(latest: Option<&String>) -> String {
-    let serial = latest.and_then(|id| serial_of(id)).unwrap_or(0) + 1;
-    format!("{serial:06}-{:08x}", rand::random::<u32>())
-}
-
-/// What the series is ordered by.
-pub(crate) fn place_of(id: &str) -> (Option<u64>, &str) {
-    (serial_of(id), id)
-}
-
-fn serial_of(id: &str) -> Option<u64> {
-    let (serial, random) = id.split_once('-')?;
-    let is_id = serial.len() >= 6 && random.len() == 8 && u32::from_str_radix(random, 16).is_ok();
-    serial.parse().ok().filter(|_| is_id)
-}
-
-pub(crate) fn plan_name(backup: &str) -> String {
-    format!("{backup}/plan")
-}
-
-pub(crate) fn index_name(backup: &str, first_hash: u64) -> String {
-    format!("{backup}/index/{first_hash:016x}")
-}
-
-pub(crate) fn manifest_name(backup: &str) -> String {
-    format!("{backup}/manifest")
-}
-
-pub(crate) fn heir_name(backup: &str, cluster: &str) -> String {
-    format!("{backup}/heirs/{cluster}")
-}
-
-/// Random, so that a node that was given up on and wakes can overwrite nothing.
-pub(crate) fn new_part_name(backup: &str) -> String {
-    format!("{backup}/parts/{:032x}", rand::random::<u128>())
 }

@@ -7,8 +7,7 @@ use crate::{
     claim::{Claim, Outbid},
     clocks,
     contents::Contents,
-    repository::heir_name,
-    succession::{latest_complete, record_heir},
+    succession::hand_over,
     throttle::Throttle,
 };
 use anyhow::{Context, Result, bail};
@@ -64,10 +63,23 @@ impl Restored {
 
 /// Writes all of the backup that the cluster lacks. If this succeeds, the cluster has been read and
 /// found to hold just the backup's keys, and no command that came before can write to it any more.
-pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Result<Restored> {
+///
+/// Only a cluster that `takes_over` may add to the backup's series.
+pub async fn restore(
+    reader: &Reader,
+    verified: &Verified,
+    takes_over: bool,
+    tally: &Tally,
+) -> Result<Restored> {
     let Verified { ref backup, resendable_until_unix_micros, .. } = *verified;
     let claim = Claim::take(reader, &backup.id).await?;
-    match load(reader, &claim, verified, tally).await {
+    let whole = async {
+        load(reader, &claim, verified, tally).await?;
+        // Before the bookmark goes, since until then an interrupted command is run again.
+        let warning = hand_over(backup, reader.client.map().cluster(), takes_over).await;
+        claim.release().await.map(|()| warning)
+    };
+    match whole.await {
         Ok(warning) => Ok(Restored { resendable_until_unix_micros, warning }),
         Err(_) if claim.is_lost().await => {
             bail!("another command has taken this restore over, so this one has stopped")
@@ -84,13 +96,12 @@ pub async fn restore(reader: &Reader, verified: &Verified, tally: &Tally) -> Res
 #[error("something else has written to it, so start again with a new cluster")]
 struct Disturbed;
 
-/// Returns [`Restored::warning`].
 async fn load(
     reader: &Reader,
     claim: &Claim<'_>,
     verified: &Verified,
     tally: &Tally,
-) -> Result<Option<String>> {
+) -> Result<()> {
     let Verified { backup, contents, .. } = verified;
     let mut slices = backup.slices.clone();
     slices.retain(|&(first_hash, _)| !claim.bookmark.has(first_hash));
@@ -115,20 +126,7 @@ async fn load(
         let how = format!("the cluster's {found} keys are not the backup's {saved}");
         return Err(Disturbed).context(how);
     }
-    // Before the bookmark goes, since until then an interrupted command is run again.
-    let map = reader.client.map();
-    let latest = latest_complete(&backup.repository).await.ok().flatten();
-    let latest = latest.as_ref().unwrap_or(&backup.id);
-    let recorded = record_heir(&backup.repository, latest, map.cluster()).await;
-    claim.release().await?;
-    // The ledger matters more, and the location may well be read-only from here.
-    Ok(recorded.err().map(|error| {
-        let path = backup.repository.path_of(&heir_name(latest, map.cluster()));
-        format!(
-            "Backups of this cluster to that location will be refused until you make the empty \
-             file {path}, which this command could not: {error:#}"
-        )
-    }))
+    Ok(())
 }
 
 async fn write(

@@ -2,8 +2,8 @@
 
 use crate::{
     Reader, Repository, Tally, bookmark,
+    names::{index_name, manifest_name, plan_name},
     readings::{Earlier, Reading, Readings},
-    repository::{index_name, manifest_name, plan_name},
     series::Place,
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
 };
@@ -63,6 +63,7 @@ pub async fn back_up(
     let map = reader.client.map();
     let candidate = Candidate { id: &cluster, name: map.cluster(), is_empty: was_empty };
     ensure_may_add(repository, &candidate).await?;
+    repository.close_to_others().await?;
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
         _ => Place::begin(repository, plan(reader, cluster.clone(), mode, was_empty)).await?,

@@ -7,7 +7,7 @@
 
 use crate::{
     Repository,
-    repository::{id_after, manifest_name, place_of, plan_name},
+    names::{id_after, manifest_name, place_of, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_proto::{BackupManifest, BackupPlan, Extent};

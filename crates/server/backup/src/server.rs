@@ -6,9 +6,9 @@ use crate::{
     copies::{Call, absent, send_group},
     freezer::{Freezer, Room, Turns},
     list_accounts,
+    names::plan_name,
     pack::pack,
     patience::Patience,
-    repository::plan_name,
 };
 use anyhow::{Context, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -240,10 +240,11 @@ async fn store_at(
     packers: Arc<Semaphore>,
     patience: Patience,
 ) -> Result<Pieces, Status> {
-    let (room, backup) = (packers.acquire_owned().await, destination.backup.clone());
+    let BackupDestination { location, settings, backup } = destination;
+    let (room, plan) = (packers.acquire_owned().await, plan_name(&backup));
     let open = async move {
-        let repository = block_in_place(|| Repository::at(&destination, Intake::NODE))?;
-        let plan = repository.read::<BackupPlan>(&plan_name(&destination.backup)).await?;
+        let repository = block_in_place(|| Repository::at(location, settings, Intake::NODE))?;
+        let plan = repository.read::<BackupPlan>(&plan).await?;
         plan.map(|_| repository).context("it does not see the same directory")
     };
     let repository = patience.wait_for(open).await;

@@ -1,13 +1,14 @@
 //! Which cluster may add to a series. A backup of any other would hide the ledger from `restore`.
 //!
 //! A series belongs to the cluster of its latest complete backup. It passes to an *heir*: a cluster
-//! into which one of its backups has been restored. The cluster holds nothing but the backup's keys,
-//! so the record of that is an empty file, in the folder of the backup that was the latest by then.
-//! It lapses once another cluster has completed a later one.
+//! into which one of its backups has been restored, with the order to take over. Nothing else tells a
+//! recovery from a drill. The cluster holds nothing but the backup's keys, so the record of that is
+//! an empty file, in the folder of the backup that was the latest by then. It lapses once another
+//! cluster has completed a later one.
 
 use crate::{
-    Repository,
-    repository::{heir_name, manifest_name, plan_name},
+    Backup, Repository,
+    names::{heir_name, manifest_name, plan_name},
 };
 use anyhow::{Result, bail};
 use quillmark_proto::BackupPlan;
@@ -21,8 +22,24 @@ pub(crate) struct Candidate<'a> {
     pub(crate) is_empty: bool,
 }
 
+/// Makes an heir of the cluster of that name, which holds all of `backup`, if it `takes_over`. If it is
+/// then no heir, this says so. That fails no restore: the location may well be read-only from here.
+pub(crate) async fn hand_over(backup: &Backup, name: &str, takes_over: bool) -> Option<String> {
+    let Backup { repository, id, .. } = backup;
+    let latest = latest_complete(repository).await.ok().flatten();
+    let latest = latest.as_ref().unwrap_or(id);
+    let reason = match takes_over {
+        true => format!("This command could not: {:#}", record_heir(repository, latest, name).await.err()?),
+        false => "Do that only if it replaces the cluster that was backed up, as --take-over would have said.".into(),
+    };
+    Some(format!(
+        "Backups of this cluster to that location will be refused until you make the empty file {}. {reason}",
+        repository.path_of(&heir_name(latest, name))
+    ))
+}
+
 /// The latest complete backup, in whose folder a new heir is recorded.
-pub(crate) async fn latest_complete(repository: &Repository) -> Result<Option<String>> {
+async fn latest_complete(repository: &Repository) -> Result<Option<String>> {
     for backup in repository.backups().await?.into_iter().rev() {
         if repository.has(&manifest_name(&backup)).await? {
             return Ok(Some(backup));
@@ -32,7 +49,7 @@ pub(crate) async fn latest_complete(repository: &Repository) -> Result<Option<St
 }
 
 /// Notes that the cluster of that name may carry the series on from `backup`.
-pub(crate) async fn record_heir(repository: &Repository, backup: &str, name: &str) -> Result<()> {
+async fn record_heir(repository: &Repository, backup: &str, name: &str) -> Result<()> {
     repository.put_new(&heir_name(backup, name), Vec::new()).await?;
     repository.sync(&format!("{backup}/heirs")).await
 }
@@ -47,9 +64,10 @@ pub(crate) async fn ensure_may_add(repository: &Repository, cluster: &Candidate<
         );
     }
     bail!(
-        "the backups at {location} are of another cluster, and this one was not restored from them, \
-         or has been replaced since. A backup of it would hide them from `restore`, so back up to \
-         another location. If it does hold their ledger, say so by making the empty file {}",
+        "the backups at {location} are of another cluster, and this one was not restored from them \
+         with --take-over, or has been replaced since. A backup of it would hide them from \
+         `restore`, so back up to another location. If it does hold their ledger, say so by making \
+         the empty file {}",
         repository.path_of(&heir_name(&backup, cluster.name))
     )
 }

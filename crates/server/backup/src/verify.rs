@@ -5,7 +5,7 @@ use crate::{
     block::{self, Record},
     bookmark::ACCOUNT,
     contents::Contents,
-    repository::{index_name, manifest_name, plan_name},
+    names::{index_name, manifest_name, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;

@@ -1,0 +1,194 @@
+//! The requests to a bucket: their size, their time, how many run at once, and which are repeated.
+
+use crate::names::is_id;
+use futures::TryStreamExt;
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpService, ReqwestConnector,
+    },
+};
+use std::time::Duration;
+use tokio::{sync::Semaphore, time::timeout};
+
+/// Any more would only share the same link.
+const REQUESTS_AT_ONCE: usize = 32;
+/// An upload shows no progress, so it is given the time that it would take at this rate.
+const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
+
+/// What this process takes from a repository.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Intake {
+    pub(crate) max_bytes: usize,
+    /// Whether an error may quote the page that came with it.
+    quotes_pages: bool,
+    /// A request fails once nothing has come for this long. One that gets on may take any time.
+    silence: Duration,
+    /// For how long a request that fails is sent again.
+    pub(super) retry_for: Duration,
+}
+
+impl Intake {
+    /// An index grows by about 100 bytes for each block.
+    pub(crate) const COMMAND: Intake = Intake {
+        max_bytes: 2 << 30,
+        quotes_pages: true,
+        silence: Duration::from_secs(20),
+        retry_for: Duration::from_secs(600),
+    };
+    /// It reads only plans, and its errors go to a caller who may not be able to reach that address.
+    /// If it gives up, that caller takes over.
+    pub(crate) const NODE: Intake = Intake {
+        max_bytes: 1 << 20,
+        quotes_pages: false,
+        silence: Duration::from_secs(8),
+        retry_for: Duration::from_secs(30),
+    };
+}
+
+impl HttpConnector for Intake {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Bounded::new(client, *self)))
+    }
+}
+
+/// Reads each answer whole, since the library would set aside as much memory as one claims to need.
+#[derive(Debug)]
+struct Bounded {
+    client: HttpClient,
+    intake: Intake,
+    turns: Semaphore,
+}
+
+#[tonic::async_trait]
+impl HttpService for Bounded {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Intake { max_bytes, quotes_pages, silence, .. } = self.intake;
+        let _turn = self.turns.acquire().await;
+        let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type=2"));
+        let upload = request.body().content_length() as u64 / SLOWEST_UPLOAD_BYTES_PER_SECOND;
+        let answer = within(silence + Duration::from_secs(upload), self.client.execute(request));
+        let (head, body) = answer.await?.into_parts();
+        let (mut chunks, mut body) = (body.bytes_stream(), Vec::new());
+        while (head.status.is_success() || quotes_pages)
+            && let Some(chunk) = within(silence, chunks.try_next()).await?
+        {
+            if body.len() + chunk.len() > max_bytes {
+                return Err(HttpError::new_boxed(HttpErrorKind::Decode, "it is too large".into()));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        if is_listing {
+            body = only_backups(&String::from_utf8_lossy(&body)).into();
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+impl Bounded {
+    fn new(client: HttpClient, intake: Intake) -> Bounded {
+        Bounded { client, intake, turns: Semaphore::new(REQUESTS_AT_ONCE) }
+    }
+}
+
+/// Fails with the one kind of error after which the library repeats even a conditional write. That is
+/// safe here: whoever finds that a file exists reads it, and goes by that.
+async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = Result<T, HttpError>>,
+) -> Result<T, HttpError> {
+    let outcome = timeout(limit, step).await;
+    let silent = |_| HttpError::new_boxed(HttpErrorKind::Request, "it does not answer".into());
+    outcome.map_err(silent)?.map_err(|error| match error.kind() {
+        HttpErrorKind::Connect | HttpErrorKind::InvalidRequest => error,
+        _ => HttpError::new(HttpErrorKind::Request, error),
+    })
+}
+
+/// Takes all but the folders of backups out of a listing. The library would refuse the whole of it
+/// for one key that it does not take for a path.
+fn only_backups(listing: &str) -> String {
+    let is_backup = |folder: &str| {
+        let path = folder.split_once("/</Prefix>").map_or("", |it| it.0);
+        path.rsplit(['/', '>']).next().is_some_and(is_id)
+    };
+    retain(&retain(listing, "Contents", |_| false), "CommonPrefixes", is_backup)
+}
+
+/// `xml` without those elements of this name that are not wanted.
+fn retain(mut xml: &str, name: &str, is_wanted: impl Fn(&str) -> bool) -> String {
+    let (opening, closing, mut kept) = (format!("<{name}>"), format!("</{name}>"), String::new());
+    while let Some((before, rest)) = xml.split_once(&opening)
+        && let Some((inside, after)) = rest.split_once(&closing)
+    {
+        kept += if is_wanted(inside) { &xml[..xml.len() - after.len()] } else { before };
+        xml = after;
+    }
+    kept + xml
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bytes::Bytes;
+    use futures::{StreamExt, stream};
+    use http_body::Frame;
+    use http_body_util::StreamBody;
+    use object_store::{
+        ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
+        client::HttpResponseBody,
+    };
+    use parking_lot::Mutex;
+    use std::sync::Arc;
+    use tokio::time::sleep;
+
+    /// A bucket that opens no socket. It treats each request as the next of these words says.
+    #[derive(Debug, Clone)]
+    struct Script(Arc<Mutex<Vec<&'static str>>>);
+
+    impl HttpConnector for Script {
+        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+            Ok(HttpClient::new(Bounded::new(HttpClient::new(self.clone()), Intake::COMMAND)))
+        }
+    }
+
+    #[tonic::async_trait]
+    impl HttpService for Script {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let word = self.0.lock().remove(0);
+            let pause = match word {
+                "reset" => return Err(HttpError::new_boxed(HttpErrorKind::Interrupted, "".into())),
+                "silent" => std::future::pending().await,
+                "stalls" => Duration::from_secs(3_600),
+                "trickles" => Duration::from_secs(15),
+                _ => unreachable!(),
+            };
+            let chunks = stream::iter(0..10).then(move |_| async move {
+                sleep(pause).await;
+                Ok(Frame::data(Bytes::from("x")))
+            });
+            let mut answer = HttpResponse::new(HttpResponseBody::new(StreamBody::new(chunks)));
+            answer.headers_mut().insert("content-length", 10.into());
+            answer.headers_mut().insert("etag", 1.into());
+            Ok(answer)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_break_off_or_stall_are_repeated_and_slow_ones_are_waited_for() {
+        let script = Script(Arc::default());
+        let retry = RetryConfig { retry_timeout: Intake::COMMAND.retry_for, ..<_>::default() };
+        let bucket = AmazonS3Builder::new().with_http_connector(script.clone()).with_retry(retry);
+        let bucket = bucket.with_endpoint("https://script.invalid").with_bucket_name("ledger");
+        let bucket = bucket.with_access_key_id("a").with_secret_access_key("b").build().unwrap();
+        let (faults, name) = (["reset", "silent", "stalls", "trickles"], "plan".into());
+
+        script.0.lock().extend(faults);
+        assert_eq!(bucket.get(&name).await.unwrap().bytes().await.unwrap().len(), 10);
+        script.0.lock().extend(faults);
+        bucket.put_opts(&name, "plan".into(), PutMode::Create.into()).await.unwrap();
+        assert!(script.0.lock().is_empty());
+    }
+}

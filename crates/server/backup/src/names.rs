@@ -1,0 +1,43 @@
+//! The ids of backups, and the names of their files.
+
+/// An id counts up. Its random half keeps two backups that begin together apart.
+pub(crate) fn id_after(latest: Option<&String>) -> String {
+    let serial = latest.and_then(|id| serial_of(id)).unwrap_or(0) + 1;
+    format!("{serial:06}-{:08x}", rand::random::<u32>())
+}
+
+/// What the series is ordered by.
+pub(crate) fn place_of(id: &str) -> (Option<u64>, &str) {
+    (serial_of(id), id)
+}
+
+pub(crate) fn is_id(name: &str) -> bool {
+    serial_of(name).is_some()
+}
+
+fn serial_of(id: &str) -> Option<u64> {
+    let (serial, random) = id.split_once('-')?;
+    let is_hex = [serial, random].iter().all(|it| it.bytes().all(|it| it.is_ascii_hexdigit()));
+    serial.parse().ok().filter(|_| is_hex && serial.len() >= 6 && random.len() == 8)
+}
+
+pub(crate) fn plan_name(backup: &str) -> String {
+    format!("{backup}/plan")
+}
+
+pub(crate) fn index_name(backup: &str, first_hash: u64) -> String {
+    format!("{backup}/index/{first_hash:016x}")
+}
+
+pub(crate) fn manifest_name(backup: &str) -> String {
+    format!("{backup}/manifest")
+}
+
+pub(crate) fn heir_name(backup: &str, cluster: &str) -> String {
+    format!("{backup}/heirs/{cluster}")
+}
+
+/// Random, so that a node that was given up on and wakes can overwrite nothing.
+pub(crate) fn new_part_name(backup: &str) -> String {
+    format!("{backup}/parts/{:032x}", rand::random::<u128>())
+}
