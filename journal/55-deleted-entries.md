@@ -22,8 +22,12 @@ Only the last was built. The others were judged on paper.
 
 With the mark, it is a key's presence that allows a credit, so no deletion can cause one. The payer also keeps an empty `sent/ID`, since with both entries gone a repeat would look like a new transfer.
 
+Twelve senders repeated and abandoned transfers for 28 s, while all entries were deleted as they appeared and each node was killed in turn. All six balances matched the 2,021 debits.
+
 ## What it costs
 
 - One more write, and one more rehearsal, which keeps a debited transfer from being marked again. A debit that fails after its rehearsal leaves a mark, which pays nothing by itself.
 - A backup cuts groups seconds apart, and a mark lasts milliseconds. So most lone legs of a real restore have none, and the script only names them.
   `--none-deleted` mends them all, on the operator's word. Only transfers that are atomic, in backups cut at one moment, would remove that question.
+- One race remains, found by reading. A `send` that stalls after its rehearsal, while a second run makes the same transfer and the payee's entry is deleted, marks the payee again.
+  A random mark that the debit records would close it. The manual says instead how old an entry must be.

@@ -4,23 +4,20 @@ import asyncio
 import os
 import random
 import time
-from collections.abc import Collection, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterator, Collection, Coroutine, Iterable, Sequence
 from typing import Any, Self, cast
 
 import grpc
 
-from . import arguments, errors, ops
+from . import arguments, errors, loops, ops
 from . import quillmark_pb2 as wire
 from .attempt import Attempt, Call, Ration
 from .discovery import Discovery
-from .link import Link
-from .node import Node
+from .links import Links
 from .ops import Committed, Data, Op
 from .routing import Map
 
 REFRESH_SECONDS = 2.0
-# A failover takes no longer. A leader that is missed for so long may be one that others can reach.
-RELAY_AFTER_SECONDS = 0.5
 # How long the finding that only another cluster answers is trusted. It outlasts the next search.
 VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
@@ -28,7 +25,8 @@ MAX_REQUEST_BYTES = 256 << 10
 
 
 class AsyncClient:
-    """Use it as `async with AsyncClient(["host:7101"]) as client`, from any number of tasks.
+    """Use it as `async with AsyncClient(["host:7101"]) as client`, from any number of tasks
+    on one event loop.
 
     In a process that is forked after `connect`, every call raises `Closed`.
     """
@@ -42,17 +40,19 @@ class AsyncClient:
         credentials: grpc.ChannelCredentials | None = None,
         timeout: float = 5.0,
     ):
+        loops.refuse_gevent("threading")  # gRPC waits for the network on a thread.
+        addresses = arguments.addresses(addresses)
         if credentials is not None:
             arguments.instance("credentials", credentials, grpc.ChannelCredentials)
         timeout = arguments.seconds("timeout", timeout)
-        self._credentials, self._timeout = credentials, timeout
+        self._timeout = timeout
         self._discovery = Discovery(addresses, credentials, timeout)
         self._is_closed, self._supplanted_until = False, 0.0
         self._process: int | None = None  # The one that connected.
         self._map: Map | None = None
-        self._links: dict[int, Link] = {}
+        self._loop: asyncio.AbstractEventLoop | None = None  # That of its links and tasks.
+        self._links = Links(addresses, credentials)
         self._ration = Ration()
-        self._relay_from: dict[int, float] = {}
         self._refresh: asyncio.Task[None] | None = None
         self._lookout: asyncio.Task[None] | None = None
 
@@ -65,27 +65,25 @@ class AsyncClient:
 
     async def connect(self) -> None:
         """Fetches the map. The client belongs for good to the cluster that it first reaches."""
-        self._refuse_if_forked()
+        self._enter()
         self._process, self._is_closed = os.getpid(), False
         known = self._map
         found = await (self._discovery.next_map(known) if known else self._discovery.first_map())
         self._adopt(found)
-        if not self._is_closed and (self._lookout is None or self._lookout.done()):
-            looking = self._discovery.keep_looking(lambda: cast(Map, self._map))
-            self._lookout = asyncio.create_task(looking)
+        self._keep_looking()
 
     async def close(self) -> None:
         """Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run."""
         if self._is_forked():
             return
+        self._enter()
         self._is_closed = True
-        for link in self._links.values():
-            link.close()
         tasks = [link.task for link in self._links.values()]
+        self._links.close()
         for task in filter(None, (self._refresh, self._lookout)):
             task.cancel()
             tasks.append(task)
-        self._links.clear()
+        self._refresh = self._lookout = None
         await asyncio.gather(*tasks, return_exceptions=True)
 
     def execute(
@@ -101,7 +99,7 @@ class AsyncClient:
         return self._execute(request, min(timeout, MAX_TIMEOUT_SECONDS))
 
     async def _execute(self, request: wire.Request, timeout: float) -> Committed:
-        self._refuse_if_forked()
+        self._enter()
         request.deadline_unix_micros = int((time.time() + timeout) * 1e6)
         is_write = any(map(ops.writes, request.ops))
         request.request_id = os.urandom(16) if is_write else b""
@@ -113,6 +111,23 @@ class AsyncClient:
             return await self._see_through(request, call, is_write, timeout)
         finally:
             self._ration.give_back(call)
+
+    def _enter(self) -> None:
+        """Links and tasks work only on their own loop. Once that is closed, new ones are made."""
+        self._refuse_if_forked()
+        loop = asyncio.get_running_loop()
+        if self._loop is loop:
+            return
+        if self._loop and not self._loop.is_closed() and self._map and not self._is_closed:
+            raise RuntimeError("this client is in use on another event loop: make one for each")
+        self._loop, self._refresh, self._lookout = loop, None, None
+        self._links.clear()
+        self._keep_looking()
+
+    def _keep_looking(self) -> None:
+        if self._map and not self._is_closed and (self._lookout is None or self._lookout.done()):
+            looking = self._discovery.keep_looking(lambda: cast(Map, self._map))
+            self._lookout = asyncio.create_task(looking)
 
     def _is_forked(self) -> bool:
         return self._process not in (None, os.getpid())
@@ -142,12 +157,20 @@ class AsyncClient:
             is_unknown = refusal.reason == refusal.OUTCOME_UNKNOWN or not reply and was_sent
             may_have_run |= is_write and is_unknown
             is_lost = not reply or refusal.reason == refusal.NOT_LEADER
-            was_busy = refusal.reason == refusal.BUSY or is_lost and self._has_busy_node(request)
+            has_no_room = is_lost and any(map(self._links.is_busy, self._candidates(request)))
+            was_busy = refusal.reason == refusal.BUSY or has_no_room
             # A refusal speaks only for this copy of the request.
             if refusal.reason == refusal.INVALID and not may_have_run:
                 raise errors.Invalid(refusal.message)
             if refusal.reason == refusal.DENIED and not may_have_run:
                 raise errors.Denied(refusal.message)
+            is_early = time.monotonic() < call.last_chance
+            if refusal.reason == refusal.EXPIRED and is_early and not may_have_run:
+                raise errors.NotRun(
+                    "the cluster says that the deadline has passed, though"
+                    f" {call.end - time.monotonic():.1f} s are left by this machine's clock:"
+                    " check that it is not behind the nodes' clocks"
+                )
             if call.was_held and not may_have_run and time.monotonic() > call.last_chance:
                 break
             backoff = random.uniform(0, min(0.001 * 2**tries, 0.1)) if tries else 0
@@ -167,7 +190,9 @@ class AsyncClient:
             raise errors.Closed("the client is closed")
         if was_busy or call.was_held:
             raise errors.Busy(f"the group or its node was too busy to answer in {timeout} s")
-        raise errors.NotRun(f"the group's leader was not reached in {timeout} s")
+        silent = ", ".join(self._links.unanswering(self._candidates(request)))
+        why = f": nothing answers at {silent}" if silent else ""
+        raise errors.NotRun(f"the group's leader was not reached in {timeout} s{why}")
 
     async def get(self, account: Data, key: Data) -> bytes | None:
         return (await self.execute(account, [ops.get(key)])).results[0].value
@@ -180,43 +205,62 @@ class AsyncClient:
         committed = await self.execute(account, [ops.add(key, delta, floor)])
         return int(committed.results[0].value or 0)
 
-    async def _attempt(self, request: wire.Request, call: Call) -> tuple[wire.Reply | None, bool]:
-        """Sends one copy. Returns its reply, if one came, and whether a node may have read it."""
+    async def accounts(self) -> AsyncIterator[bytes]:
+        """The name of each account that holds a key from the first page to the last, once."""
+        token: bytes | None = b""
+        while token is not None:
+            names, token = await self.list_accounts(token)
+            for name in names:
+                yield name
+
+    async def list_accounts(self, token: bytes = b"") -> tuple[list[bytes], bytes | None]:
+        """One page of `accounts`, which may be empty, and the next one's token if there is one."""
+        self._enter()
+        arguments.instance("token", token, bytes)
+        page = await self._discovery.list_accounts(self._routes, token)
+        return [*page.accounts], page.next_page_token or None
+
+    def _routes(self) -> Map:
+        if self._is_closed:
+            raise errors.Closed("the client is closed")
         if self._map is None:
             raise errors.NotRun("call connect() first")
-        group = self._map.group_of(request.account)
-        candidates = self._map.candidates(group)
-        node = self._first_usable(candidates)
+        return self._map
+
+    async def _attempt(self, request: wire.Request, call: Call) -> tuple[wire.Reply | None, bool]:
+        """Sends one copy. Returns its reply, if one came, and whether a node may have read it."""
+        routes = self._routes()
+        group = routes.group_of(request.account)
+        candidates = routes.candidates(group)
+        node = self._links.first_usable(candidates)
         if node is None:
             self._suspect_stale()
             if time.monotonic() < self._supplanted_until:
                 raise errors.OtherCluster("only another cluster answers at this client's addresses")
-            if not all(map(self._is_out_of_reach, candidates)):
+            if not all(map(self._links.is_out_of_reach, candidates)):
                 return None, False
-            return await self._relay(group, request, self._map.addresses, call)
+            return await self._relay(group, request, routes.addresses, call)
         attempt, link = Attempt(group, request, call), self._links[node]
         link.send(attempt)
         reply = await attempt.wait(call.patience, link.due, self._ration)
         if not reply and attempt.is_held and link.is_trusted:
             return None, False
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
-            self._map.redirect(group, candidates[0], node, reply.refusal.leader if reply else 0)
+            leader = reply.refusal.leader if reply else 0
+            cast(Map, self._map).redirect(group, candidates[0], node, leader)
             self._suspect_stale()
-            if reply and reply.refusal.leader and self._is_out_of_reach(reply.refusal.leader):
+            if leader and self._links.is_out_of_reach(leader):
                 return await self._relay(group, request, candidates, call)
         return reply, attempt.was_sent
 
-    def _has_busy_node(self, request: wire.Request) -> bool:
-        """Whether a node that may lead the request's group has no room for this client's stream."""
-        routes = cast(Map, self._map)
-        nodes = routes.candidates(routes.group_of(request.account))
-        return any(node in self._links and self._links[node].is_busy for node in nodes)
+    def _candidates(self, request: wire.Request) -> tuple[int, ...]:
+        return self._map.candidates(self._map.group_of(request.account)) if self._map else ()
 
     async def _relay(
         self, group: int, request: wire.Request, nodes: Collection[int], call: Call
     ) -> tuple[wire.Reply | None, bool]:
         """Sends one copy by way of any of the nodes, since not all may reach the leader either."""
-        node = self._first_usable(random.sample([*nodes], len(nodes)))
+        node = self._links.any_relay(nodes)
         if node is None or call.answer or call.end <= time.monotonic():
             return None, False
         attempt, link = Attempt(group, request, call), self._links[node]
@@ -224,45 +268,12 @@ class AsyncClient:
         seconds = link.patience.stretch(call.patience)
         return await attempt.wait(seconds, ration=self._ration), attempt.was_sent
 
-    def _first_usable(self, nodes: Iterable[int]) -> int | None:
-        for node in nodes:
-            if self._is_usable(node, cast(Map, self._map)):
-                self._relay_from.pop(node, None)
-                return node
-            link = self._links.get(node)
-            wait = link.patience.stretch(RELAY_AFTER_SECONDS) if link else RELAY_AFTER_SECONDS
-            self._relay_from.setdefault(node, time.monotonic() + wait)
-        return None
-
-    def _is_out_of_reach(self, node: int) -> bool:
-        if self._first_usable([node]) is not None:
-            return False
-        if node in self._links and self._links[node].is_busy:
-            return False
-        return time.monotonic() >= self._relay_from[node]
-
-    def _is_usable(self, node: int, routes: Map) -> bool:
-        """Whether the node should get requests now. Asking is what connects, and reconnects."""
-        link, address = self._links.get(node), routes.addresses.get(node)
-        if address is None or self._is_closed:
-            return False
-        if link is None or link.retry_at is not None and link.retry_at <= time.monotonic():
-            connection = Node(address, self._credentials, routes.cluster)
-            if link is None:
-                link = Link(connection, is_trusted=True)
-            else:
-                link = Link(connection, False, link.is_busy, link.patience)
-            self._links[node] = link
-        return link.is_trusted
-
     def _adopt(self, routes: Map) -> None:
         if self._map:
             routes.keep_hints(self._map)
         self._map, self._supplanted_until = routes, 0.0
-        # Whoever has a node's old address may keep its link open for ever.
-        for node, link in self._links.items():
-            if link.node.address != routes.addresses.get(node):
-                link.close()
+        if not self._is_closed:
+            self._links.follow(routes)
 
     def _suspect_stale(self) -> None:
         if not self._is_closed and (self._refresh is None or self._refresh.done()):

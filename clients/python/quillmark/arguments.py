@@ -2,6 +2,7 @@
 
 import math
 import operator
+import re
 from collections.abc import Iterable
 from numbers import Real
 from typing import SupportsIndex, TypeVar
@@ -35,6 +36,19 @@ def seconds(name: str, value: object) -> float:
     if math.isnan(value):
         raise ValueError(f"{name} must be a number of seconds, not NaN")
     return float(value)
+
+
+def addresses(values: object) -> list[str]:
+    """A mistyped one would go unnoticed for as long as another answers."""
+    typed = (instance("an address", it, str).strip() for it in _items("addresses", "str", values))
+    found = [it for it in dict.fromkeys(typed) if it]
+    for address in found:
+        match = re.fullmatch(r"(?:\[[^\s\]]+\]|[^\s,/:]+):([0-9]{1,5})", address)
+        if not match or not 0 < int(match[1]) < 1 << 16:
+            raise ValueError(f"an address must be HOST:PORT, not {address!r}")
+    if not found:
+        raise ValueError("a client needs an address")
+    return found
 
 
 def request(account: object, operations: object) -> wire.Request:

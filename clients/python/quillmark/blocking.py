@@ -3,13 +3,15 @@
 import asyncio
 import concurrent.futures
 import os
+import sys
 import threading
-from collections.abc import Coroutine, Iterable, Sequence
+import weakref
+from collections.abc import Coroutine, Iterable, Iterator, Sequence
 from typing import Any, Self, TypeVar
 
 import grpc
 
-from . import errors, ops
+from . import errors, loops, ops
 from .aio import AsyncClient
 from .ops import Committed, Data, Op
 
@@ -17,7 +19,7 @@ T = TypeVar("T")
 
 
 class Client:
-    """`AsyncClient` on a thread of its own. Threads that share one have their requests batched.
+    """`AsyncClient` on a background thread. Threads that share a client have their requests batched.
 
     A forked process has no such thread, so there every call raises `Closed`.
     """
@@ -34,9 +36,9 @@ class Client:
         self._inner = AsyncClient(addresses, credentials, timeout)
         self._process, self._lock, self._is_closed = os.getpid(), threading.Lock(), False
         self._open_calls: set[concurrent.futures.Future[Any]] = set()
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
-        self._thread.start()
+        self._loop = loops.background()
+        self._release = weakref.finalize(self, _close_soon, self._inner, self._loop, self._process)
+        self._release.atexit = False
         try:
             self._wait(self._inner.connect())
         except BaseException:
@@ -57,10 +59,11 @@ class Client:
             if self._is_closed:
                 return
             self._is_closed, calls = True, list(self._open_calls)
-        closing = asyncio.run_coroutine_threadsafe(self._inner.close(), self._loop)
-        concurrent.futures.wait([closing, *calls])
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
+        self._release.detach()
+        closing = _close_soon(self._inner, self._loop, self._process)
+        # A finalizer may call this on the background thread, or once that has ended.
+        if closing and not loops.is_current(self._loop) and not sys.is_finalizing():
+            concurrent.futures.wait([closing, *calls])
 
     def execute(
         self, account: Data, operations: Iterable[Op], timeout: float | None = None
@@ -78,11 +81,25 @@ class Client:
         """Returns the sum."""
         return int(self.execute(account, [ops.add(key, delta, floor)]).results[0].value or 0)
 
+    def accounts(self) -> Iterator[bytes]:
+        """The name of each account that holds a key from the first page to the last, once."""
+        token: bytes | None = b""
+        while token is not None:
+            names, token = self.list_accounts(token)
+            yield from names
+
+    def list_accounts(self, token: bytes = b"") -> tuple[list[bytes], bytes | None]:
+        """One page of `accounts`, which may be empty, and the next one's token if there is one."""
+        return self._wait(self._inner.list_accounts(token))
+
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         # First, since the lock may have been held at the fork.
         if os.getpid() != self._process:
             work.close()
             raise errors.Closed("the client was made before this process was forked")
+        if loops.is_current(self._loop):
+            work.close()
+            raise RuntimeError("the client's own thread cannot wait for a call, as from a finalizer")
         with self._lock:
             if self._is_closed:
                 work.close()
@@ -94,3 +111,10 @@ class Client:
         finally:
             with self._lock:
                 self._open_calls.remove(call)
+
+
+def _close_soon(
+    inner: AsyncClient, loop: asyncio.AbstractEventLoop, process: int
+) -> concurrent.futures.Future[None] | None:
+    """It never waits, since the garbage collector may call it on any thread."""
+    return asyncio.run_coroutine_threadsafe(inner.close(), loop) if os.getpid() == process else None

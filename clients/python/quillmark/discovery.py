@@ -1,4 +1,4 @@
-"""Finds the cluster's map among addresses at which another cluster may answer."""
+"""Finds the cluster's map among addresses at which another cluster may answer, and lists its accounts."""
 
 import asyncio
 import random
@@ -19,6 +19,11 @@ SECOND_OPINIONS_SECONDS = 0.25
 # How long one node may take to show that it is there, before all are asked.
 GREETING_SECONDS = 1.0
 LOOK_AROUND_SECONDS = 30.0
+# Every other node would say the same.
+FINAL = {
+    grpc.StatusCode.INVALID_ARGUMENT: errors.Invalid,
+    grpc.StatusCode.PERMISSION_DENIED: errors.Denied,
+}
 
 
 class Discovery:
@@ -28,6 +33,7 @@ class Discovery:
         self._seeds, self._credentials, self._timeout = set(seeds), credentials, timeout
         self._patience = max(GREETING_SECONDS, timeout)  # Enough for the first map.
         self.latest: set[str] = set()  # The nodes' addresses, at the last look around.
+        self._answered = ""  # The address that last gave a map or a page.
 
     async def first_map(self) -> Map:
         """The map of the seeds' cluster. It is an error if they are of several."""
@@ -53,6 +59,26 @@ class Discovery:
                         page = await self._first_span(address, cluster, timeout)
                     self.latest = {node.client_address for node in page.nodes}
                     break
+
+    async def list_accounts(self, known: Callable[[], Map], token: bytes) -> wire.ListAccountsReply:
+        """One page, from the first node that gives it. `known` may raise, to end the search."""
+        addresses, problems, strangers = [*self._addresses(known())], [], 0
+        random.shuffle(addresses)
+        for address in sorted(addresses, key=lambda it: (it != self._answered, it not in self._seeds)):
+            try:
+                async with aclosing(Node(address, self._credentials, known().cluster)) as node:
+                    page = await node.list_accounts(token, self._patience + lookup_seconds(address))
+            except grpc.RpcError as error:
+                if isinstance(error, grpc.aio.AioRpcError) and (kind := FINAL.get(error.code())):
+                    raise kind(error.details()) from None
+                problems.append(f"{address}: {_explain(error)}")
+                strangers += has_trailer(error, CLUSTER_HEADER)
+            else:
+                self._answered = address
+                return page
+        if strangers == len(addresses):
+            raise errors.OtherCluster("only another cluster answers at this client's addresses")
+        raise errors.NotRun("no node listed the accounts: " + "; ".join(problems))
 
     def _addresses(self, known: Map) -> set[str]:
         return self._seeds | self.latest | set(known.addresses.values())
@@ -110,6 +136,7 @@ class Discovery:
             pages = [await node.get_map(0, PAGE_SPANS, self._timeout)]
             while (start := pages[-1].spans[-1].end) < pages[0].groups:
                 pages.append(await node.get_map(start, PAGE_SPANS, self._timeout))
+        self._answered = address
         return Map(pages)
 
 

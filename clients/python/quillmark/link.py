@@ -55,6 +55,10 @@ class Link:
         self.task = asyncio.create_task(self._run())
         self.task.add_done_callback(lambda _: self._end())
 
+    @property
+    def has_connected(self) -> bool:
+        return self._connected.is_set()
+
     def close(self) -> None:
         if self.retry_at is None:
             self._end()

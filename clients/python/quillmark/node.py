@@ -44,8 +44,12 @@ class Node:
             return self._channel
 
     async def _new_channel(self) -> grpc.aio.Channel:
-        # Otherwise a new channel would inherit an old one's back-off.
-        options: list[tuple[str, int | str]] = [("grpc.use_local_subchannel_pool", 1)]
+        options: list[tuple[str, int | str]] = [
+            # Otherwise a new channel would inherit an old one's back-off.
+            ("grpc.use_local_subchannel_pool", 1),
+            # `http_proxy` and its like are meant for the web.
+            ("grpc.enable_http_proxy", 0),
+        ]
         if (credentials := self._credentials) is None:
             return grpc.aio.insecure_channel(self.address, options)
         if isinstance(credentials, Unrevoked):
@@ -80,6 +84,17 @@ class Node:
             wire.ClusterMap.FromString,
         )
         request = wire.GetMapRequest(start=start, max_spans=max_spans)
+        return await call(request, timeout=timeout, metadata=self._metadata)
+
+    async def list_accounts(self, token: bytes, timeout: float) -> wire.ListAccountsReply:
+        if isinstance(self._credentials, Unrevoked):
+            await self.get_map(0, 1, timeout)  # Judges the certificates behind a load balancer.
+        call = (await self._open()).unary_unary(
+            "/quillmark.v1.Accounts/List",
+            wire.ListAccountsRequest.SerializeToString,
+            wire.ListAccountsReply.FromString,
+        )
+        request = wire.ListAccountsRequest(page_token=token)
         return await call(request, timeout=timeout, metadata=self._metadata)
 
     async def probe(self, timeout: float) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import grpc
 
+from . import arguments
 from .fingerprint import fingerprints
 from .names import lookup_seconds
 
@@ -22,10 +23,25 @@ def credentials(directory: str | Path, name: str = "client") -> grpc.ChannelCred
 
     If the list `revoked` is there, a client that is given these refuses the nodes that it names.
     """
+    arguments.instance("name", name, str)
     files = [Path(directory, it) for it in ("authority.crt", f"{name}.key", f"{name}.crt")]
     usual = grpc.ssl_channel_credentials(*(file.read_bytes() for file in files))
-    revoked = _read_revoked(Path(directory, "revoked"))
-    return Unrevoked(usual, files, revoked) if revoked else usual
+    context, revoked = _load(*files), _read_revoked(Path(directory, "revoked"))
+    return Unrevoked(usual, files, context, revoked) if revoked else usual
+
+
+def _load(authority: Path, key: Path, certificate: Path) -> ssl.SSLContext:
+    """gRPC checks nothing until it connects, and an empty key then aborts the interpreter."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(authority)
+    except ssl.SSLError as error:
+        raise ValueError(f"{authority} is not a certificate in PEM") from error
+    try:
+        context.load_cert_chain(certificate, key, password="")
+    except ssl.SSLError as error:
+        raise ValueError(f"{certificate} and {key} are not a certificate and its key in PEM") from error
+    return context
 
 
 class Untrusted(grpc.RpcError):
@@ -36,13 +52,17 @@ class Unrevoked(grpc.ChannelCredentials):
     """gRPC does not show a server's certificate. So that is fetched and judged beforehand, and the
     channel then trusts only those that were."""
 
-    def __init__(self, usual: grpc.ChannelCredentials, files: list[Path], revoked: set[str]):
+    def __init__(
+        self,
+        usual: grpc.ChannelCredentials,
+        files: list[Path],
+        context: ssl.SSLContext,
+        revoked: set[str],
+    ):
         super().__init__(usual._credentials)
-        authority, key, certificate = files
+        _, key, certificate = files
         self._pair, self._revoked = (key.read_bytes(), certificate.read_bytes()), revoked
-        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._context.load_verify_locations(authority)
-        self._context.load_cert_chain(certificate, key)
+        self._context = context
 
     def pinned_to(self, certificates: set[str]) -> grpc.ChannelCredentials:
         """They must have come from `certificate_at`. With none, gRPC would trust public roots."""
