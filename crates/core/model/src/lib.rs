@@ -11,6 +11,7 @@ mod membership;
 mod message;
 mod position;
 mod protocol;
+mod receipt;
 mod stamp;
 mod time;
 mod world;
@@ -27,9 +28,8 @@ pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, DialFailure, Envelope, Landmark, Urgency};
 pub use position::Position;
-pub use protocol::{
-    CORROBORATING_PROTOCOL, MAP_PROTOCOL_VERSIONS, PROTOCOL_VERSIONS, ProtocolVersion,
-};
+pub use protocol::{CORROBORATING_PROTOCOL, MAP_PROTOCOL_VERSIONS, ProtocolVersion, Versions};
+pub use receipt::Receipt;
 pub use stamp::Stamp;
 pub use time::{Moment, STEP_PROBATION};
 pub use world::{Bootstrap, Presence, Willingness, World};
