@@ -1315,3 +1315,9 @@ With one acknowledged write in ten sent again, seven of the tests that use `put`
 
 Three tests of `finish_transfers.py` now pass it `--none-deleted`, and demand what they did before: `the_example_finishes_transfers_that_have_only_one_leg`,
 `the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_lost` and `the_scripts_commands_fail_as_a_whole_if_any_leg_is_not_made`.
+
+## A restored cluster joins a series only by order
+
+Five tests restore a cluster and then back it up to the same series. They now pass [`--take-over`](../52-backup-locations.md) to `restore`, and demand what they did before:
+`a_new_cluster_joins_a_series_only_once_it_has_been_restored`, `a_cluster_that_was_replaced_does_not_hide_the_backups_of_its_heir`, `a_restore_that_cannot_record_its_cluster_succeeds_and_names_the_file_to_make`,
+`a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back` and `a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it`.

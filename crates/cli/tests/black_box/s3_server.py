@@ -88,8 +88,9 @@ def serve_and_reset(request):
     connection = request["werkzeug.socket"]
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     # Closing it would wait for the server's own references to go.
-    with socket.socket() as other:
-        os.dup2(other.fileno(), connection.fileno())
+    ended, other = socket.socketpair()
+    with ended, other:
+        os.dup2(ended.fileno(), connection.fileno())
     raise ConnectionError
 
 
