@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The wrapping sums of the weights of a copy's entries, of its numbers, and of its records of outcomes.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sums([u64; 3]);
 
 impl Sums {
@@ -41,7 +41,8 @@ impl Sums {
         Sums(std::array::from_fn(|at| self.0[at].wrapping_add(other.0[at])))
     }
 
-    pub(crate) fn minus(self, other: Sums) -> Sums {
+    /// What it holds beyond `other`.
+    pub fn minus(self, other: Sums) -> Sums {
         Sums(std::array::from_fn(|at| self.0[at].wrapping_sub(other.0[at])))
     }
 }

@@ -1,0 +1,99 @@
+//! What a node says of its copy, and what the rules ask of that.
+
+use crate::{CopyReport, Finding, Standing};
+use bytes::Bytes;
+use quillmark_ledger::{Adoption, Head};
+use quillmark_model::{Applied, ReplicaId, Replicas};
+
+/// A rule's answer, unless it must first see some proofs.
+pub type Ruling<T> = Result<T, Unproved>;
+
+/// Have these copies proved, and ask again with their new reports. Leave out any that gives no proof.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Unproved(pub Replicas);
+
+/// What the head alone says of a copy. Its node adds how it stands, and how far its log reaches.
+pub fn describe(applied: &Applied) -> CopyReport {
+    let (membership, head) = (&applied.membership, Head::of(applied));
+    CopyReport {
+        replica: applied.replica.0,
+        copy: applied.copy.0,
+        index: applied.position.index,
+        voters: membership.members().filter(|&id| membership.votes(id)).map(|id| id.0).collect(),
+        is_adopted: head.is_some_and(|it| it.is_whole()),
+        has_receipt: head.is_some_and(|it| it.receipt.is_some()),
+        ..CopyReport::default()
+    }
+}
+
+/// Whether the report has a proof that shows damage.
+pub fn has_failed(report: &CopyReport) -> bool {
+    matches!(report.finding(), Finding::Unsound | Finding::Malformed | Finding::Unreadable)
+}
+
+/// An adoption as it goes between nodes.
+pub fn encode_adoption(adoption: Adoption) -> Bytes {
+    postcard::to_stdvec(&adoption).expect("plain data always encodes").into()
+}
+
+/// The reverse, unless `bytes` are empty or malformed.
+pub fn adoption_in(bytes: &[u8]) -> Option<Adoption> {
+    postcard::from_bytes(bytes).ok()
+}
+
+pub(crate) fn demand_proofs<'a>(reports: impl IntoIterator<Item = &'a CopyReport>) -> Ruling<()> {
+    let unread = reports.into_iter().filter(|it| it.finding() == Finding::Unread);
+    let unproved = Replicas::from_iter(unread.map(|it| ReplicaId(it.replica)));
+    if unproved.is_empty() { Ok(()) } else { Err(Unproved(unproved)) }
+}
+
+/// Whether it votes, is in service, and nothing is known against it.
+pub(crate) fn is_serving_voter(report: &CopyReport) -> bool {
+    report.voters.contains(&report.replica)
+        && report.standing() == Standing::Serving
+        && !report.is_yielding
+        && !has_failed(report)
+}
+
+/// How far the copy can come with no more entries than its replica has.
+pub(crate) fn reach(report: &CopyReport) -> u64 {
+    report.index.max(report.logged)
+}
+
+#[cfg(test)]
+pub(crate) mod examples {
+    use super::*;
+
+    /// A voter of three on that node, at index 9, with no proof.
+    pub(crate) fn copy(node: u32) -> CopyReport {
+        CopyReport {
+            replica: id(node).0,
+            index: 9,
+            logged: 9,
+            voters: [1, 2, 3].map(|it| id(it).0).into(),
+            is_adopted: true,
+            has_receipt: true,
+            ..CopyReport::default()
+        }
+    }
+
+    pub(crate) fn id(node: u32) -> ReplicaId {
+        ReplicaId::new(node, 1)
+    }
+
+    pub(crate) fn found(finding: Finding, report: CopyReport) -> CopyReport {
+        CopyReport { finding: finding.into(), ..report }
+    }
+
+    pub(crate) fn standing(standing: Standing, report: CopyReport) -> CopyReport {
+        CopyReport { standing: standing.into(), ..report }
+    }
+
+    pub(crate) fn sound(node: u32) -> CopyReport {
+        found(Finding::Sound, copy(node))
+    }
+
+    pub(crate) fn unproved<T>(nodes: &[u32]) -> Ruling<T> {
+        Err(Unproved(nodes.iter().copied().map(id).collect()))
+    }
+}
