@@ -40,7 +40,7 @@ memory, and a checkpointer.
 - A gap between two files is a panic in the engine, so it is looked for first.
 - It caches the last block read per thread, across engines: a fresh store read the previous store's first commit.
   Recovery has a thread of its own.
-- It prefills all its files at start-up. We prepare one at a time, and recycle those that are cut off.
+- It can prefill files only at start-up, which is an option apart from recycling, though we first took them for one. We prepare one at a time, and recycle those that are cut off.
 - Two things remain. Changing files syncs the directory on the log's thread, once per 32 MiB. And a purge may
   rewrite up to 32 live entries.
 

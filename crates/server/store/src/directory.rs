@@ -14,8 +14,10 @@
 use crate::{
     Anchor, OpenError, Options, aside,
     files::{names, sync_directory},
+    first_start,
     ownership::{
-        IDENTITY, LOG, MARKER, NEW_IDENTITY, SPOOL, STATE, find_foreign, lock, read_identity,
+        IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, find_foreign, lock,
+        read_identity,
     },
 };
 use quillmark_model::NodeId;
@@ -79,8 +81,11 @@ impl Directory {
         if path.join(LOG).join(lanes.to_string()).try_exists()? {
             return Err(OpenError::damaged(format_args!("log/ should hold {lanes} lanes")));
         }
-        if let Err(error) = close_to_others(path) {
-            tracing::warn!(%error, "cannot close the data directory to other users");
+        // A part on a disk of its own can be reached without passing through the directory.
+        for part in [&root, &state].into_iter().chain(&anchored) {
+            if let Err(error) = close_to_others(part) {
+                tracing::warn!(%error, "cannot close the data directory to other users");
+            }
         }
         let anchors = Arc::new(Anchors { root, state, lanes: anchored });
         Ok(Directory { anchors, store, lanes, is_new, is_earlier, _lock: lock })
@@ -117,6 +122,11 @@ impl Directory {
         &self.anchors.state
     }
 
+    /// A file that the state store's directory always has.
+    pub(crate) fn state_marker(&self) -> PathBuf {
+        self.state().join(format!("{MARKER}{}", self.store))
+    }
+
     /// One path on each of the file systems that the store writes to.
     pub(crate) fn disks(&self) -> io::Result<Vec<PathBuf>> {
         let Anchors { root, state, lanes } = &*self.anchors;
@@ -139,17 +149,17 @@ fn close_to_others(path: &Path) -> io::Result<()> {
 /// Starts a store, in a directory that is empty or in which an earlier start was cut short.
 fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     let draft = path.join(NEW_IDENTITY);
-    let cut_short = read_identity(&draft)?.is_some();
+    let unfinished = read_identity(&draft)?;
+    let cut_short = unfinished.is_some();
     for name in names(path)? {
         let is_harmless = match name.as_str() {
             SPOOL => find_foreign(path, &name)?.is_none(),
-            LOG | STATE => cut_short && find_foreign(path, &name)?.is_none(),
+            LOG | STATE | LOST_AND_FOUND => true,
             NEW_IDENTITY => {
                 find_foreign(path, &name)?.is_none() && (cut_short || draft.metadata()?.len() == 0)
             }
             _ => {
-                name == "lost+found"
-                    || name.starts_with(AUDIT_LOG)
+                name.starts_with(AUDIT_LOG)
                     || name.starts_with('.')
                     || aside::number(&name).is_some()
             }
@@ -158,12 +168,7 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
             return Err(OpenError::Foreign { found: name });
         }
     }
-    for part in [LOG, STATE].map(|name| path.join(name)) {
-        if part.try_exists()? {
-            fs::remove_dir_all(part)?;
-            sync_directory(path)?;
-        }
-    }
+    first_start::clear_parts(path, unfinished.and_then(|text| field(&text, "store ").ok()))?;
     let store: StoreId = rand::random();
     write_draft(path, options.node, store, options.log_lanes)?;
     sync_directory(path)?;

@@ -30,6 +30,10 @@ pub enum OpenError {
     )]
     Foreign { found: String },
     #[error(
+        "{part} in the data directory is a link to nothing: check the mounts, or make its target"
+    )]
+    Dangling { part: String },
+    #[error(
         "{part}/ in the data directory is missing or belongs to another store, so nothing has been \
          changed: check the mounts. If it is lost for good, start the node on an empty directory, \
          and its peers will rebuild it"

@@ -20,10 +20,17 @@ pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Whether files in `directory` can bypass the page cache. The file that it tries has no name.
-pub(crate) fn allows_direct_io(directory: &Path) -> bool {
-    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
-    open(directory, flags, Mode::WUSR).is_ok()
+/// Whether files beside `file` can bypass the page cache. The answer is logged.
+pub(crate) fn allows_direct_io(file: &Path) -> bool {
+    let opened = open(file, OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty());
+    match &opened {
+        Ok(_) => tracing::info!("the state store uses direct I/O"),
+        Err(error) => tracing::warn!(
+            %error,
+            "the file system of state/ refuses direct I/O, so its writes will slow the log's syncs"
+        ),
+    }
+    opened.is_ok()
 }
 
 /// The names in `directory`.

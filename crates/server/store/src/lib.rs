@@ -19,6 +19,7 @@ mod descriptors;
 mod directory;
 mod error;
 mod files;
+mod first_start;
 mod log;
 mod options;
 mod ownership;

@@ -13,6 +13,8 @@ pub(crate) const NEW_IDENTITY: &str = "identity.new";
 pub(crate) const LOG: &str = "log";
 pub(crate) const STATE: &str = "state";
 pub(crate) const SPOOL: &str = "spool";
+/// What a file system keeps at its top.
+pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 /// How the name of a file begins until the state store has taken it in.
 pub(crate) const INCOMING: &str = "INCOMING-";
 /// All that a store has at the top of its directory.
@@ -79,13 +81,13 @@ pub(crate) fn is_log_file(name: &str, extension: &str) -> bool {
     })
 }
 
-fn is_lane_file(name: &str) -> bool {
+pub(crate) fn is_lane_file(name: &str) -> bool {
     matches!(name, "LOCK" | "receipt")
         || name.starts_with(MARKER)
         || ["raftlog", "rewrite", "spare"].iter().any(|extension| is_log_file(name, extension))
 }
 
-fn is_state_file(name: &str) -> bool {
+pub(crate) fn is_state_file(name: &str) -> bool {
     matches!(name, "CURRENT" | "IDENTITY" | "LOCK" | "LOG")
         || [MARKER, INCOMING, "MANIFEST-", "OPTIONS-", "LOG.old."]
             .iter()
@@ -93,7 +95,7 @@ fn is_state_file(name: &str) -> bool {
         || matches!(name.split_once('.'), Some((stem, "sst" | "log" | "dbtmp")) if is_number(stem))
 }
 
-fn is_number(text: &str) -> bool {
+pub(crate) fn is_number(text: &str) -> bool {
     text.parse::<u64>().is_ok()
 }
 

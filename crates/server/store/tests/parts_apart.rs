@@ -43,6 +43,14 @@ fn a_store_is_full_when_the_disk_of_any_part_is() {
         drop(node);
         let sizes = Options::fitting(1, 1 << 30, home.path());
         assert!(sizes.reserve_bytes < 72 << 20, "its reserve does not fit the disk of {part}");
+
+        let fresh = home.path().join("fresh");
+        let point = fresh.join(part);
+        fs::create_dir_all(&point).unwrap();
+        mount(Some("tmpfs"), &point, Some("tmpfs"), MsFlags::empty(), Some("size=128m")).unwrap();
+        let node = Node::open_with(&fresh, options()).unwrap();
+        assert_eq!(node.state.room().total_bytes, 128 << 20, "{part} was mounted from the start");
+        drop(node);
         for at in [&home, &disk] {
             umount2(at.path(), MntFlags::MNT_DETACH).unwrap();
         }

@@ -144,8 +144,9 @@ fn config(directory: &Path, file_bytes: u64) -> Config {
         // limit. journal/09-log-stream.md describes the log, but has no trial of this.
         batch_compression_threshold: ReadableSize(0),
         // Recycled files gain syncs that need not change a file's size, which was not measured with
-        // this switch. Off because the engine would prefill all its files at start-up, and `Spares`
-        // recycles them as needed. Turn it on only in place of `Spares`: journal/09-log-stream.md.
+        // this switch. Off because the engine makes new files ready only at start-up, if at all, and
+        // `Spares` does so as they are needed. Turn it on only in place of `Spares`:
+        // journal/09-log-stream.md.
         enable_log_recycle: false,
         recovery_threads: 1,
         ..Config::default()

@@ -158,7 +158,7 @@ impl State {
     pub(crate) fn open(directory: &Directory, sizes: &Options) -> Result<State, OpenError> {
         Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
-        let is_direct = files::allows_direct_io(directory.state());
+        let is_direct = files::allows_direct_io(&directory.state_marker());
         let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 4);
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
         let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;

@@ -2,7 +2,7 @@ use crate::fixture::*;
 use quillmark_store::{OpenError, Options, set_aside};
 use std::{
     fs,
-    os::unix::fs::symlink,
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 use tempfile::tempdir;
@@ -259,5 +259,45 @@ fn a_strangers_files_in_a_store_are_never_moved_or_deleted() {
     eventually(|| !directory.path().join("set-aside-2").exists());
     for file in beside.iter().chain(&later) {
         assert!(directory.path().join(file).exists(), "{file}");
+    }
+}
+
+#[test]
+fn a_new_store_takes_an_empty_disk_for_any_part_and_closes_it_to_others() {
+    for part in ["log", "log/1", "state"] {
+        let (directory, disk) = (tempdir().unwrap(), tempdir().unwrap());
+        let (path, identity) = (directory.path().join(part), directory.path().join("identity"));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        symlink(disk.path().join("part"), &path).unwrap();
+        let error = Node::open_with(&directory, small()).err();
+        assert!(matches!(error, Some(OpenError::Dangling { .. })), "{error:?}");
+        fs::create_dir_all(disk.path().join("part/lost+found")).unwrap();
+
+        drop(Node::open(&directory));
+        fs::rename(&identity, identity.with_extension("new")).unwrap();
+        Node::open(&directory).append(1, 2, 10);
+        assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 1);
+        assert!(path.is_symlink() && path.join("lost+found").exists());
+        for used in ["log/1", "state"] {
+            let mode = fs::metadata(directory.path().join(used)).unwrap().permissions().mode();
+            assert_eq!(mode & 0o007, 0, "{used}");
+        }
+    }
+}
+
+#[test]
+fn a_new_store_never_clears_a_disk_that_holds_part_of_another() {
+    let other = tempdir().unwrap();
+    Node::open(&other).append(1, 2, 10);
+    for part in ["log", "log/1", "state"] {
+        let directory = tempdir().unwrap();
+        let (path, identity) = (directory.path().join(part), directory.path().join("identity"));
+        drop(Node::open(&directory));
+        fs::remove_dir_all(&path).unwrap();
+        symlink(other.path().join(part), &path).unwrap();
+        fs::rename(&identity, identity.with_extension("new")).unwrap();
+        assert_left_alone(&directory);
+        fs::remove_file(identity.with_extension("new")).unwrap();
+        assert_left_alone(&directory);
     }
 }
