@@ -157,17 +157,18 @@ fn available(root: &Path) -> Option<u64> {
 /// The lowest limit on a control group or any above it. In a container only the top one is there.
 fn group_limit(root: &Path, membership: &str) -> Option<u64> {
     let (controllers, group) = membership.split_once(':')?.1.split_once(':')?;
-    let (mount, setting) = match controllers {
-        "" => ("sys/fs/cgroup", "memory.max"),
+    let (mount, settings) = match controllers {
+        // Above `memory.high` the kernel does not kill a process, but all but stops it.
+        "" => ("sys/fs/cgroup", &["memory.max", "memory.high"][..]),
         _ if controllers.split(',').any(|name| name == "memory") => {
-            ("sys/fs/cgroup/memory", "memory.limit_in_bytes")
+            ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..])
         }
         _ => return None,
     };
-    let limit = |group: &Path| {
-        fs::read_to_string(root.join(mount).join(group).join(setting)).ok()?.trim().parse().ok()
-    };
-    Path::new(group.trim_start_matches('/')).ancestors().filter_map(limit).min()
+    let groups = Path::new(group.trim_start_matches('/')).ancestors();
+    let files =
+        groups.flat_map(|it| settings.iter().map(move |name| root.join(mount).join(it).join(name)));
+    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }
 
 #[cfg(test)]
@@ -192,6 +193,8 @@ mod tests {
         assert_eq!(available_with(&[v2, unlimited]), Some(8192));
         let above = ("sys/fs/cgroup/pod/memory.max", "4096\n");
         assert_eq!(available_with(&[v2, unlimited, above]), Some(4096));
+        let throttled = ("sys/fs/cgroup/pod/node/memory.high", "3072\n");
+        assert_eq!(available_with(&[v2, unlimited, above, throttled]), Some(3072));
         let container = ("sys/fs/cgroup/memory/memory.limit_in_bytes", "2048\n");
         assert_eq!(available_with(&[v1, container]), Some(2048));
     }
