@@ -1,7 +1,10 @@
 //! The files of a certificate directory.
 
 use crate::Error;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{
+    CertificateDer,
+    pem::{self, PemObject},
+};
 use std::path::{Path, PathBuf};
 
 pub(crate) const AUTHORITY: &str = "authority";
@@ -23,6 +26,18 @@ pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<(String, T), Error> 
     let text = read(path)?;
     match T::from_pem_slice(text.as_bytes()) {
         Ok(object) => Ok((text, object)),
+        Err(source) => Err(Error::Pem { path: path.to_owned(), source }),
+    }
+}
+
+/// Every certificate in a file, of which there is at least one.
+pub(crate) fn read_certificates(
+    path: &Path,
+) -> Result<(String, Vec<CertificateDer<'static>>), Error> {
+    let text = read(path)?;
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
+    match all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) }) {
+        Ok(all) => Ok((text, all)),
         Err(source) => Err(Error::Pem { path: path.to_owned(), source }),
     }
 }

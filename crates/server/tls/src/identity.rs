@@ -3,7 +3,7 @@
 use crate::{
     Error, Holder, Role, SERVER_NAME,
     expiry::expiry,
-    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_pem},
+    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem},
     role_of,
     verifier::Unrevoked,
 };
@@ -87,7 +87,7 @@ impl Identity {
         self.role
     }
 
-    /// When its `own` certificate and the `authority`'s run out, in Unix seconds.
+    /// When its `own` certificate and the first `authority`'s run out, in Unix seconds.
     pub fn expiries(&self) -> [(&'static str, u64); 2] {
         self.files.borrow().expiries
     }
@@ -145,17 +145,18 @@ impl Identity {
 impl Files {
     fn read(directory: &Path, role: Role, generation: u64) -> Result<Files, Error> {
         let path = certificate_path(directory, role);
-        let (_, authority) = read_pem::<CertificateDer>(&certificate_path(directory, AUTHORITY))?;
-        let (certificate_text, certificate) = read_pem::<CertificateDer>(&path)?;
+        let (_, authorities) = read_certificates(&certificate_path(directory, AUTHORITY))?;
+        let (certificate_text, chain) = read_certificates(&path)?;
         let (key_text, key) = read_pem::<PrivateKeyDer>(&key_path(directory, role))?;
-        let expiries = [("own", expiry(&certificate)), (AUTHORITY, expiry(&authority))];
-        let chain = vec![certificate];
+        let first_expiry =
+            |all: &[CertificateDer]| all.iter().map(|it| expiry(it)).min().unwrap_or(0);
+        let expiries = [("own", first_expiry(&chain)), (AUTHORITY, first_expiry(&authorities))];
         if role_of(&chain) != Some(role) {
             return Err(Error::WrongRole { path, role });
         }
 
         let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
+        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
         let roots = Arc::new(roots);
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());

@@ -101,3 +101,18 @@ fn keys_are_private_and_a_renamed_certificate_is_noticed() {
     fs::copy(path("client.crt"), path("admin.crt")).unwrap();
     assert!(matches!(Identity::load(directory.path(), Role::Admin), Err(Error::WrongRole { .. })));
 }
+
+#[test]
+fn every_authority_in_the_file_is_trusted_and_no_other() {
+    let [old, new, other] = [(); 3].map(|()| cluster());
+    let file = |directory: &TempDir| directory.path().join("authority.crt");
+    let both = [&old, &new].map(|it| fs::read_to_string(file(it)).unwrap()).concat();
+    [&old, &new, &other].iter().for_each(|it| fs::write(file(it), &both).unwrap());
+    let meet = |client, server| {
+        connect(&load(client, Role::Admin), &load(server, Role::Node(1)), any_node())
+    };
+    for (client, server) in [(&old, &new), (&new, &old), (&new, &new)] {
+        assert_eq!(meet(client, server), Ok(Some(Role::Admin)));
+    }
+    assert!(meet(&other, &new).is_err() && meet(&new, &other).is_err());
+}
