@@ -52,7 +52,7 @@ pub enum Invalid {
     RequestId,
     #[error("a request id needs an explicit deadline")]
     IdWithoutDeadline,
-    #[error("a deadline must be at most 60 s ahead")]
+    #[error("a deadline must be at most 60 s ahead; if it was, the caller's clock is ahead")]
     DeadlineTooFar,
 }
 

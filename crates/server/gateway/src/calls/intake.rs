@@ -2,7 +2,7 @@
 
 use crate::{
     calls::{
-        messages::{Messages, prefix},
+        messages::{Messages, UNCOMPRESSED, prefix},
         turn_down,
     },
     connection::{EXECUTE_PATH, PIPELINE_PATH, caller::Caller},
@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::stream;
 use quillmark_proto::limits::{BATCH_BYTES, Invalid, LISTED_MESSAGES};
 use std::{convert::Infallible, iter, sync::Arc};
-use tonic::Status;
+use tonic::{Code, Status, metadata::MetadataValue};
 
 /// What needs no role. Every other method is a command.
 const QUESTIONS: [&str; 9] = [
@@ -55,6 +55,18 @@ pub(crate) async fn check(
     let caller: &Caller = head.extensions.get().expect("the listener names the caller");
     let claim: &Arc<Claim> = head.extensions.get().expect("every call is counted");
     let path = head.uri.path();
+    if head.headers.get("grpc-encoding").is_some_and(|it| it != "identity") {
+        let mut status = shared.refuse(invalid(UNCOMPRESSED));
+        status
+            .metadata_mut()
+            .insert("grpc-accept-encoding", MetadataValue::from_static("identity"));
+        // The requests of a pipeline have no end to wait for.
+        return if path == PIPELINE_PATH {
+            status.into_http()
+        } else {
+            turn_down(body, claim, status).await
+        };
+    }
     let body = if path == PIPELINE_PATH {
         body
     } else if path.starts_with("/grpc.reflection.") {
@@ -80,7 +92,13 @@ async fn only_message(
     caller: &Caller,
     claim: &Claim,
 ) -> Result<Body, Status> {
-    let Some(length) = messages.next_length().await? else { return Ok(Body::empty()) };
+    // Nothing runs of a call whose framing is wrong, and its caller is to know that.
+    let unreadable = |status: Status| match status.code() {
+        Code::Unimplemented | Code::Internal => shared.refuse(invalid(status.message())),
+        _ => status,
+    };
+    let length = messages.next_length().await.map_err(unreadable)?;
+    let length = length.ok_or_else(|| shared.refuse(invalid("the call has no message")))?;
     let command = path.strip_prefix("/quillmark.v1.").filter(|it| !QUESTIONS.contains(it));
     if let Some(command) = command.filter(|_| !caller.is_admin() && length > REFUSED_COMMAND_BYTES)
     {
@@ -97,7 +115,7 @@ async fn only_message(
         false => Err(shared.out_of_memory()),
     };
     make_room(length * COPIES)?;
-    let message = messages.read(length).await?;
+    let message = messages.read(length).await.map_err(unreadable)?;
     if !is_execute {
         let mut rest = &message[..];
         let fields = iter::from_fn(|| take_field(&mut rest));

@@ -18,6 +18,7 @@ use std::{future::poll_fn, task::Poll};
 use tonic::Status;
 
 pub(crate) const PREFIX_BYTES: usize = 5;
+pub(crate) const UNCOMPRESSED: &str = "messages must not be compressed";
 
 /// The messages of one call, as they arrive.
 pub(crate) struct Messages {
@@ -47,7 +48,7 @@ impl Messages {
         let mut prefix = self.read(PREFIX_BYTES).await?;
         match prefix.get_u8() {
             0 => Ok(Some(prefix.get_u32() as usize)),
-            _ => Err(Status::unimplemented("messages must not be compressed")),
+            _ => Err(Status::unimplemented(UNCOMPRESSED)),
         }
     }
 

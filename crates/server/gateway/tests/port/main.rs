@@ -5,6 +5,7 @@ mod certificates;
 mod congested;
 mod cross_site;
 mod execute;
+mod framing;
 mod greed;
 mod harness;
 mod operators;
