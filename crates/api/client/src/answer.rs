@@ -43,8 +43,11 @@ pub enum Error {
     /// The group, its node or this client has more work than it accepts.
     #[error("busy: try again later")]
     Busy,
-    /// The deadline passed before the request could run.
-    #[error("the deadline passed before the request could run")]
+    /// The deadline passed before the request could run, by the cluster's clock.
+    #[error(
+        "the deadline passed before the request could run; if that was sooner than the timeout, \
+         this machine's clock is behind the cluster's"
+    )]
     Expired,
     /// The request breaks a limit, so trying again cannot help.
     #[error("invalid request: {0}")]

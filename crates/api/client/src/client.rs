@@ -2,14 +2,13 @@
 
 use crate::{
     Committed, ConnectError, Error, Map, NodeConnection, Options, Page, call::Call, lane,
-    refresh::SharedMap,
+    refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
 use quillmark_proto::{
     CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request,
     limits, refusal::Reason,
 };
-use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tonic::Code;
@@ -23,6 +22,7 @@ pub struct Client {
     lanes: Arc<[mpsc::UnboundedSender<Call>]>,
     in_flight: Arc<Semaphore>,
     map: SharedMap,
+    seeds: Seeds,
     options: Arc<Options>,
 }
 
@@ -35,14 +35,15 @@ impl Client {
         options: Options,
     ) -> Result<Client, ConnectError> {
         assert!(options.connections_per_node > 0 && options.max_in_flight > 0);
-        let seeds = seeds.into_iter().map(|seed| seed.to_string()).collect();
-        let map = SharedMap::connect(seeds, &options).await?;
+        let seeds = Seeds::new(seeds)?;
+        let map = SharedMap::connect(seeds.all().to_vec(), &options).await?;
         let options = Arc::new(options);
-        let lane = |_| lane::spawn(map.clone(), options.clone());
+        let lane = |_| lane::spawn(seeds.clone(), map.clone(), options.clone());
         Ok(Client {
             lanes: (0..options.connections_per_node).map(lane).collect(),
             in_flight: Arc::new(Semaphore::new(options.max_in_flight)),
             map,
+            seeds,
             options,
         })
     }
@@ -58,8 +59,12 @@ impl Client {
         let map = self.map();
         let unknown = || ConnectError::new(&format!("node {id}"), "it is not in the map");
         let address = map.address_of(id).ok_or_else(unknown)?;
+        Ok(self.open(address).await?.only_to(id))
+    }
+
+    async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
         let connection = NodeConnection::open(address, self.options.tls.as_ref()).await?;
-        Ok(connection.only_in(map.cluster()).only_to(id))
+        Ok(connection.only_in(self.map().cluster()))
     }
 
     /// Has the map fetched again soon, if there is a newer one. Call it when a call to one
@@ -144,12 +149,13 @@ impl Client {
         limit: u32,
     ) -> Result<ListAccountsReply, Error> {
         let request = ListAccountsRequest { page_token: page_token.into(), limit };
-        let ask =
-            async |node| Some(self.node(node).await.ok()?.accounts().list(request.clone()).await);
-        let mut nodes: Vec<u32> = self.map().nodes().iter().map(|node| node.id).collect();
-        nodes.shuffle(&mut rand::rng());
+        let map = self.map();
+        let ask = async |id| {
+            let node = self.open(self.seeds.address_of(id, &map)?).await.ok()?;
+            Some(node.accounts().list(request.clone()).await)
+        };
         let (mut members, mut strangers) = (0, 0);
-        for node in nodes {
+        for node in self.seeds.around(&map) {
             match tokio::time::timeout(self.options.timeout, ask(node)).await {
                 Ok(Some(Ok(page))) => return Ok(page.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {

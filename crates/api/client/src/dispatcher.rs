@@ -10,6 +10,7 @@ use crate::{
     overdue,
     refresh::SharedMap,
     route::Route,
+    seeds::Seeds,
     windows::{Key, Windows},
 };
 use quillmark_proto::{Refusal, Reply, ReplyBatch, refusal::Reason, reply::Outcome};
@@ -109,7 +110,8 @@ impl Dispatcher {
         }
         let Some(Outcome::Refusal(refusal)) = reply.outcome else {
             // A stand-in goes on leading for a while after the group's first node has returned.
-            if call.was_resent() || self.map.load().nodes_of(call.group).first() != Some(&node) {
+            let is_first = || self.map.load().nodes_of(call.group).first() == Some(&node);
+            if !Seeds::is_seed(node) && (call.was_resent() || !is_first()) {
                 self.hints.set(call.group, node);
             }
             self.return_credit(&mut call);

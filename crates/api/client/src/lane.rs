@@ -2,6 +2,7 @@
 
 use crate::{
     Options, call::Call, dispatcher::Dispatcher, link::Event, links::Links, refresh::SharedMap,
+    seeds::Seeds,
 };
 use std::{pin::pin, sync::Arc};
 use tokio::{
@@ -16,10 +17,14 @@ const CALLS_PER_TURN: usize = 256;
 
 /// Starts a lane, which runs until its senders are gone and its calls are answered.
 /// The channel is bounded by the permits that its calls hold.
-pub(crate) fn spawn(map: SharedMap, options: Arc<Options>) -> mpsc::UnboundedSender<Call> {
+pub(crate) fn spawn(
+    seeds: Seeds,
+    map: SharedMap,
+    options: Arc<Options>,
+) -> mpsc::UnboundedSender<Call> {
     let (submit, calls) = mpsc::unbounded_channel();
     let (report, events) = mpsc::channel(EVENTS);
-    let dispatcher = Dispatcher::new(Links::new(options.clone(), report), map, options);
+    let dispatcher = Dispatcher::new(Links::new(seeds, options.clone(), report), map, options);
     tokio::spawn(run(dispatcher, calls, events));
     submit
 }

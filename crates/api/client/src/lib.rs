@@ -20,7 +20,8 @@
 //! to each node it has needed. The lane's *dispatcher* picks the node, and sends further copies of
 //! the request until one is answered or the deadline passes. It keeps to the *window* that a node gives
 //! for a busy group, so requests that would only be refused never leave this process.
-//! If the leader stays out of this process's reach, the copies are *relayed* by another node.
+//! If the leader stays out of this process's reach, the copies are *relayed* by another node,
+//! or by a seed. So one forwarded port is enough for requests.
 
 mod answer;
 mod call;
@@ -39,6 +40,7 @@ mod patience;
 mod refresh;
 mod relay;
 mod route;
+mod seeds;
 mod windows;
 mod wire;
 

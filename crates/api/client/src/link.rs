@@ -2,6 +2,7 @@
 
 use crate::{
     NodeConnection, Options, relay,
+    seeds::Seeds,
     wire::{Batch, Tagged},
 };
 use futures::{Stream, StreamExt};
@@ -129,6 +130,7 @@ async fn run(
 ) -> Result<std::convert::Infallible, Closure> {
     let node = NodeConnection::open(address, options.tls.as_ref()).await;
     let node = node.map_err(|_| Closure::Unreachable)?.only_in(cluster);
+    let node = if Seeds::is_seed(reporter.node) { node } else { node.only_to(reporter.node) };
     let opened = time::timeout(OPENING_TIMEOUT, node.pipeline(batches(queued))).await?;
     let mut replies = opened.map_err(refused)?;
     reporter.report(Event::Alive).await;

@@ -5,6 +5,7 @@ use crate::{
     call::Flight,
     link::{self, Closure, Event, Link},
     patience::Patience,
+    seeds::Seeds,
     wire::Tagged,
 };
 use prost::Message;
@@ -48,6 +49,7 @@ pub(crate) struct Progress {
 }
 
 pub(crate) struct Links {
+    pub(crate) seeds: Seeds,
     nodes: FxHashMap<u32, State>,
     progress: FxHashMap<u32, Progress>,
     /// The nodes that had no room for the latest link.
@@ -58,8 +60,13 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn new(options: Arc<Options>, events: mpsc::Sender<(u32, Event)>) -> Links {
+    pub(crate) fn new(
+        seeds: Seeds,
+        options: Arc<Options>,
+        events: mpsc::Sender<(u32, Event)>,
+    ) -> Links {
         Links {
+            seeds,
             nodes: FxHashMap::default(),
             progress: FxHashMap::default(),
             busy: FxHashSet::default(),
@@ -74,7 +81,7 @@ impl Links {
         let first_use = match self.nodes.get(&node) {
             // Whoever has the node's old address may keep the link open for ever.
             Some(State::Trusted { link, .. } | State::Doubted(link))
-                if map.address_of(node) != Some(&link.address) =>
+                if self.seeds.address_of(node, map) != Some(&link.address) =>
             {
                 self.nodes.insert(node, State::Closing);
                 return false;
@@ -84,7 +91,7 @@ impl Links {
             Some(_) => return false,
             None => true,
         };
-        let Some(address) = map.address_of(node) else { return false };
+        let Some(address) = self.seeds.address_of(node, map) else { return false };
         let (address, cluster) = (address.to_owned(), map.cluster().to_owned());
         let link = Link::open(node, address, cluster, self.options.clone(), self.events.clone());
         let state = match first_use {

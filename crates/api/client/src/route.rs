@@ -39,8 +39,8 @@ impl Route {
         if nodes.iter().filter(|&&node| links.is_out_of_reach(node, now)).count() < nodes.len() {
             return None;
         }
-        let all = rotated(map.nodes(), rand::random_range(0..=map.nodes().len()));
-        all.map(|node| (node.id, true)).find(|&(node, _)| links.usable(node, map, now))
+        let all = links.seeds.around(map);
+        all.into_iter().find(|&relay| links.usable(relay, map, now)).map(|relay| (relay, true))
     }
 }
 

@@ -413,3 +413,29 @@ async fn a_request_that_a_window_holds_past_its_deadline_is_busy_and_was_never_s
     assert_eq!(reply.refusal().map(Refusal::reason), Some(Reason::Busy));
     assert!(seen.0.lock().iter().all(|(_, request)| request.deadline_unix_micros != deadline));
 }
+
+#[tokio::test]
+async fn a_seed_relays_when_none_of_the_maps_addresses_can_be_reached() {
+    let (cluster, seen) = cluster(|_, _| Act::Commit);
+    let seed = cluster.map.lock().nodes[1].client_address.clone();
+    let nowhere = cluster.map.lock().nodes[4].client_address.clone();
+    cluster.map.lock().nodes.iter_mut().for_each(|node| node.client_address = nowhere.clone());
+    let client = Client::connect([format!(" {seed} ")], patient()).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(write(&client).await, Ok((RELAY + 2).into()));
+    }
+    assert!(seen.nodes().iter().all(|&node| node == RELAY + 2));
+}
+
+#[tokio::test]
+async fn a_mistyped_seed_is_refused_even_beside_a_good_one() {
+    let (cluster, _) = cluster(|_, _| Act::Commit);
+    let good = cluster.map.lock().nodes[0].client_address.clone();
+    for bad in ["", "localhost", "localhost:1 localhost:2", "http://localhost:1"] {
+        let error = Client::connect([&*good, bad], patient()).await.err().unwrap();
+        assert_eq!(
+            error.to_string(),
+            format!("cannot reach `{bad}`: it is not of the form host:port")
+        );
+    }
+}
