@@ -61,7 +61,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             "backup {name} is as it was written, but {}. Keep the backups before it",
             dispute(&disputed)
         );
-        return Ok(output::line(format_args!("Backup {name} is intact: {done}."))?);
+        println!("Backup {name} is intact: {done}.");
+        return Ok(());
     }
     let mode = match (full, resume) {
         (true, _) => Mode::Full,
@@ -88,9 +89,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if let Some(doubt) = doubt(&uncompared) {
         eprintln!("Warning: {doubt}. Keep the backups before it, and back up again.");
     }
-    Ok(output::line(format_args!(
-        "Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged."
-    ))?)
+    println!("Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged.");
+    Ok(())
 }
 
 async fn list_backups(repository: &Repository) -> Result<()> {

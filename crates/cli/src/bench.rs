@@ -108,6 +108,7 @@ struct System {
     etcd_transactions: NonZero<usize>,
     /// Drive a cluster that is already running, and that nothing else writes to
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', group = "subject")]
+    #[arg(value_parser = quillmark_config::parse_address)]
     cluster: Vec<String>,
     // Gains figures that include encryption. Off because nodes are plain by default. Turn it on to
     // size a cluster that uses TLS. Two undisturbed storms with it had a quiet p99 of 13.1 and 13.4

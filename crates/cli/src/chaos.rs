@@ -31,6 +31,7 @@ pub(crate) struct Arguments {
     faults: Vec<Fault>,
     /// Inject nothing: load, move and check a running cluster that nothing else writes to
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
+    #[arg(value_parser = quillmark_config::parse_address)]
     #[arg(conflicts_with_all = ["nodes", "groups", "faults"])]
     cluster: Vec<String>,
 }

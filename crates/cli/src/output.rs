@@ -56,6 +56,7 @@ pub(crate) fn failure() -> Option<&'static io::Error> {
 }
 
 /// Prints a line of a listing. If the reader, such as `head`, has seen enough, the command has succeeded.
+/// It is not for a command that has changed something, since its failure would say that nothing was.
 pub(crate) fn line(text: impl Display) -> io::Result<()> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => process::exit(0),

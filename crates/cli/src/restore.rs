@@ -1,7 +1,7 @@
 //! `quillmark restore`
 
 use crate::backup::{check, describe, dispute, follow};
-use crate::{output, target::Target};
+use crate::target::Target;
 use anyhow::{Context, Result, ensure};
 use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
 
@@ -66,5 +66,6 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if !no_wait {
         restored.outlast_resends(&reader).await?;
     }
-    Ok(output::line(format_args!("Restored backup {name}: {done}."))?)
+    println!("Restored backup {name}: {done}.");
+    Ok(())
 }

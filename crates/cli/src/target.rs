@@ -4,7 +4,7 @@ use crate::{exit, missing_map::explain_missing_map};
 use anyhow::{Context, Result, anyhow, ensure};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
-use quillmark_config::ClusterFile;
+use quillmark_config::{ClusterFile, parse_address};
 use quillmark_proto::{Credentials, Refusal, refusal::Reason};
 use quillmark_tls::{Identity, Role};
 use std::{
@@ -17,6 +17,7 @@ use std::{
 use tonic::{Code, Response, Status};
 
 pub(crate) const TLS_VARIABLE: &str = "QUILLMARK_TLS";
+const ADDRESS_VARIABLE: &str = "QUILLMARK_ADDRESS";
 const DEFAULT_ADDRESSES: &str = "127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103";
 
 #[derive(Clone, clap::Args)]
@@ -25,6 +26,7 @@ pub(crate) struct Target {
     /// Any node's client address; several may be given, with commas
     /// [env: QUILLMARK_ADDRESS] [default: 127.0.0.1:7101 to 7103]
     #[arg(long, global = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = parse_address)]
     address: Vec<String>,
     /// Without --address, take the addresses from this cluster.toml [env: QUILLMARK_CLUSTER]
     #[arg(long, global = true, value_name = "FILE")]
@@ -68,8 +70,9 @@ impl Target {
         if let Some(path) = self.cluster_file() {
             return Ok(ClusterFile::load(&path)?.nodes.into_iter().map(|it| it.client).collect());
         }
-        let inherited = env::var("QUILLMARK_ADDRESS").ok().filter(|list| !list.is_empty());
-        Ok(inherited.as_deref().unwrap_or(DEFAULT_ADDRESSES).split(',').map(Into::into).collect())
+        let inherited = env::var_os(ADDRESS_VARIABLE).filter(|list| !list.is_empty());
+        let list = inherited.as_ref().map_or(DEFAULT_ADDRESSES.into(), |it| it.to_string_lossy());
+        list.split(',').map(|address| parse_address(address).context(ADDRESS_VARIABLE)).collect()
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {

@@ -19,10 +19,10 @@ use tonic::{Code, Response};
 #[derive(clap::Args)]
 pub(super) struct Arguments {
     /// Where the node will serve clients
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = quillmark_config::parse_address)]
     client: String,
     /// Where the node will serve other nodes
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = quillmark_config::parse_address)]
     peer: String,
     /// Nodes in one zone may fail together
     #[arg(long)]

@@ -3,8 +3,9 @@
 use crate::harness::{Cluster, GROUPS, account_in, pipeline, request, until};
 use crate::health::wait_complains;
 use futures::future::try_join_all;
-use quillmark_client::Op;
+use quillmark_client::{Client, Clock, Op, Options};
 use quillmark_proto::{ListAccountsRequest, Request, refusal::Reason, unix_micros};
+use std::{sync::Arc, time::Duration};
 
 async fn await_complaint(cluster: &Cluster, complaint: &str) {
     let says_so = async || {
@@ -92,4 +93,17 @@ async fn a_node_without_replicas_goes_by_the_other_clocks_and_is_named() {
     let (connection, read) = (cluster.connect(node).await, || request("shop", [Op::get("k")]));
     until("it forwards", async || connection.ledger().execute(read()).await.is_ok()).await;
     assert_eq!(cluster.status(node, &[]).await.replicas, 0);
+}
+
+#[tokio::test]
+async fn a_client_whose_own_clock_is_wrong_is_told_so() {
+    let cluster = Cluster::start(3).await;
+    let behind = Clock(Arc::new(|| unix_micros() - 100_000_000));
+    let ahead = Clock(Arc::new(|| unix_micros() + 100_000_000));
+    for (clock, words) in [(behind, "clock is behind"), (ahead, "clock is ahead")] {
+        let options = Options { clock, timeout: Duration::from_secs(30), ..Options::default() };
+        let client = Client::connect([cluster.address(1)], options).await.unwrap();
+        let error = client.add("a", "n", 1, None).await.unwrap_err().to_string();
+        assert!(error.contains(words), "{error}");
+    }
 }

@@ -119,6 +119,39 @@ async fn a_write_whose_result_cannot_be_printed_does_not_pass_for_a_failure() {
 }
 
 #[tokio::test]
+async fn nor_does_a_backup_or_a_restore() {
+    let backups = crate::harness::scratch();
+    let check = async |cluster: &Cluster, line| {
+        let (mut command, full) = (cluster.command(line), File::create("/dev/full").unwrap());
+        let status = command.arg(backups.path()).stdout(full).status().await.unwrap();
+        assert_eq!(status.code(), Some(6), "{line}");
+    };
+    let old = Cluster::start(3).await;
+    old.client.add("a", "n", 5, None).await.unwrap();
+    check(&old, "backup").await;
+    check(&old, "backup --verify").await;
+    drop(old);
+    let new = Cluster::start(3).await;
+    check(&new, "restore --no-wait").await;
+    assert_eq!(new.shell("get a n").await.succeeds(), "5\n");
+}
+
+#[tokio::test]
+async fn spaces_around_addresses_are_ignored_and_any_other_slip_is_named() {
+    let mut cluster = Cluster::start(3).await;
+    let (dead, live) = (cluster.address(1), cluster.address(2));
+    cluster.kill(1).await;
+    let add = || quillmark("add a n 1 --timeout 30s");
+    let spaced = format!("{dead}, {live} ");
+    assert_eq!(run(add().args(["--address", &spaced])).await.succeeds(), "1\n");
+    assert_eq!(run(add().env("QUILLMARK_ADDRESS", &spaced)).await.succeeds(), "2\n");
+    for slip in [format!("{live},"), format!("{live} {dead}"), format!("{live},localhost")] {
+        run(add().args(["--address", &slip])).await.exits_with(2, "not of the form host:port");
+        run(add().env("QUILLMARK_ADDRESS", &slip)).await.fails_with("QUILLMARK_ADDRESS: `");
+    }
+}
+
+#[tokio::test]
 async fn data_that_looks_like_a_request_for_help_does_not_pass_for_success() {
     let lines = [
         "execute a put memo -h add balance 5",

@@ -2,6 +2,17 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
+/// Why a text is no address.
+#[derive(Debug, thiserror::Error)]
+#[error("`{0}` is not of the form host:port")]
+pub struct NotAnAddress(String);
+
+/// An address as a person typed it, without the spaces around it.
+pub fn parse_address(text: &str) -> Result<String, NotAnAddress> {
+    let address = text.trim();
+    split(address).map(|_| address.into()).ok_or_else(|| NotAnAddress(address.into()))
+}
+
 /// Whether `address` (`host:port`) can only be reached from its own machine.
 pub fn is_loopback(address: &str) -> bool {
     split(address).is_some_and(|(host, _)| match host.parse::<IpAddr>() {

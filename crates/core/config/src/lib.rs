@@ -7,7 +7,7 @@ mod error;
 mod limits;
 mod zones;
 
-pub use address::is_loopback;
+pub use address::{NotAnAddress, is_loopback, parse_address};
 pub use error::{Error, Invalid};
 pub use limits::{MIN_NODES, NODE_ID_LIMIT};
 pub use zones::{zone_named, zone_warnings};
