@@ -50,10 +50,10 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { location, full, resume, uncompared, verify, id, list, target } = arguments;
     if list {
-        return list_backups(&Repository::open(&location)?).await;
+        return list_backups(&Repository::open(&location).await?).await;
     }
     if verify {
-        let backup = Backup::open(&Repository::open(&location)?, id.as_deref()).await?;
+        let backup = Backup::open(&Repository::open(&location).await?, id.as_deref()).await?;
         let (name, disputed) = (describe(&backup), backup.disputed.clone());
         let (_, done) = check(backup).await?;
         ensure!(
@@ -71,7 +71,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         _ => Mode::Incremental,
     };
     let (reader, tally) = (target.reader().await?, Tally::default());
-    let repository = Repository::create(&location)?;
+    let repository = Repository::create(&location).await?;
     let (Saved { id, disputed, uncompared }, done) =
         follow("Backing up", &tally, back_up(&reader, &repository, mode, &tally)).await?;
     for (node, reason) in reader.relayed() {
