@@ -43,6 +43,7 @@ mod ledger;
 mod listing;
 mod lost_metadata;
 mod malformed;
+mod map_damage;
 mod membership;
 mod monitoring;
 mod mounts;

@@ -15,8 +15,9 @@ use crate::{
     joining::boots::Boots,
     joining::bootstrap::Unbootstrapped,
     joining::identity,
+    map::check::MapCheck,
     map::gossip::Gossip,
-    map::store::MapStore,
+    map::store::{MapStore, Stored},
     message::Body,
     metadata::client::MetadataClient,
     metadata::pending_requests::PendingRequests,
@@ -46,6 +47,7 @@ pub struct Coordinator {
     monitor: Monitor,
     boots: Boots,
     map_store: MapStore,
+    map_check: MapCheck,
     addresses: Addresses,
     /// Present until a map is known.
     unbootstrapped: Option<Unbootstrapped>,
@@ -107,6 +109,7 @@ impl Coordinator {
             boots,
             unbootstrapped: map_store.durable().is_none().then(unbootstrapped),
             map_store,
+            map_check: MapCheck::default(),
             addresses,
             gossip: Gossip::new(node, boot, settings.file.nodes.len(), now),
             metadata_client: MetadataClient::new(
@@ -182,6 +185,12 @@ impl Coordinator {
                 "this node is retired, and exits once the metadata group has its word".into(),
             ];
         }
+        if self.map_store.is_condemned() {
+            return vec![
+                "the map in this node's memory is damaged, and no neighbour has replaced it yet"
+                    .into(),
+            ];
+        }
         match (self.view(), &self.unbootstrapped, &self.metadata_client.refusal) {
             (Some(view), ..) => {
                 let obstructing = self.recovery.obstructing(&self.monitor, self.now).collect();
@@ -232,6 +241,7 @@ impl Coordinator {
             }
             _ if !running => {}
             Event::Tick => {}
+            Event::DamageMap(damage) => self.map_store.damage(damage),
             Event::Leap { from, is_last } => self.leap(from, is_last),
             Event::Newest(version) => self.recovery.take_as_newest(version),
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
@@ -274,8 +284,13 @@ impl Coordinator {
             }
             Some(Storing::Boots) => self.boots_stored(),
             Some(Storing::Map) => {
-                let is_newer = self.map_store.finish_store();
-                is_newer.then(|| self.follow_map());
+                let stored = self.map_store.finish_store();
+                if stored == Stored::Repair {
+                    tracing::info!(version = self.map_store.version(), "the map has been replaced");
+                    self.outbox.counts.maps_repaired += 1;
+                    self.publisher.note_repair();
+                }
+                (stored != Stored::Nothing).then(|| self.follow_map());
             }
             Some(Storing::Marks) => self.recovery.marks.finish_store(),
             Some(Storing::Destroyed) => {
@@ -308,7 +323,10 @@ impl Coordinator {
     }
 
     fn keeps_metadata(&self) -> bool {
-        self.view().is_some_and(|view| view.ready() && view.own_replica(METADATA_GROUP).is_some())
+        !self.map_store.is_condemned()
+            && self
+                .view()
+                .is_some_and(|view| view.ready() && view.own_replica(METADATA_GROUP).is_some())
     }
 
     fn observe_commands(&mut self) {

@@ -8,7 +8,7 @@ use quillmark_model::{
     BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId,
     ReadRound, Stamp, Urgency, Versions,
 };
-use quillmark_placement::{Command, Location};
+use quillmark_placement::{Command, Damage, Location};
 use quillmark_proto::{Reply, Request};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -90,6 +90,8 @@ pub enum Event {
     /// An operator has asked every disk that is left, during this boot, and none has a later map.
     /// That stands in for the word of the metadata group.
     Newest(MapVersion),
+    /// For tests: this happens to the map in memory.
+    DamageMap(Damage),
     /// The node is shutting down, and should hand its leaderships over.
     Leave,
 }
@@ -144,6 +146,8 @@ pub struct Counts {
     pub notes_ignored: u64,
     /// Requests that tried to edit the map.
     pub metadata_writes: u64,
+    /// How often the map in memory was found damaged, and replaced.
+    pub maps_repaired: u64,
     /// Groups sent a review.
     pub reviews: u64,
 }

@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Heartbeat, Probation};
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId, Versions};
-use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};
+use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused, Sum};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -38,21 +38,23 @@ pub(crate) struct Header {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Heartbeat(Heartbeat),
+    /// With the sum of the map that the header names.
+    Heartbeat(Heartbeat, Sum),
     /// Nothing but the header. It is never answered in kind.
     Announce,
     /// Asks for whatever is newer than the header's version.
     Fetch(PendingId),
     Deltas(Vec<Arc<Delta>>),
     /// Deltas will not do, so the receiver should ask for the pages that go with this.
-    Head(PendingId, Head),
+    /// The sum, here and with pages, is what the whole of that version must add up to.
+    Head(PendingId, Head, Sum),
     /// Asks for the pages from the `first` on, having the earlier ones at `version`.
     FetchPages {
         version: MapVersion,
         first: u64,
     },
     /// The deltas since that version, and then pages, unless there are more deltas to come.
-    Pages(Vec<Arc<Delta>>, Vec<quillmark_placement::Page>),
+    Pages(Vec<Arc<Delta>>, Vec<quillmark_placement::Page>, Sum),
     /// The node that would bootstrap the cluster, in this boot, asks whether the receiver has a cluster.
     Survey(BootId, Terms),
     /// It has none.
@@ -91,6 +93,8 @@ pub(crate) enum Body {
     /// The sender had a request for the receiver, whose client port did not answer.
     Unreached,
     Relayed(Relayed),
+    /// Asks for the head of a map that is no older than the header's, since the sender cannot build on its own.
+    FetchWhole(PendingId),
 }
 
 /// A metadata request or a verdict, on its way through other nodes.

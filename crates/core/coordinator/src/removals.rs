@@ -56,6 +56,11 @@ impl RemovalWatch {
         self.pending.retain(|&removal| {
             match removal.progress(map) {
                 Progress::UnderWay => return true,
+                // The map that replaces this one may be of the same version.
+                _ if !map.is_sound_for(removal.group) => {
+                    self.seen = None;
+                    return true;
+                }
                 Progress::CalledOff => self.called_off.push(removal.group),
                 Progress::Gone => {
                     self.voted_out.push((removal, map.version()));

@@ -33,10 +33,11 @@ pub(crate) struct Facts {
 impl PartialEq for Facts {
     fn eq(&self, other: &Facts) -> bool {
         Arc::ptr_eq(&self.verdict, &other.verdict)
+            && Arc::ptr_eq(&self.map, &other.map)
             && self.is_editing == other.is_editing
             && self.has_met_damage == other.has_met_damage
-            && (self.map.version(), self.enforced, self.ready, &self.liveness_snapshot)
-                == (other.map.version(), other.enforced, other.ready, &other.liveness_snapshot)
+            && (self.enforced, self.ready, &self.liveness_snapshot)
+                == (other.enforced, other.ready, &other.liveness_snapshot)
     }
 }
 
@@ -169,6 +170,13 @@ impl World for View {
 
     fn own_replica(&self, group: GroupId) -> Option<ReplicaId> {
         self.own_in(self.assignment(group)?)
+    }
+
+    fn proves_dropped(&self, group: GroupId, replica: ReplicaId) -> bool {
+        // One that is listed seems to be on another disk, and that is for the head to say.
+        let is_listed = |it: &Assignment| it.replicas().any(|listed| listed == replica);
+        self.map().is_sound_for(group)
+            && (!self.assignment(group).is_some_and(is_listed) || self.map().is_head_sound())
     }
 
     fn bootstrap(&self, group: GroupId) -> Option<Bootstrap> {

@@ -24,6 +24,12 @@ pub trait World {
     /// The replica of `group`, wanted or leaving, that belongs on this disk.
     fn own_replica(&self, group: GroupId) -> Option<ReplicaId>;
 
+    /// Whether `replica`, which is not [`own_replica`](Self::own_replica), was really dropped. It was
+    /// not if that part of the map fails its proof. Slow, so ask only before removing it.
+    fn proves_dropped(&self, _group: GroupId, _replica: ReplicaId) -> bool {
+        true
+    }
+
     /// How `group` was bootstrapped, if this very disk was one of its first members.
     fn bootstrap(&self, group: GroupId) -> Option<Bootstrap>;
 

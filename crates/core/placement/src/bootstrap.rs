@@ -68,7 +68,7 @@ impl Map {
             spans: spans.clone(),
             metadata: metadata.wanted.clone(),
         };
-        Ok(Map {
+        let map = Map {
             cluster_version: Versions::BUILD.newest,
             version: 1,
             bootstrap: Arc::new(bootstrap),
@@ -77,7 +77,9 @@ impl Map {
             metadata,
             rebalancer: Default::default(),
             recent_commands: Arc::default(),
-        })
+            head_sum: Default::default(),
+        };
+        Ok(map.with_head_summed())
     }
 
     /// How a data group, or the [`METADATA_GROUP`], was bootstrapped.

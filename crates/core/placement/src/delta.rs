@@ -1,7 +1,7 @@
 //! The difference between two consecutive versions of the map.
 
 use crate::{
-    CommandId, Invalid, Map, NodeRecord, Span,
+    CommandId, Invalid, Map, NodeRecord, Span, Sum,
     invalid::require,
     map::{Rebalancer, RecentCommand},
     span::Pins,
@@ -26,10 +26,15 @@ pub struct Delta {
     commands: Vec<(CommandId, RecentCommand)>,
     #[serde(deserialize_with = "none_if_missing")]
     cluster_version: Option<ClusterVersion>,
+    /// What the map came to where the edit was planned.
+    #[serde(deserialize_with = "none_if_missing")]
+    sum: Option<Sum>,
 }
 
-/// A delta that Quillmark 0.2 stored ends before its last field.
-fn none_if_missing<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<ClusterVersion>, D::Error> {
+/// A delta that Quillmark 0.2 stored ends before the fields that use this.
+fn none_if_missing<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    rest: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
@@ -52,6 +57,11 @@ impl Delta {
         self.runs.len() as u64
     }
 
+    /// Has every node that applies it check that it comes to the same as `next`.
+    pub fn leading_to(self, next: &Map) -> Delta {
+        Delta { sum: Some(next.sum()), ..self }
+    }
+
     /// What turns `old` into `new`, or `None` if they differ in nothing but the version.
     pub(crate) fn between(old: &Map, new: &Map) -> Option<Delta> {
         let mut delta = Delta {
@@ -63,6 +73,7 @@ impl Delta {
             rebalancer: new.rebalancer,
             commands: changed_entries(&old.recent_commands, &new.recent_commands),
             cluster_version: Some(new.cluster_version).filter(|&it| it != old.cluster_version),
+            sum: None,
         };
         delta.pack(new.spans.changed_since(&old.spans));
         let same = delta.nodes.is_empty()
@@ -124,8 +135,16 @@ impl Map {
             }
         }
         next.spans.overwrite(edits);
+        require(delta.sum.is_none_or(|sum| sum == next.sum()), Invalid::Sum)?;
         *self = next;
         Ok(())
+    }
+
+    /// Whether all that `delta` was planned from, and replaces, adds up.
+    pub fn is_sound_beneath(&self, delta: &Delta) -> bool {
+        let are_sound =
+            |edits: Vec<Span>| edits.into_iter().all(|it| self.are_spans_sound(it.groups));
+        self.is_head_sound() && delta.unpack(self.groups()).is_ok_and(are_sound)
     }
 
     /// The next version, but with the spans of this one.
@@ -152,7 +171,7 @@ impl Map {
             next.validate_placement(assignment, pins)?;
         }
         next.remember_commands(&delta.commands);
-        Ok(next)
+        Ok(next.with_head_summed_after(self))
     }
 
     /// Records the commands of one edit, and forgets those that are both old and not among the newest.

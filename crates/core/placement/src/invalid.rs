@@ -12,6 +12,8 @@ pub enum Invalid {
     Version,
     #[error("the cluster's version does not rise")]
     ClusterVersion,
+    #[error("the edit comes to another sum here than where it was planned")]
+    Sum,
     #[error("the groups are out of range")]
     Groups,
     #[error("the record of node {0} is malformed, repeated, or goes back in time")]

@@ -39,7 +39,7 @@ impl Map {
         if is_last {
             draft.do_without_metadata();
         }
-        Some(draft.map)
+        Some(draft.map.with_head_summed_after(self))
     }
 }
 

@@ -17,6 +17,7 @@ mod bootstrap_record;
 mod census;
 mod command;
 mod command_clock;
+mod damage;
 mod delta;
 mod disks;
 mod draft;
@@ -43,6 +44,7 @@ mod retirements;
 mod span;
 mod spans;
 mod standing;
+mod sum;
 mod survey;
 mod tally;
 mod tree;
@@ -56,6 +58,7 @@ pub use command::{
     Change, Command, Conditions, MAX_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal,
 };
 pub use command_clock::CommandClock;
+pub use damage::Damage;
 pub use delta::Delta;
 pub use exposure::Exposure;
 pub use invalid::Invalid;
@@ -68,6 +71,7 @@ pub use rebalance::rebalance;
 pub use refusals::Attempt;
 pub use reservations::{Holder, holder_at};
 pub use span::Span;
+pub use sum::Sum;
 pub use survey::MAX_ARRIVING;
 
 /// How many replicas a data group has, and so the fewest nodes that a cluster can have.

@@ -1,6 +1,8 @@
 //! The map, and the questions that it answers.
 
-use crate::{DiskState, Load, NodeRecord, Span, bootstrap_record::BootstrapRecord, spans::Spans};
+use crate::{
+    DiskState, Load, NodeRecord, Span, Sum, bootstrap_record::BootstrapRecord, spans::Spans,
+};
 use quillmark_model::{
     Assignment, ClusterId, ClusterVersion, Disk, GroupId, METADATA_GROUP, MapVersion, NodeId,
     ReplicaId,
@@ -28,6 +30,9 @@ pub struct Map {
     pub(crate) metadata: Assignment,
     pub(crate) rebalancer: Rebalancer,
     pub(crate) recent_commands: Arc<BTreeMap<CommandId, RecentCommand>>,
+    /// The running sum of all but the spans.
+    #[serde(skip)]
+    pub(crate) head_sum: Sum,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -233,12 +238,14 @@ struct Unchecked {
     metadata: Assignment,
     rebalancer: Rebalancer,
     recent_commands: Arc<BTreeMap<CommandId, RecentCommand>>,
+    #[serde(skip)]
+    head_sum: Sum,
 }
 
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Map, D::Error> {
         let map = Unchecked::deserialize(deserializer)?;
         map.validate().map_err(D::Error::custom)?;
-        Ok(map)
+        Ok(map.with_head_summed())
     }
 }

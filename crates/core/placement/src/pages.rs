@@ -66,6 +66,11 @@ impl Map {
         Page { version: self.version, first_hash: self.first_hash_on(index), spans }
     }
 
+    /// Whether that page adds up.
+    pub fn is_page_sound(&self, index: u64) -> bool {
+        self.are_spans_sound(self.groups_on(index))
+    }
+
     /// Where a page's range of hashes begins. It ends where the next one begins.
     pub fn first_hash_on(&self, page: u64) -> u64 {
         *self.hashes_of(self.groups_on(page).start).start()

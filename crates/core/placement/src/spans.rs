@@ -1,7 +1,7 @@
 //! All the spans of a map.
 
 use crate::{
-    Span,
+    Span, Sum,
     census::Census,
     tree::{Marks, Tree},
 };
@@ -37,6 +37,18 @@ impl Spans {
     /// One past the last group.
     pub(crate) fn end(&self) -> GroupId {
         self.tree.end()
+    }
+
+    pub(crate) fn sum(&self) -> Sum {
+        self.tree.sum()
+    }
+
+    pub(crate) fn are_sound(&self, groups: Range<GroupId>) -> bool {
+        self.tree.is_sound(&groups)
+    }
+
+    pub(crate) fn garble(&mut self, group: GroupId, change: &mut dyn FnMut(&mut Span)) {
+        self.tree.garble(group, change);
     }
 
     pub(crate) fn census(&self) -> &Census {

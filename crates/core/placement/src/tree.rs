@@ -1,6 +1,6 @@
 //! A B-tree of spans, whose unchanged subtrees are shared between versions of the map.
 
-use crate::Span;
+use crate::{Span, Sum, sum::weight};
 use quillmark_model::{GroupId, NodeId};
 use std::{ops::Range, sync::Arc};
 
@@ -14,6 +14,8 @@ pub(crate) struct Tree {
     end: GroupId,
     /// The marks of all its spans together.
     marks: Marks,
+    /// The running sum of its spans.
+    sum: Sum,
     node: Node,
 }
 
@@ -25,7 +27,7 @@ enum Node {
 
 /// A bit for being in mid-move, and bits for nodes, so that a search can skip whole subtrees.
 /// Several nodes share each bit.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) struct Marks(u64);
 
 impl Marks {
@@ -48,18 +50,52 @@ impl Marks {
 
 impl Tree {
     pub(crate) fn new(spans: Vec<Span>) -> Tree {
-        Tree::rooted(leaves(spans).collect())
+        let sum = spans.iter().map(weight).sum();
+        Tree::rooted(leaves(spans, sum))
     }
 
     fn rooted(mut level: Vec<Tree>) -> Tree {
         while level.len() > 1 {
             level = branches(level).collect();
         }
-        level.pop().unwrap_or(Tree { end: 0, marks: Marks(0), node: Node::Leaf(Arc::new([])) })
+        level.pop().unwrap_or_else(|| leaf(Arc::new([]), Sum::default()))
     }
 
     pub(crate) fn end(&self) -> GroupId {
         self.end
+    }
+
+    pub(crate) fn sum(&self) -> Sum {
+        self.sum
+    }
+
+    /// Whether the leaves that overlap `groups` add up, and so do the branches that lead to them.
+    pub(crate) fn is_sound(&self, groups: &Range<GroupId>) -> bool {
+        let (anew, are_children_sound) = match &self.node {
+            Node::Leaf(spans) => (leaf(spans.clone(), spans.iter().map(weight).sum()), true),
+            Node::Branch(children) => {
+                let onwards = children_from(children, groups.start);
+                let count = onwards.partition_point(|child| child.end < groups.end) + 1;
+                let are_sound = children.is_sorted_by(|one, next| one.end < next.end)
+                    && onwards.iter().take(count).all(|child| child.is_sound(groups));
+                (branch(children.clone()), are_sound)
+            }
+        };
+        are_children_sound && (anew.end, anew.marks, anew.sum) == (self.end, self.marks, self.sum)
+    }
+
+    /// Changes the span of `group` as bad memory would, and updates no sum.
+    pub(crate) fn garble(&mut self, group: GroupId, change: &mut dyn FnMut(&mut Span)) {
+        match &mut self.node {
+            Node::Leaf(spans) => {
+                let found = Arc::make_mut(spans).iter_mut().find(|it| it.groups.end > group);
+                found.into_iter().for_each(change);
+            }
+            Node::Branch(children) => {
+                let found = Arc::make_mut(children).iter_mut().find(|it| it.end > group);
+                found.into_iter().for_each(|child| child.garble(group, change));
+            }
+        }
     }
 
     pub(crate) fn get(&self, group: GroupId) -> Option<&Span> {
@@ -109,7 +145,7 @@ impl Tree {
         match &self.node {
             _ if old.first().is_none_or(|&start| start >= self.end) => level.push(self.clone()),
             Node::Leaf(spans) => {
-                let mut rewritten = Vec::with_capacity(spans.len() + 2);
+                let (mut rewritten, mut sum) = (Vec::with_capacity(spans.len() + 2), self.sum);
                 for span in spans.iter() {
                     if old.first() != Some(&span.groups.start) {
                         rewritten.push(span.clone());
@@ -117,9 +153,11 @@ impl Tree {
                     }
                     *old = &old[1..];
                     let begins_here = |next: &Span| next.groups.start < span.groups.end;
-                    rewritten.extend(std::iter::from_fn(|| new.next_if(begins_here)));
+                    let added = std::iter::from_fn(|| new.next_if(begins_here));
+                    rewritten.extend(added.inspect(|added| sum += weight(added)));
+                    sum -= weight(span);
                 }
-                level.extend(leaves(rewritten));
+                level.extend(leaves(rewritten, sum));
             }
             Node::Branch(children) => {
                 let mut rewritten = Vec::with_capacity(children.len() + 1);
@@ -163,20 +201,38 @@ fn children_from(children: &[Tree], group: GroupId) -> &[Tree] {
     &children[children.partition_point(|child| child.end <= group)..]
 }
 
-fn leaves(spans: Vec<Span>) -> impl Iterator<Item = Tree> {
-    divide(spans).map(|spans| Tree {
-        end: spans[spans.len() - 1].groups.end,
+/// Leaves for `spans`, which should add up to `sum`. If they do not, no leaf will.
+fn leaves(spans: Vec<Span>, sum: Sum) -> Vec<Tree> {
+    if spans.len() <= FANOUT {
+        return divide(spans).map(|spans| leaf(spans, sum)).collect();
+    }
+    let weighed = |spans: Arc<[Span]>| leaf(spans.clone(), spans.iter().map(weight).sum());
+    let mut leaves: Vec<_> = divide(spans).map(weighed).collect();
+    let discrepancy = sum - leaves.iter().map(|leaf| leaf.sum).sum::<Sum>();
+    leaves.iter_mut().for_each(|leaf| leaf.sum += discrepancy);
+    leaves
+}
+
+fn leaf(spans: Arc<[Span]>, sum: Sum) -> Tree {
+    Tree {
+        end: spans.last().map_or(0, |span| span.groups.end),
         marks: Marks::union(spans.iter().map(Marks::of)),
+        sum,
         node: Node::Leaf(spans),
-    })
+    }
 }
 
 fn branches(children: Vec<Tree>) -> impl Iterator<Item = Tree> {
-    divide(children).map(|children| Tree {
+    divide(children).map(branch)
+}
+
+fn branch(children: Arc<[Tree]>) -> Tree {
+    Tree {
         end: children[children.len() - 1].end,
         marks: Marks::union(children.iter().map(|child| child.marks)),
+        sum: children.iter().map(|child| child.sum).sum(),
         node: Node::Branch(children),
-    })
+    }
 }
 
 /// As few parts of at most [`FANOUT`] as possible, of about equal length, and none empty.

@@ -13,7 +13,7 @@ impl Map {
     /// This first map, for a cluster whose initial nodes can run nothing later than `version`.
     pub fn founded_at(self, version: ClusterVersion) -> Map {
         assert_eq!(self.version, 1, "only an edit changes a map that has been published");
-        Map { cluster_version: version, ..self }
+        Map { cluster_version: version, ..self }.with_head_summed()
     }
 }
 

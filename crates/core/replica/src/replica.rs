@@ -160,7 +160,9 @@ impl<T> Replica<T> {
             Occupant::Parked(parked) => parked.id(),
             _ => return,
         };
-        if turn.world.own_replica(turn.group) == Some(id) {
+        if turn.world.own_replica(turn.group) == Some(id)
+            || !turn.world.proves_dropped(turn.group, id)
+        {
             return;
         }
         match mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
@@ -187,6 +189,12 @@ impl<T> Replica<T> {
     }
 
     fn handle(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
+        if matches!(input, Input::Enforce(_))
+            && self.status().id.is_some_and(|id| turn.world.own_replica(turn.group) != Some(id))
+        {
+            // It was spared by a damaged map. The barrier comes again once that has been replaced.
+            return;
+        }
         match (input, &mut self.occupant) {
             (Input::Persisted, occupant) => {
                 if let Some((replica, last)) = self.writes.finish(turn)

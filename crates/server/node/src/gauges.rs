@@ -46,6 +46,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("notes_sent_total", "Heartbeats and other control messages", |node| {
         node.control.report().counts.notes_sent
     });
+    watch("map_repairs_total", "Times that the map in memory was damaged, and replaced", |node| {
+        node.control.report().counts.maps_repaired
+    });
     watch("metadata_writes_total", "Attempts to edit the map", |node| {
         node.control.report().counts.metadata_writes
     });

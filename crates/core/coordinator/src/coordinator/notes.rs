@@ -56,17 +56,22 @@ impl Coordinator {
     pub(super) fn act_on(&mut self, from: NodeId, way: &[NodeId], version: MapVersion, body: Body) {
         let (now, outbox) = (self.now, &mut self.outbox);
         match (body, &mut self.unbootstrapped) {
-            (Body::Head(pending_id, head), unbootstrapped) => {
+            (Body::Head(pending_id, head, sum), unbootstrapped) => {
                 if unbootstrapped
                     .as_mut()
                     .is_none_or(|it| it.pending_id() == pending_id && it.may_take(&head, now))
                 {
-                    self.gossip.begin_transfer((from, pending_id), head, &self.map_store, now);
+                    self.gossip.begin_transfer(
+                        (from, pending_id),
+                        (head, sum),
+                        &self.map_store,
+                        now,
+                    );
                     self.adopt();
                 }
             }
-            (Body::Pages(deltas, pages), _) => {
-                self.gossip.receive_pages(&deltas, pages, now);
+            (Body::Pages(deltas, pages, sum), _) => {
+                self.gossip.receive_pages(&deltas, (pages, sum), now);
                 self.adopt();
             }
             (Body::Survey(boot, terms), Some(unbootstrapped)) => {
@@ -75,12 +80,13 @@ impl Coordinator {
             (Body::Blank(blank), Some(unbootstrapped)) => unbootstrapped.count(from, blank, outbox),
             (_, Some(_)) | (Body::Announce | Body::Blank(_), _) => {}
 
-            (Body::Heartbeat(heartbeat), _) if self.monitor.watches(from) => {
+            (Body::Heartbeat(heartbeat, sum), _) if self.monitor.watches(from) => {
+                self.map_check.hear((from, version, sum), &mut self.map_store, now);
                 self.hear(from, heartbeat);
             }
             // A former neighbour gets no heartbeats, and must learn in another way that it is behind.
-            (Body::Heartbeat(_), _) if version < outbox.header.version => self.announce(from),
-            (Body::Heartbeat(_), _) => {}
+            (Body::Heartbeat(..), _) if version < outbox.header.version => self.announce(from),
+            (Body::Heartbeat(..), _) => {}
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
             (Body::Probation(probation), _) => self.monitor.hear_of_probation(probation),
@@ -94,12 +100,18 @@ impl Coordinator {
             (Body::Fetch(pending_id), _) => {
                 self.gossip.serve((from, version, pending_id), &self.map_store, now, outbox);
             }
+            (Body::FetchWhole(pending_id), _) => {
+                self.gossip.serve_head((from, version, pending_id), &self.map_store, now, outbox);
+            }
             (Body::FetchPages { version, first }, _) => {
                 self.gossip.serve_pages((from, version, first), &self.map_store, now, outbox);
             }
             (Body::Deltas(deltas), _) => {
                 for delta in deltas {
-                    self.map_store.extend(delta);
+                    let (known, version) = (self.map_store.version(), delta.version());
+                    if !self.map_store.extend(delta) && version == known + 1 {
+                        self.gossip.stuck_at = known;
+                    }
                 }
             }
             (Body::MetadataRequest(pending_id, metadata_request), _) => {

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::message::Body;
 use quillmark_model::{Disk, MapVersion};
-use quillmark_placement::DiskState;
+use quillmark_placement::{DiskState, Map};
 use std::{sync::Arc, time::Duration};
 
 impl Coordinator {
@@ -30,7 +30,8 @@ impl Coordinator {
     /// Takes a far later version of the map, if it is still at `from`. It spreads like any other, and
     /// the revived metadata group finds itself behind, and is written over.
     pub(super) fn leap(&mut self, from: MapVersion, is_last: bool) {
-        let Some(map) = self.map_store.latest().filter(|map| map.version() == from) else { return };
+        let is_fit = |map: &&Arc<Map>| map.version() == from && map.is_sound();
+        let Some(map) = self.map_store.latest().filter(is_fit) else { return };
         let destroyed = self.recovery.destroyed.unrecorded(map);
         if let Some(next) = map.leap(&destroyed, is_last, Duration::from_micros(self.unix_micros)) {
             tracing::warn!(from, to = next.version(), "going on without the metadata group");

@@ -18,10 +18,12 @@ impl Coordinator {
             return;
         }
         self.addresses.review(self.now, &mut self.outbox);
+        self.map_check.prove(&mut self.map_store, self.now);
         self.map_store.begin_store(&mut self.outbox);
         self.recovery.destroyed.begin_store(&mut self.outbox);
         let map = self.map_store.durable();
         let destroyed = map.map(|map| self.recovery.destroyed.unrecorded(map)).unwrap_or_default();
+        let sum = map.map(|map| map.sum()).unwrap_or_default();
 
         // The view goes out first, so that no peer acts on a heartbeat that it does not reflect.
         let heartbeats = self.monitor.heartbeats();
@@ -33,7 +35,7 @@ impl Coordinator {
             if let Some(probation) = self.monitor.probation() {
                 self.outbox.send(to, Body::Probation(probation));
             }
-            self.outbox.send(to, Body::Heartbeat(heartbeat));
+            self.outbox.send(to, Body::Heartbeat(heartbeat, sum));
             if !destroyed.is_empty() {
                 self.outbox.send(to, Body::Destroyed(destroyed.clone()));
             }
@@ -97,13 +99,17 @@ impl Coordinator {
     fn seek_map(&mut self, liveness_snapshot: &LivenessSnapshot) {
         let (now, outbox) = (self.now, &mut self.outbox);
         let is_storing = self.map_store.version() != outbox.header.version;
-        if self.gossip.pursue_transfer(self.map_store.version(), now, outbox) || is_storing {
-            return;
-        }
-        if self.unbootstrapped.as_ref().is_some_and(|it| it.is_retreating(now)) {
+        let oldest = self.map_store.oldest_successor();
+        if self.gossip.pursue_transfer(oldest, now, outbox) {
             return;
         }
         let any_ticket = PendingId { boot: self.settings.boot, number: 0 };
+        if self.map_store.is_condemned() {
+            return self.map_check.seek((oldest, any_ticket), now, outbox);
+        }
+        if is_storing || self.unbootstrapped.as_ref().is_some_and(|it| it.is_retreating(now)) {
+            return;
+        }
         let pending_id = self
             .unbootstrapped
             .as_ref()

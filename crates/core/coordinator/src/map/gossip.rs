@@ -12,7 +12,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_model::{BootId, MapVersion, Moment, NodeId};
-use quillmark_placement::{Assembly, Delta, Head, Map, Page};
+use quillmark_placement::{Assembly, Delta, Head, Map, Page, Sum};
 use std::{sync::Arc, time::Duration};
 
 /// How long an answer is awaited before another node is asked.
@@ -43,6 +43,8 @@ pub(crate) struct Gossip {
     poll_cursor: u64,
     sending_until: Moment,
     transfer: Option<Transfer>,
+    /// The version of the map here to which the next delta did not apply.
+    pub(crate) stuck_at: MapVersion,
 }
 
 impl Gossip {
@@ -59,6 +61,7 @@ impl Gossip {
             poll_cursor: boot.0,
             sending_until: Moment(0),
             transfer: None,
+            stuck_at: 0,
         }
     }
 
@@ -81,7 +84,11 @@ impl Gossip {
         }
         if let Some((node, _)) = self.lead.take().filter(|&(_, version)| version > known) {
             self.asked = Some((now, known));
-            outbox.send(node, Body::Fetch(pending_id));
+            let is_stuck = known > 0 && known == self.stuck_at;
+            outbox.send(
+                node,
+                if is_stuck { Body::FetchWhole(pending_id) } else { Body::Fetch(pending_id) },
+            );
         }
     }
 
@@ -123,8 +130,22 @@ impl Gossip {
         let Some(map) = map_store.durable().filter(|map| map.version() > version) else { return };
         if let Some(deltas) = deltas_after(version, map_store, map) {
             outbox.send(node, Body::Deltas(deltas));
-        } else if self.sending_until - now < WHOLE_MAP_BURST {
-            self.charge(outbox.send(node, Body::Head(pending_id, map.head())), now);
+        } else {
+            self.serve_head((node, version, pending_id), map_store, now, outbox);
+        }
+    }
+
+    /// Offers the whole map, if it is no older than `version`.
+    pub(crate) fn serve_head(
+        &mut self,
+        (node, version, pending_id): (NodeId, MapVersion, PendingId),
+        map_store: &MapStore,
+        now: Moment,
+        outbox: &mut Actions,
+    ) {
+        let Some(map) = map_store.durable().filter(|map| map.version() >= version) else { return };
+        if self.sending_until - now < WHOLE_MAP_BURST && map_store.is_sound() {
+            self.charge(outbox.send(node, Body::Head(pending_id, map.head(), map.sum())), now);
         }
     }
 
@@ -137,10 +158,11 @@ impl Gossip {
         outbox: &mut Actions,
     ) {
         let Some(map) = map_store.durable().filter(|map| map.version() >= version) else { return };
-        let Some(deltas) = deltas_after(version, map_store, map) else { return };
+        let deltas = deltas_after(version, map_store, map).filter(|_| map_store.is_sound());
+        let Some(deltas) = deltas else { return };
         let is_current = version + deltas.len() as u64 == map.version();
         let pages = if is_current { transfer::pages_from(map, first) } else { Vec::new() };
-        self.charge(outbox.send(node, Body::Pages(deltas, pages)), now);
+        self.charge(outbox.send(node, Body::Pages(deltas, pages, map.sum())), now);
     }
 
     fn charge(&mut self, bytes: usize, now: Moment) {
@@ -152,37 +174,48 @@ impl Gossip {
     pub(crate) fn begin_transfer(
         &mut self,
         source: (NodeId, PendingId),
-        head: Head,
+        (head, sum): (Head, Sum),
         map_store: &MapStore,
         now: Moment,
     ) {
-        if self.transfer.is_none() && head.version() > map_store.version() {
-            let assembly = Assembly::new(head, map_store.latest().map(Arc::as_ref));
-            self.transfer = Some(Transfer::new(source, assembly, now));
+        if self.transfer.is_none() && head.version() >= map_store.oldest_successor() {
+            let older = map_store.latest().filter(|_| !map_store.is_condemned());
+            let assembly = Assembly::new(head, older.map(Arc::as_ref));
+            self.transfer = Some(Transfer::new(source, (assembly, sum), now));
         }
     }
 
     /// Carries the transfer on, and returns whether there is one.
     pub(crate) fn pursue_transfer(
         &mut self,
-        known: MapVersion,
+        oldest: MapVersion,
         now: Moment,
         outbox: &mut Actions,
     ) -> bool {
-        self.transfer.take_if(|transfer| !transfer.is_alive(known, now));
+        self.transfer.take_if(|transfer| !transfer.is_alive(oldest, now));
         self.transfer.as_mut().map(|transfer| transfer.pursue(self.lead, now, outbox)).is_some()
     }
 
-    pub(crate) fn receive_pages(&mut self, deltas: &[Arc<Delta>], pages: Vec<Page>, now: Moment) {
+    pub(crate) fn receive_pages(
+        &mut self,
+        deltas: &[Arc<Delta>],
+        pages: (Vec<Page>, Sum),
+        now: Moment,
+    ) {
         if let Some(transfer) = &mut self.transfer {
             transfer.receive(deltas, pages, now);
         }
     }
 
-    /// The fetched map, once it is complete, and the pending request that asked for it.
+    /// The fetched map, once it is complete and proved, and the pending request that asked for it.
     pub(crate) fn finish_transfer(&mut self) -> Option<(PendingId, Map)> {
         let map = self.transfer.as_ref()?.assembly.finished()?;
-        Some((self.transfer.take()?.pending_id, map))
+        let transfer = self.transfer.take()?;
+        if map.sum() != transfer.sum {
+            tracing::warn!(version = map.version(), "dropping a fetched map that does not add up");
+            return None;
+        }
+        Some((transfer.pending_id, map))
     }
 }
 

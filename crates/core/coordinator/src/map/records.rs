@@ -50,9 +50,8 @@ impl Side {
     /// What to write for `delta`. The `map` must be of its version or later.
     pub(crate) fn edit(self, delta: &Delta, map: &Map) -> impl Iterator<Item = Record> + use<> {
         let version = delta.version();
-        // The first edit makes version 2. The head goes last: until then it implies the pages.
-        let turn = (version - 2) % lap(map);
-        let piece = if turn < map.pages() { self.page(map, turn) } else { self.head(map) };
+        let piece =
+            page_due(delta, map).map_or_else(|| self.head(map), |page| self.page(map, page));
         let needless = version.checked_sub(lap(map)).map(|old| (delta_key(old), None));
         [record(delta_key(version), delta), piece].into_iter().chain(needless)
     }
@@ -60,6 +59,17 @@ impl Side {
     fn prefix(self) -> String {
         format!("{PAGE_PREFIX}{}/", u8::from(self.0))
     }
+}
+
+/// The page that is written with `delta`, unless it is the head's turn.
+fn page_due(delta: &Delta, map: &Map) -> Option<u64> {
+    // The first edit makes version 2. The head goes last: until then it implies the pages.
+    Some((delta.version() - 2) % lap(map)).filter(|&turn| turn < map.pages())
+}
+
+/// Whether the piece that is written with `delta` adds up. A record's checksum would vouch for damage.
+pub(crate) fn is_piece_sound(delta: &Delta, map: &Map) -> bool {
+    page_due(delta, map).map_or_else(|| map.is_head_sound(), |page| map.is_page_sound(page))
 }
 
 /// How many edits it takes to rewrite every piece.

@@ -8,7 +8,7 @@ use crate::{
     outbox::{Actions, Storing},
 };
 use quillmark_model::MapVersion;
-use quillmark_placement::{Delta, Map};
+use quillmark_placement::{Damage, Delta, Map};
 use std::{collections::VecDeque, mem, sync::Arc};
 
 /// How many deltas are kept for lagging neighbours, unless a lap is shorter.
@@ -28,6 +28,28 @@ pub(crate) struct MapStore {
     strays: Vec<String>,
     /// The deltas that lead up to `latest`, without a gap.
     recent: VecDeque<Arc<Delta>>,
+    standing: Standing,
+}
+
+/// The steps by which a damaged map is replaced. Only a sound one is edited, or sent whole.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    #[default]
+    Sound,
+    /// Nothing is built on it or stored from it. It stays published, as most of it is right.
+    Condemned,
+    /// The latest map is sound, and must be written whole even if its version is on the disk.
+    Replaced,
+    Rewriting,
+}
+
+/// What a finished store has made durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stored {
+    Nothing,
+    Newer,
+    /// A map in the place of a damaged one.
+    Repair,
 }
 
 fn version_of(map: Option<&Arc<Map>>) -> MapVersion {
@@ -65,10 +87,44 @@ impl MapStore {
         self.durable.as_ref()
     }
 
+    /// Whether no damage is known in either map.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.standing == Standing::Sound
+    }
+
+    pub(crate) fn is_condemned(&self) -> bool {
+        self.standing == Standing::Condemned
+    }
+
+    /// Has the map replaced by another node's. A mistaken verdict costs only that transfer.
+    pub(crate) fn condemn(&mut self, why: &str) {
+        if mem::replace(&mut self.standing, Standing::Condemned) != Standing::Condemned {
+            tracing::error!(version = self.version(), "the map in memory {why}: fetching another");
+        }
+    }
+
+    /// The oldest version that can take the latest map's place. Edits that a condemned map has not
+    /// stored are committed elsewhere, and will come again.
+    pub(crate) fn oldest_successor(&self) -> MapVersion {
+        match self.standing {
+            Standing::Condemned if self.storing.is_none() && self.rewrite.is_none() => {
+                version_of(self.durable())
+            }
+            Standing::Condemned => self.version(),
+            _ => self.version() + 1,
+        }
+    }
+
+    pub(crate) fn damage(&mut self, damage: Damage) {
+        for map in [&mut self.latest, &mut self.durable].into_iter().flatten() {
+            Arc::make_mut(map).damage(damage);
+        }
+    }
+
     /// Applies a committed delta, if it is the next one.
     pub(crate) fn extend(&mut self, delta: Arc<Delta>) -> bool {
         let Some(latest) = &mut self.latest else { return false };
-        if delta.version() != latest.version() + 1 {
+        if delta.version() != latest.version() + 1 || self.standing == Standing::Condemned {
             return false;
         }
         if let Err(error) = Arc::make_mut(latest).apply(&delta) {
@@ -82,16 +138,19 @@ impl MapStore {
         true
     }
 
-    /// Takes a committed map, if it is the first, or a newer one of the same cluster.
+    /// Takes a committed map, if it is the first, or a successor of the same cluster.
     pub(crate) fn replace(&mut self, map: Arc<Map>) -> bool {
         let succeeds = |old: &Arc<Map>| {
             (old.cluster(), old.groups()) == (map.cluster(), map.groups())
-                && old.version() < map.version()
+                && map.version() >= self.oldest_successor()
         };
         let taken = self.latest().is_none_or(succeeds);
         if taken {
             self.latest = Some(map);
             self.recent.clear();
+            if self.is_condemned() {
+                (self.standing, self.rewrite) = (Standing::Replaced, None);
+            }
         }
         taken
     }
@@ -105,39 +164,53 @@ impl MapStore {
     /// Begins to store whatever is new, unless a store is in flight.
     pub(crate) fn begin_store(&mut self, outbox: &mut Actions) {
         let stored = version_of(self.durable());
-        if self.storing.is_some() || stored == self.version() {
+        let is_due = match self.standing {
+            Standing::Sound => stored != self.version(),
+            Standing::Condemned => false,
+            Standing::Replaced | Standing::Rewriting => true,
+        };
+        if self.storing.is_some() || !is_due {
             return;
         }
         let latest = self.latest.clone().expect("a map is known");
-        let edits = self
-            .since(stored)
-            .filter(|_| self.rewrite.is_none())
-            .map(|deltas| deltas.flat_map(|delta| self.side.edit(delta, &latest)).collect());
-        let (values, completed) = match edits {
-            Some(values) => (values, Some(latest)),
+        let edit = |delta: &Arc<Delta>| {
+            records::is_piece_sound(delta, &latest).then(|| self.side.edit(delta, &latest))
+        };
+        let deltas = self.since(stored).filter(|_| self.rewrite.is_none() && self.is_sound());
+        let batch = match deltas.map(|deltas| deltas.map(edit).collect::<Option<Vec<_>>>()) {
+            Some(edits) => edits.map(|it| (it.into_iter().flatten().collect(), Some(latest))),
             None => self.continue_rewrite(latest),
         };
+        let Some((values, completed)) = batch else { return self.condemn("fails its proof") };
+        if self.standing == Standing::Replaced {
+            self.standing = Standing::Rewriting;
+        }
         self.storing = Some(completed);
         outbox.store(Storing::Map, values);
     }
 
     /// The next batch of a map that no deltas lead to, and the map if that batch is its last.
-    fn continue_rewrite(&mut self, latest: Arc<Map>) -> (Vec<Record>, Option<Arc<Map>>) {
-        let (map, first) = self.rewrite.take().unwrap_or((latest, 0));
+    /// There is none if it does not add up.
+    fn continue_rewrite(&mut self, latest: Arc<Map>) -> Option<(Vec<Record>, Option<Arc<Map>>)> {
+        let (map, first) = self.rewrite.clone().unwrap_or((latest, 0));
         let (old_side, side) = (self.side, self.side.other());
         // The head of the bootstrap map says it all.
         let is_bootstrap = map.version() == 1;
         let pages = if is_bootstrap { Vec::new() } else { transfer::pages_from(&map, first) };
         let next = first + pages.len() as u64;
+        let is_last = next == map.pages() || is_bootstrap;
+        if !(first..next).all(|page| map.is_page_sound(page)) || is_last && !map.is_head_sound() {
+            return None;
+        }
         let record = |(index, page)| records::record(side.page_key(&map, index), &page);
         let mut values: Vec<_> = (first..).zip(pages).map(record).collect();
         // This map may not overwrite them all.
         let mut strays = mem::take(&mut self.strays);
         strays.retain(|stray| values.iter().all(|(key, _)| key != stray));
         values.extend(strays.into_iter().map(|key| (key, None)));
-        if next < map.pages() && !is_bootstrap {
-            self.rewrite = Some((map, next));
-            return (values, None);
+        self.rewrite = (!is_last).then(|| (map.clone(), next));
+        if !is_last {
+            return Some((values, None));
         }
         values.push(side.head(&map));
         if let Some(old) = self.durable() {
@@ -146,12 +219,17 @@ impl MapStore {
             values.extend((0..old.pages()).map(|page| (old_side.page_key(old, page), None)));
         }
         self.side = side;
-        (values, Some(map))
+        Some((values, Some(map)))
     }
 
-    /// Returns whether a newer map is now durable.
-    pub(crate) fn finish_store(&mut self) -> bool {
+    pub(crate) fn finish_store(&mut self) -> Stored {
         let completed = self.storing.take().expect("a store of the map was begun");
-        completed.map(|map| self.durable = Some(map)).is_some()
+        let Some(map) = completed else { return Stored::Nothing };
+        self.durable = Some(map);
+        if self.standing != Standing::Rewriting {
+            return Stored::Newer;
+        }
+        self.standing = Standing::Sound;
+        Stored::Repair
     }
 }

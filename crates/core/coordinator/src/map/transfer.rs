@@ -8,7 +8,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_model::{MapVersion, Moment, NodeId};
-use quillmark_placement::{Assembly, Delta, Map, PAGE_GROUPS, Page};
+use quillmark_placement::{Assembly, Delta, Map, PAGE_GROUPS, Page, Sum};
 use std::{sync::Arc, time::Duration};
 
 /// How long an answer is awaited before the question is repeated.
@@ -21,6 +21,8 @@ pub(crate) struct Transfer {
     source: NodeId,
     pub(crate) pending_id: PendingId,
     pub(crate) assembly: Assembly,
+    /// What the source of the last piece says that its map adds up to.
+    pub(crate) sum: Sum,
     ask_at: Moment,
     progressed_at: Moment,
 }
@@ -28,15 +30,15 @@ pub(crate) struct Transfer {
 impl Transfer {
     pub(crate) fn new(
         (source, pending_id): (NodeId, PendingId),
-        assembly: Assembly,
+        (assembly, sum): (Assembly, Sum),
         now: Moment,
     ) -> Transfer {
-        Transfer { source, pending_id, assembly, ask_at: now, progressed_at: now }
+        Transfer { source, pending_id, assembly, sum, ask_at: now, progressed_at: now }
     }
 
-    /// Whether it is still worth going on with, for a node whose own map is at `known`.
-    pub(crate) fn is_alive(&self, known: MapVersion, now: Moment) -> bool {
-        known < self.assembly.version() && now - self.progressed_at < TRANSFER_TIMEOUT
+    /// Whether it is still worth going on with, for a node that wants no map before `oldest`.
+    pub(crate) fn is_alive(&self, oldest: MapVersion, now: Moment) -> bool {
+        oldest <= self.assembly.version() && now - self.progressed_at < TRANSFER_TIMEOUT
     }
 
     /// Asks for the next pages, if that is due. Any node that is far enough `ahead` can stand in
@@ -60,13 +62,18 @@ impl Transfer {
     }
 
     /// Takes in as much of an answer as fits. It may be a late or a repeated one.
-    pub(crate) fn receive(&mut self, deltas: &[Arc<Delta>], pages: Vec<Page>, now: Moment) {
+    pub(crate) fn receive(
+        &mut self,
+        deltas: &[Arc<Delta>],
+        (pages, sum): (Vec<Page>, Sum),
+        now: Moment,
+    ) {
         let progress = |assembly: &Assembly| (assembly.version(), assembly.missing_page());
         let before = progress(&self.assembly);
         deltas.iter().for_each(|delta| _ = self.assembly.apply(delta));
         pages.into_iter().for_each(|page| _ = self.assembly.place(page));
         if progress(&self.assembly) != before {
-            (self.ask_at, self.progressed_at) = (now, now);
+            (self.ask_at, self.progressed_at, self.sum) = (now, now, sum);
         }
     }
 }

@@ -66,10 +66,11 @@ fn notes_on_the_map() -> Vec<Body> {
     map.apply(&delta).unwrap();
     vec![
         Body::Fetch(PENDING),
+        Body::FetchWhole(PENDING),
         Body::Deltas(vec![delta.clone()]),
-        Body::Head(PENDING, map.head()),
+        Body::Head(PENDING, map.head(), map.sum()),
         Body::FetchPages { version: 2, first: 3 },
-        Body::Pages(vec![delta], vec![map.page(0)]),
+        Body::Pages(vec![delta], vec![map.page(0)], map.sum()),
         Body::Verdict(PENDING, Ok(Committed { outcome, version: 2 })),
     ]
 }
@@ -81,7 +82,7 @@ fn every_body() -> Vec<Body> {
     let floor = VoteFloor { term: 4, last: Position { index: 300, term: 2 } };
     let answer = Answer { floors: vec![(3, floor)], ..Answer::empty(DISK, 2) };
     let others = [
-        Body::Heartbeat(monitor.heartbeats().remove(0).1),
+        Body::Heartbeat(monitor.heartbeats().remove(0).1, Sum::default()),
         Body::Announce,
         Body::Survey(BOOT, Terms { groups: 1, roster: 2 }),
         Body::Blank(Blank {

@@ -80,6 +80,8 @@ pub(crate) enum Output {
         /// Whether the rebalancer was asked.
         rebalanced: bool,
     },
+    /// The map that was planned against does not add up.
+    Unsound,
     Restored(Result<Option<Arc<Map>>, Damaged>),
 }
 
@@ -88,6 +90,7 @@ impl Job {
     /// [`Event::Computed`](crate::Event::Computed).
     pub fn run(self) -> Computed {
         let output = match self.work {
+            Work::Plan { map, .. } if !map.is_head_sound() => Output::Unsound,
             Work::Plan { map, conditions, rebalances, commands } => {
                 let step = rebalances.then(|| rebalance(&map, &conditions)).flatten();
                 let (delta, results) = match step {
@@ -100,11 +103,11 @@ impl Job {
                         (delta, Some(results))
                     }
                 };
-                let ops = delta.as_ref().map(|delta| layout::append(&map, delta));
-                Output::Planned {
-                    edit: delta.map(Arc::new).zip(ops),
-                    results,
-                    rebalanced: rebalances,
+                match delta.map(|delta| layout::append(&map, delta)) {
+                    Some(None) => Output::Unsound,
+                    edit => {
+                        Output::Planned { edit: edit.flatten(), results, rebalanced: rebalances }
+                    }
                 }
             }
             Work::Restore(records) => {

@@ -7,7 +7,9 @@
 use crate::{
     codec::{self, Recovered},
     map::batch::batch_of,
-    map::records::{HEAD_KEY, Record, Side, delta_key, delta_version, head_version, lap, record},
+    map::records::{
+        HEAD_KEY, Record, Side, delta_key, delta_version, head_version, is_piece_sound, lap, record,
+    },
 };
 use bytes::Bytes;
 use quillmark_model::MapVersion;
@@ -86,13 +88,18 @@ pub(crate) fn mend(map: &Map, read: &Done, writes: u64, unix_micros: u64) -> Req
     Request { restore_epoch: writes + 1, ..request(ops, unix_micros) }
 }
 
-/// Appends `delta`, if the metadata group is still at `map`.
-pub(crate) fn append(map: &Map, delta: &Delta) -> Vec<Op> {
+/// Appends `delta`, if the metadata group is still at `map`. `None` if what it rests on is damaged.
+pub(crate) fn append(map: &Map, delta: Delta) -> Option<(Arc<Delta>, Vec<Op>)> {
+    if !map.is_sound_beneath(&delta) {
+        return None;
+    }
     let version = delta.version();
     let mut next = map.clone();
-    next.apply(delta).expect("no node could follow the metadata group past an invalid delta");
-    let records = Side::default().edit(delta, &next).map(write);
-    [expect(map.version()), put_version(version)].into_iter().chain(records).collect()
+    next.apply(&delta).expect("no node could follow the metadata group past an invalid delta");
+    let delta = Arc::new(delta.leading_to(&next));
+    let records = Side::default().edit(&delta, &next).map(write);
+    let ops = [expect(map.version()), put_version(version)].into_iter().chain(records);
+    is_piece_sound(&delta, &next).then(|| (delta, ops.collect()))
 }
 
 /// The version that the metadata group was at when it failed an [`expect`].

@@ -106,6 +106,12 @@ impl Desk<'_> {
         self.map_store.latest().expect("a member of the metadata group has a map").clone()
     }
 
+    /// Applies committed deltas. Returns false if they leave a gap, or do not fit the map here.
+    fn follow(&mut self, deltas: impl IntoIterator<Item = Arc<Delta>>) -> bool {
+        let store = &mut *self.map_store;
+        deltas.into_iter().all(|delta| delta.version() <= store.version() || store.extend(delta))
+    }
+
     /// A relayed request is answered directly too, so that its sender finds out when the link is back.
     fn answer(
         &mut self,
@@ -327,6 +333,7 @@ impl PlacementDriver {
                 };
                 self.request(Step::Round { delta, version, results }, ops, &mut desk);
             }
+            (Some(_), Output::Unsound) => desk.map_store.condemn("fails its proof"),
             (Some(_), Output::Restored(Err(Damaged))) => self.reject_copy(&mut desk),
             (Some(_), Output::Restored(Ok(map))) => {
                 self.caught_up(map.is_some_and(|map| desk.map_store.replace(map)), desk.now);
@@ -387,14 +394,8 @@ impl PlacementDriver {
         match step {
             Step::Round { delta, version, results } => {
                 (self.leads, self.leap, self.has_met_damage) = (true, None, false);
-                if let Some(delta) = delta {
-                    let version = delta.version();
-                    desk.map_store.extend(delta);
-                    let applied = desk.map_store.version() >= version;
-                    assert!(
-                        applied,
-                        "the metadata group's edit {version} does not apply to the map"
-                    );
+                if !desk.follow(delta) {
+                    return self.read_map(Reading::default(), desk);
                 }
                 for (waiting, result) in self.waiting.drain(..results.len()).zip(results) {
                     let Some(result) = result else { continue };
@@ -409,17 +410,15 @@ impl PlacementDriver {
             }
             Step::ReadLastEdit => self.caught_up(false, desk.now),
             Step::CheckBehind(found) => match layout::deltas_in(done).as_deref() {
+                Ok([]) if !desk.map().is_sound() => desk.map_store.condemn("fails its proof"),
                 Ok([]) => self.rewrite(Rewrite::new(desk.map(), found), desk),
                 _ => self.reject_copy(desk),
             },
             Step::ReadDeltas => {
                 let known = desk.map_store.version();
                 let Ok(deltas) = layout::deltas_in(done) else { return self.reject_copy(desk) };
-                if deltas.first().is_some_and(|first| first.version() > known + 1) {
+                if !desk.follow(deltas) {
                     return self.read_map(Reading::default(), desk);
-                }
-                for delta in deltas {
-                    desk.map_store.extend(delta);
                 }
                 self.caught_up(desk.map_store.version() > known, desk.now);
             }

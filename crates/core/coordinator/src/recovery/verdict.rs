@@ -36,8 +36,8 @@ impl Verdict {
         verdict
     }
 
-    pub(super) fn is_about(&self, evidence: &Arc<Evidence>, map: &Map) -> bool {
-        Arc::ptr_eq(&self.evidence, evidence) && self.map.version() == map.version()
+    pub(super) fn is_about(&self, evidence: &Arc<Evidence>, map: &Arc<Map>) -> bool {
+        Arc::ptr_eq(&self.evidence, evidence) && Arc::ptr_eq(&self.map, map)
     }
 
     /// Whether the two are sure to say the same of every group that their maps place alike.

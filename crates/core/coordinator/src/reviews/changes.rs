@@ -7,7 +7,7 @@ use crate::{
     reviews::sweep::Sweeps,
 };
 use quillmark_model::{Assignment, GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// Queues a review of every local group for which `old` and `new` may answer differently, and
 /// returns the groups whose local replica has vanished.
@@ -31,7 +31,7 @@ pub(crate) fn compare(
     for &group in singled_out.filter(|&&group| old.vouched(group) != new.vouched(group)) {
         sweeps.add((group != METADATA_GROUP).then(|| group..group + 1));
     }
-    if old.map().version() == new.map().version() {
+    if Arc::ptr_eq(old.map(), new.map()) {
         return Vec::new();
     }
     let has_vanished = |before: &Assignment, after: &Assignment| {

@@ -26,6 +26,8 @@ pub(crate) struct Publisher {
     sweeps: Sweeps,
     /// Oldest first.
     enforcing: VecDeque<Enforcement>,
+    /// Whether the next map replaces a damaged one, under which no removal may have been carried out.
+    is_map_repaired: bool,
 }
 
 /// The removals that lie between two published maps.
@@ -39,7 +41,15 @@ struct Enforcement {
 impl Publisher {
     pub(crate) fn new(disk: Disk) -> Publisher {
         let (scan, sweeps, enforcing) = Default::default();
-        Publisher { disk, view: None, warm_at: None, scan, sweeps, enforcing }
+        Publisher {
+            disk,
+            view: None,
+            warm_at: None,
+            scan,
+            sweeps,
+            enforcing,
+            is_map_repaired: false,
+        }
     }
 
     pub(crate) fn view(&self) -> Option<&Arc<View>> {
@@ -53,6 +63,10 @@ impl Publisher {
 
     pub(crate) fn hurry(&mut self) {
         self.sweeps.hurry();
+    }
+
+    pub(crate) fn note_repair(&mut self) {
+        self.is_map_repaired = true;
     }
 
     pub(crate) fn enforced(&mut self, group: GroupId, version: MapVersion) {
@@ -118,6 +132,10 @@ impl Publisher {
             let own =
                 shares(view.map(), self.disk.node).filter(|(_, it)| view.own_in(it).is_some());
             own.for_each(|(groups, _)| self.sweeps.add(groups));
+        }
+        if std::mem::take(&mut self.is_map_repaired) {
+            let unanswered = self.enforcing.iter().flat_map(|it| it.unanswered.iter().copied());
+            groups = unanswered.collect::<BTreeSet<_>>().into_iter().collect();
         }
         outbox.push(Action::Publish(self.view.insert(Arc::new(view)).clone()));
         if !groups.is_empty() {

@@ -148,3 +148,26 @@ fn a_learner_of_an_earlier_release_counts_the_mend_as_its_voter_does() {
 fn an_edit_that_only_a_learner_of_an_earlier_release_took_leaves_no_trace() {
     assert!(counts_like_an_older_learner(true), "the copies differ");
 }
+
+#[test]
+fn a_disk_whose_map_differs_from_all_others_of_its_version_is_outvoted_and_written_over() {
+    let [mut cluster, mut twin] = [false, true].map(|paused| {
+        let mut cluster = Cluster::bootstrapped(3);
+        cluster.command(1, Change::PauseRebalancer(paused).into()).unwrap();
+        cluster.settle();
+        cluster
+    });
+    let maps =
+        |cluster: &Cluster| [1, 2, 3].map(|node| cluster.view(node).map(|it| it.map().clone()));
+    let right = maps(&cluster);
+    cluster.start_on(3, twin.unmount(3));
+    cluster.run_for(SECOND);
+    cluster.settle();
+    let repairs = |node| cluster.process(node).unwrap().coordinator.counts().maps_repaired;
+    assert_eq!(([1, 2, 3].map(repairs), maps(&cluster)), ([0, 0, 1], right.clone()));
+
+    (1..=3).for_each(|node| cluster.kill(node));
+    cluster.start(3);
+    cluster.run_until(SECOND, |it| it.view(3).is_some());
+    assert_eq!(maps(&cluster)[2], right[2]);
+}

@@ -69,7 +69,13 @@ impl Simulation {
     pub(crate) fn coordinate(&mut self, node: NodeId, event: Event) {
         let (now, unix_micros) = self.clocks(node);
         self.process(node).coordinator.handle(event, now, unix_micros);
+        let has_repaired = self.process(node).coordinator.counts().maps_repaired > 0;
+        assert!(!has_repaired || self.has_met_bad_map(), "node {node} replaced a sound map");
         self.carry_out_actions(node);
+    }
+
+    fn has_met_bad_map(&self) -> bool {
+        self.machines.iter().any(|machine| machine.has_bad_map)
     }
 
     pub(super) fn tick(&mut self, node: NodeId) {
@@ -135,7 +141,8 @@ impl Simulation {
 
     fn publish(&mut self, node: NodeId, view: Arc<View>) {
         trace!(self, "node {node} publishes {}", self.describe_view(&view));
-        if !self.is_ghost(node) && self.oracle.maps.published(&view) {
+        let is_excused = self.machine(node).has_bad_map && !self.oracle.maps.has(view.map());
+        if !is_excused && !self.is_ghost(node) && self.oracle.maps.published(&view) {
             trace!(self, "{}", self.describe_map());
         }
         if let Some(old) = self.process(node).view.replace(view.clone()) {

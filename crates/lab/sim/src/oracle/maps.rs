@@ -26,6 +26,11 @@ impl Maps {
         self.versions.values().next_back()
     }
 
+    /// Whether another node has published this very map.
+    pub(crate) fn has(&self, map: &Arc<Map>) -> bool {
+        self.versions.get(&map.version()) == Some(map)
+    }
+
     /// Whether more than one node has had a map on its disk.
     pub(crate) fn has_spread(&self) -> bool {
         let node = |(disk, _): (&Disk, _)| disk.node;

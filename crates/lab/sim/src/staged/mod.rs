@@ -9,6 +9,7 @@ mod entries;
 mod fences;
 mod forgetting;
 mod ghosts;
+mod maps;
 mod metadata;
 mod mounts;
 mod moves;

@@ -33,6 +33,8 @@ pub(crate) struct Machine {
     pub(crate) slowness: (Micros, Micros),
     pub(crate) stalled_until: Micros,
     pub(crate) retired: bool,
+    /// Whether its map has ever been damaged. The oracle then learns no map from it.
+    pub(crate) has_bad_map: bool,
     /// What the build that it starts next can run, if that is another than this one.
     pub(crate) build: Option<quillmark_model::Versions>,
     pub(crate) file: Option<ClusterFile>,

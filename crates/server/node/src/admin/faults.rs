@@ -1,6 +1,8 @@
 //! `Admin.InjectFault`
 
 use crate::Node;
+use quillmark_coordinator::Event;
+use quillmark_placement::Damage;
 use quillmark_proto::InjectFaultRequest;
 use quillmark_store::Fault;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
@@ -28,6 +30,9 @@ pub(crate) fn inject(node: &Node, request: InjectFaultRequest) -> Result<(), Sta
     ];
     for (group, fault) in damage {
         group.into_iter().for_each(|group| node.state.inject(group, fault));
+    }
+    if let Some(group) = request.garble_map_at {
+        node.control.tell(Event::DamageMap(Damage::Replica(group, node.settings.id)));
     }
     if request.fail_next_sync {
         node.log.fail_next_sync();

@@ -222,7 +222,7 @@ fn pages_that_a_crash_left_without_a_head_do_not_spoil_the_bootstrap_map() {
                 None => disk.remove(&key),
             };
         }
-        map_store.finish_store()
+        map_store.finish_store() == crate::map::store::Stored::Newer
     };
     let (mut disk, bootstrap) = (Recovered::new(), bootstrap_map());
     assert!(!store_once(&mut disk, &aged_map()), "it takes several batches");

@@ -1,0 +1,175 @@
+//! Damage to the map in one node's memory.
+
+use super::*;
+use quillmark_coordinator::Event;
+use quillmark_model::METADATA_GROUP;
+use quillmark_placement::{Change, Command, Damage};
+
+impl Simulation {
+    fn damage_map(&mut self, node: NodeId, damage: Damage) {
+        trace!(self, "the map of node {node} suffers {damage:?}");
+        self.machine(node).has_bad_map = true;
+        self.coordinate(node, Event::DamageMap(damage));
+    }
+
+    fn has_right_map(&self, node: NodeId) -> bool {
+        let view = self.running(node).and_then(|it| it.view.as_ref());
+        view.is_some_and(|it| **it.map() == *self.latest_map())
+    }
+
+    /// The map on the disk must be right too, so every node restarts.
+    fn demand_right_maps(&mut self) {
+        self.await_state("all maps are right", |it| it.nodes().all(|node| it.has_right_map(node)));
+        self.nodes().for_each(|node| self.machine(node).has_bad_map = false);
+        self.nodes().for_each(|node| self.halt(node));
+        self.nodes().for_each(|node| self.start(node));
+        self.recover_unaided();
+        self.demand_full_service(SECOND);
+    }
+
+    /// No replica that the map wants has been removed by mistake.
+    fn demand_all_replicas(&self) {
+        for group in 0..self.scenario.groups {
+            for &id in &self.latest_map().assignment(group).unwrap().wanted {
+                assert_eq!(self.replica(id.node(), group).unwrap().status().id, Some(id));
+            }
+        }
+    }
+
+    fn silence_notes_to(&mut self, node: NodeId) {
+        self.network.filters.push(Box::new(move |_, to, packet| {
+            to == node && matches!(packet, Packet::ControlMessage(_))
+        }));
+    }
+
+    fn edit_map(&mut self, node: NodeId, command: Command) {
+        let token = self.command_at(node, command);
+        self.await_state("the edit is made", |it| it.accepted.contains(&token));
+    }
+}
+
+#[test]
+fn each_kind_of_damage_to_any_nodes_map_is_repaired_and_costs_no_replica() {
+    for seed in 0..3 * SEEDS {
+        let mut simulation = Simulation::calm(seed, 3 + seed as NodeId % 4, 6);
+        if seed % 2 == 0 {
+            simulation.edit_map(1, Change::PauseRebalancer(true).into());
+        }
+        let group = simulation.rng.within(0..6);
+        let nodes = simulation.nodes_of(group);
+        let (node, other) = (simulation.rng.pick(&nodes), simulation.any_node());
+        let kinds = [Damage::Replica(group, node), Damage::Node(other), Damage::Edit(group)];
+        simulation.run_for(SECOND);
+        simulation.damage_map(node, kinds[seed as usize % 3]);
+        assert!(!simulation.has_right_map(node));
+        simulation.await_state("it is repaired", |it| it.has_right_map(node));
+        simulation.demand_all_replicas();
+        simulation.demand_writes(0);
+        simulation.demand_right_maps();
+    }
+}
+
+#[test]
+fn a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        let [leader, wrong, away] = simulation.nodes_of(METADATA_GROUP)[..] else { panic!() };
+        // With one neighbour, no vote shows which of the two is wrong.
+        simulation.halt(away);
+        simulation.run_for(5 * SECOND);
+        simulation.damage_map(wrong, Damage::Edit(0));
+        simulation.run_for(3 * SECOND);
+        assert!(simulation.has_right_map(leader) && !simulation.has_right_map(wrong));
+        for edit in 0..4 {
+            simulation.edit_map(leader, Change::PauseRebalancer(edit % 2 == 0).into());
+        }
+        simulation.await_state("the edits have shown it", |it| it.has_right_map(wrong));
+        simulation.start(away);
+        simulation.demand_right_maps();
+    }
+}
+
+#[test]
+fn a_leader_with_a_damaged_map_makes_no_edit_from_it() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 4);
+        let (leader, group) = (simulation.nodes_of(METADATA_GROUP)[0], seed % 4);
+        let nodes = simulation.nodes_of(group);
+        simulation.damage_map(leader, Damage::Replica(group, nodes[1]));
+        let to = simulation.nodes().find(|it| !nodes.contains(it)).unwrap();
+        let command = Command::Move { groups: vec![group], from: nodes[0], to, move_id: None };
+        simulation.edit_map(to, command);
+        simulation.recover_unaided();
+        assert!(simulation.nodes_of(group).contains(&to));
+        simulation.demand_all_replicas();
+        simulation.demand_right_maps();
+    }
+}
+
+#[test]
+fn an_empty_disk_takes_no_map_that_does_not_add_up() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 4);
+        simulation.edit_map(1, Change::PauseRebalancer(false).into());
+        simulation.run_for(SECOND);
+        simulation.add_machine();
+        // The oracle judges every map of the new node.
+        simulation.damage_map(1, Damage::Node(2));
+        simulation.damage_map(2, Damage::Node(3));
+        simulation.await_state("it has joined", |it| it.latest_map().node(4).is_some());
+        simulation.recover_unaided();
+        simulation.demand_right_maps();
+    }
+}
+
+#[test]
+fn a_removal_under_a_damaged_map_is_confirmed_only_once_it_has_been_carried_out() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 4, 4);
+        let leader = simulation.nodes_of(METADATA_GROUP)[0];
+        let nodes = simulation.nodes_of(0);
+        let from = *nodes.iter().find(|&&it| it != leader).unwrap();
+        let to = simulation.nodes().find(|it| !nodes.contains(it)).unwrap();
+        let replica = simulation.latest_map().replica_on(0, from).unwrap();
+        simulation.call_move(vec![0], from, to);
+        let has_dropped = |map: &Map| map.replica_on(0, from).is_none();
+        simulation.await_state("its node knows that it is dropped", |it| {
+            it.running(from).unwrap().view.as_ref().is_some_and(|view| has_dropped(view.map()))
+        });
+        simulation.damage_map(from, Damage::Replica(3, simulation.nodes_of(3)[0]));
+        simulation.silence_notes_to(from);
+        simulation.run_for(SECOND);
+        let is_spared = simulation.replica(from, 0).unwrap().status().id == Some(replica);
+        let view = simulation.running(from).unwrap().view.clone().unwrap();
+        assert!(view.enforced_map_version() < view.map().version());
+        assert!(is_spared, "the damage came too late");
+        simulation.recover_unaided();
+        simulation.await_state("it is removed", |it| {
+            let view = it.running(from).unwrap().view.as_ref().unwrap();
+            view.enforced_map_version() == view.map().version()
+                && it.replica(from, 0).unwrap().status().id.is_none()
+        });
+        simulation.demand_right_maps();
+    }
+}
+
+#[test]
+fn one_nodes_map_may_be_damaged_again_and_again_among_faults_writes_and_moves() {
+    let seeds = std::env::var("SEEDS").map_or(5 * SEEDS, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        let mut simulation = Simulation::calm(seed, 3 + seed as NodeId % 5, 6);
+        let victim = simulation.any_node();
+        simulation.weather(15 * SECOND, |it| {
+            let (group, node) = (it.rng.within(0..6), it.any_node());
+            let kinds =
+                [Damage::Replica(group, victim), Damage::Replica(group, node), Damage::Node(node)];
+            let damage = it.rng.pick(&kinds);
+            if it.is_awake(victim) && it.rng.percent(40) {
+                it.damage_map(victim, damage);
+            }
+        });
+        simulation.recover_unaided();
+        simulation.demand_right_maps();
+        simulation.demand_all_replicas();
+    }
+}
