@@ -11,6 +11,7 @@ extern crate anstream;
 
 mod answer;
 mod backup;
+mod disk_traffic;
 mod etcd;
 mod events;
 mod histogram;
@@ -30,7 +31,9 @@ mod scenario;
 mod setup;
 mod subject;
 mod target;
+mod threads;
 mod timeline;
+mod unary;
 
 pub use machine::{fitting_scale, process_cpu};
 pub use plan::Share;

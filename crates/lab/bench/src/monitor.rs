@@ -5,6 +5,7 @@ use crate::{
     histogram::Histogram,
     machine,
     record::{Inside, NodeSample, Stage},
+    threads::Threads,
     timeline::Timeline,
 };
 use anyhow::Result;
@@ -17,11 +18,22 @@ use tokio::{task::JoinSet, time::timeout};
 /// A node that is paused or gone simply has no samples.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The counters of the steps that a write takes, after the names of their figures.
+pub(crate) const STEPS: [(&str, &str); 7] = [
+    ("turns", "replica_turns_total"),
+    ("mail", "replica_mail_total"),
+    ("applier_turns", "applier_turns_total"),
+    ("rebuilds", "raft_rebuilds_total"),
+    ("messages", "peer_messages_sent_total"),
+    ("lookups", "state_lookups_total"),
+    ("uncached_lookups", "state_uncached_lookups_total"),
+];
+
 /// The means to ask one node.
 #[derive(Clone)]
 pub(crate) enum Probe {
-    /// With its data directory, if that is on this machine.
-    Quillmark(NodeConnection, Option<PathBuf>),
+    /// With its data directory and its threads, if it is on this machine.
+    Quillmark(NodeConnection, Option<(PathBuf, Threads)>),
     Etcd(etcd::Member),
 }
 
@@ -59,11 +71,13 @@ impl Monitor {
 
 impl Probe {
     async fn sample(&self) -> Result<NodeSample> {
-        let (node, directory) = match self {
-            Probe::Quillmark(node, directory) => (node, directory),
+        let (node, local) = match self {
+            Probe::Quillmark(node, local) => (node, local),
             Probe::Etcd(member) => return timeout(TIMEOUT, member.sample()).await?,
         };
-        let (status, inspection) = (status(node).await?, inspect(node).await?);
+        let (status, mut inspection) = (status(node).await?, inspect(node).await?);
+        let mut counts = local.as_ref().map(|(_, threads)| threads.totals()).unwrap_or_default();
+        counts.extend(STEPS.iter().filter_map(|(_, name)| inspection.counters.remove_entry(*name)));
         Ok(NodeSample {
             at_ms: 0,
             cpu_micros: inspection.cpu_micros,
@@ -72,7 +86,8 @@ impl Probe {
             handovers: status.handovers,
             leaders: status.leaders,
             cleanups_pending: status.cleanups_pending,
-            disk_bytes: directory.as_deref().map_or(0, machine::disk_usage),
+            disk_bytes: local.as_ref().map_or(0, |(directory, _)| machine::disk_usage(directory)),
+            counts,
         })
     }
 

@@ -1,6 +1,9 @@
 //! Gives each group its part in a run. Every load machine derives the same plan from the map.
 
-use crate::scenario::{Scenario, Wave};
+use crate::{
+    ledger::Layout,
+    scenario::{Scenario, Wave},
+};
 use anyhow::{Context, Result, ensure};
 use quillmark_proto::{ClusterMap, Span};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -37,7 +40,8 @@ pub(crate) struct Seat {
     pub relation: Relation,
     pub fill_bytes: usize,
     pub accounts: usize,
-    /// Whether the wave moves it, so that it may get another leader.
+    pub layout: Layout,
+    /// Whether a wave moves it, so that it may get another leader.
     pub moves: bool,
 }
 
@@ -54,6 +58,7 @@ pub(crate) struct Plan {
     /// Where each set lies in `seats`.
     pub sets: BTreeMap<String, std::ops::Range<usize>>,
     pub wave: Vec<u64>,
+    pub sparse_wave: Vec<u64>,
 }
 
 impl Plan {
@@ -76,11 +81,16 @@ impl Plan {
             None => picker.pick_wave(scenario.wave.as_ref())?,
         };
 
-        let moving: HashSet<u64> = wave.iter().copied().collect();
+        let sparse_wave = picker.pick_sparse_wave(scenario.wave.as_ref())?;
+
+        let moving: HashSet<u64> = wave.iter().chain(&sparse_wave).copied().collect();
+        let most_accounts = scenario.cluster.accounts.unwrap_or(FULL_GROUP_ACCOUNTS);
+        let layout = if scenario.cluster.small_entries { Layout::Small } else { Layout::Real };
         let seat = |group, fill_bytes: usize, accounts: Option<usize>| {
             let fill_bytes = fill_bytes.max(scenario.cluster.fill_bytes);
-            let usual_accounts = (FULL_GROUP_ACCOUNTS * fill_bytes / FULL_GROUP_BYTES)
-                .clamp(MIN_GROUP_ACCOUNTS, FULL_GROUP_ACCOUNTS);
+            let usual_accounts = (most_accounts * fill_bytes / FULL_GROUP_BYTES)
+                .max(MIN_GROUP_ACCOUNTS)
+                .min(most_accounts);
             let span = span_of(map, group);
             let relation = relation(span, stressed);
             Seat {
@@ -89,6 +99,7 @@ impl Plan {
                 relation,
                 fill_bytes,
                 accounts: accounts.unwrap_or(usual_accounts),
+                layout,
                 moves: moving.contains(&group),
             }
         };
@@ -108,7 +119,16 @@ impl Plan {
             places.insert(name.clone(), seats.len()..seats.len() + groups.len());
             seats.extend(groups.into_iter().map(|group| seat(group, set.fill_bytes, set.accounts)));
         }
-        Ok(Plan { stressed, nodes, seats, quiet, quiet_share, sets: places, wave })
+        Ok(Plan { stressed, nodes, seats, quiet, quiet_share, sets: places, wave, sparse_wave })
+    }
+}
+
+#[cfg(test)]
+impl Seat {
+    /// The only group of a test.
+    pub(crate) fn alone(accounts: usize, layout: Layout) -> Seat {
+        let relation = Relation::Leader;
+        Seat { group: 0, leader: 1, relation, fill_bytes: 0, accounts, layout, moves: false }
     }
 }
 
@@ -155,6 +175,13 @@ impl Picker<'_> {
             self.pick(wave.groups, |found| (found == Relation::Stranger) == wave.inward)?;
         let fills = groups.iter().take(wave.full).map(|&group| (group, FULL_GROUP_BYTES)).collect();
         Ok((groups, fills))
+    }
+
+    fn pick_sparse_wave(&mut self, wave: Option<&Wave>) -> Result<Vec<u64>> {
+        let Some(one_in) = wave.and_then(|wave| wave.sparse_one_in) else { return Ok(Vec::new()) };
+        let spans = self.map.spans.iter().filter(|span| span.nodes.contains(&self.stressed));
+        let held: u64 = spans.map(|span| span.end - span.start).sum();
+        self.pick((held as usize).div_ceil(one_in.get()), |found| found != Relation::Stranger)
     }
 }
 
@@ -229,5 +256,15 @@ mod tests {
         };
         assert!(count(Relation::Leader) > 500 && count(Relation::Follower) > 1_000);
         assert_eq!(count(Relation::Stranger), 0);
+    }
+
+    #[test]
+    fn a_sparse_wave_takes_one_in_120_of_the_replicas_and_none_of_the_wave() {
+        let map = ring(4, 1_000);
+        let plan = Plan::new(&Scenario::load("storm-full").unwrap(), &map, Share::WHOLE).unwrap();
+        assert_eq!((plan.sparse_wave.len(), plan.wave.len()), (3_000 / 120, 2_000));
+        for group in &plan.sparse_wave {
+            assert!(span_of(&map, *group).nodes.contains(&1) && !plan.wave.contains(group));
+        }
     }
 }

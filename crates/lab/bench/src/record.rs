@@ -44,7 +44,7 @@ pub(crate) struct Slot {
     pub failed: u64,
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct NodeSample {
     pub at_ms: u64,
     pub cpu_micros: u64,
@@ -55,6 +55,9 @@ pub(crate) struct NodeSample {
     pub cleanups_pending: u64,
     /// What its files take, if it is on this machine.
     pub disk_bytes: u64,
+    /// Its counters of the steps of a write, and what its threads have used if it is on this machine.
+    #[serde(default)]
+    pub counts: BTreeMap<String, u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -72,6 +75,9 @@ pub(crate) struct WindowRecord {
 /// The data that an event had to bring to a replica.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Transfer {
+    /// How many replicas a wave moved.
+    #[serde(default)]
+    pub groups: u64,
     /// The keys and values that were lacking.
     pub entry_bytes: u64,
     /// The requests that wrote them.

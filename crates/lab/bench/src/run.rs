@@ -3,6 +3,7 @@
 use crate::{
     Record, Scenario, Setup,
     backup::restore_elsewhere,
+    disk_traffic::Replay,
     events::Director,
     ledger::{Books, audit, preload},
     load::{Loads, Recorder},
@@ -56,13 +57,14 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
     let connect = |_| Target::connect(&subject.address);
     let targets = try_join_all((0..UNTIMED_THREADS).map(connect)).await?;
     let breakdown = || subject.breakdown(scenario.cluster.disk_gb);
+    let (memory, books, targets) = (Default::default(), &books, &targets);
+    let director = Director { scenario, setup, subject, plan: &plan, books, targets, memory };
     tokio::select! {
-        outcome = preload(&books, &targets) => outcome?,
+        outcome = fill_cluster(&director) => outcome?,
         error = breakdown() => return Err(error),
     }
 
-    let (memory, books, targets) = (Default::default(), &books, &targets);
-    let director = Director { scenario, setup, subject, plan: &plan, books, targets, memory };
+    let replay = scenario.disk_traffic.map(|it| Replay::start(it, &setup.data)).transpose()?;
     let mut conductor = Conductor::prepare(director).await?;
     let mut failures = Vec::from_iter(conductor.await_start().await);
     let recorder = conductor.recorder.clone();
@@ -78,7 +80,11 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
     conductor.close_window(conductor.timeline.now_ms(), None);
     let generator_cores = (process_cpu() - cpu_before).div_duration_f64(began.elapsed());
     let drained = conductor.loads.drain().await;
-    failures.extend([outcome, drained].into_iter().filter_map(|r| Some(format!("{:#}", r.err()?))));
+    let mut scenario = scenario.clone();
+    let replayed = replay.map(Replay::finish).transpose().map(|note| scenario.notes.extend(note));
+    failures.extend(
+        [outcome, drained, replayed].into_iter().filter_map(|r| Some(format!("{:#}", r.err()?))),
+    );
     let windows = with_insides(conductor.windows, conductor.insides).await?;
     let nodes = conductor.monitor.finish().await;
 
@@ -90,7 +96,6 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
             error = breakdown() => return Err(error),
         }
     }
-    let mut scenario = scenario.clone();
     if let Some(nodes) = scenario.restore_onto.filter(|_| !is_broken) {
         match restore_elsewhere(&scenario, setup, subject, nodes).await {
             Ok(outcome) => scenario.notes.push(outcome),
@@ -114,6 +119,16 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
         limit: subject.limit.clone(),
         failures,
     })
+}
+
+async fn fill_cluster(director: &Director<'_>) -> Result<()> {
+    let shape = &director.scenario.cluster;
+    preload(director.books, director.targets, shape.turnover).await?;
+    if shape.cold_start {
+        let started = timeout(EVENT_LIMIT, director.start_cold()).await;
+        started.map_err(|_| anyhow!("the restarts were not over after {EVENT_LIMIT:?}"))??;
+    }
+    Ok(())
 }
 
 /// Steps through the windows.

@@ -8,15 +8,16 @@ use crate::{
     plan::{Plan, Share},
     progress,
     record::Slot,
-    scenario::{Event, Scenario},
+    scenario::{Event, Scenario, Sends},
     target::Address,
+    threads::Threads,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quillmark_client::{Client, NodeConnection};
 use quillmark_launcher::{Error, LocalCluster, Options};
 use quillmark_proto::{ClusterMap, GetMapRequest};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -37,6 +38,7 @@ pub(crate) struct Subject {
     /// Nodes that were told to retire, and so will exit.
     pub retiring: parking_lot::Mutex<Vec<u32>>,
     memory_limits: Option<MemoryLimits>,
+    threads: parking_lot::Mutex<BTreeMap<u32, Threads>>,
     /// Last, so that it is deleted once nothing writes to it.
     directory: Option<TempDir>,
 }
@@ -85,6 +87,7 @@ impl Subject {
             limit: Slot::default(),
             retiring: Default::default(),
             memory_limits: None,
+            threads: Default::default(),
             directory: None,
         }
     }
@@ -95,6 +98,9 @@ impl Subject {
         scenario.cluster.groups = subject.map.groups;
         scenario.cluster.node_args.clear();
         scenario.notes.push("the cluster was already running, with flags of its own".into());
+        if scenario.cluster.cold_start {
+            scenario.notes.push("the benchmark could not restart it after filling it".into());
+        }
         Ok(subject)
     }
 
@@ -132,7 +138,8 @@ impl Subject {
             ..ClusterMap::default()
         };
         let local = local.map(|cluster| Box::new(Mutex::new(cluster)));
-        let address = Address::Quillmark { seeds, options: Box::new(setup.client.clone()) };
+        let options = Box::new(setup.client.clone());
+        let address = Address::Quillmark { seeds, options, is_unary: false };
         Ok(Subject::new(System::Quillmark { client, local }, address, map))
     }
 
@@ -144,7 +151,11 @@ impl Subject {
         let has_events = scenario.windows.iter().any(|window| window.event.is_some());
         let scans =
             scenario.cluster.fill_bytes > 0 || scenario.sets.values().any(|set| set.fill_bytes > 0);
-        ensure!(!has_events && !scans, "etcd is driven with postings only; try `versus`");
+        let only_posts = scenario.loads.values().all(|it| it.sends == Sends::Postings && !it.unary);
+        ensure!(
+            only_posts && !has_events && !scans,
+            "etcd is driven with postings only; try `versus`"
+        );
         let cluster = etcd::Cluster::start(directory).await?;
         scenario.cluster.nodes = cluster.members.len() as u32;
         scenario.cluster.node_args.clear();
@@ -170,7 +181,14 @@ impl Subject {
     pub(crate) async fn probe(&self, node: u32) -> Result<Probe> {
         Ok(match &self.system {
             System::Quillmark { .. } => {
-                Probe::Quillmark(self.node(node).await?, self.data_directory(node).await.ok())
+                let local = match self.local() {
+                    Ok(local) => {
+                        let cluster = local.lock().await;
+                        Some((cluster.data_directory(node), self.follow(&cluster, node)))
+                    }
+                    Err(_) => None,
+                };
+                Probe::Quillmark(self.node(node).await?, local)
             }
             System::Etcd(cluster) => Probe::Etcd(cluster.members[node as usize - 1].clone()),
         })
@@ -214,7 +232,14 @@ impl Subject {
         let mut cluster = self.local()?.lock().await;
         cluster.restart(node).await?;
         confine(self.memory_limits.as_ref(), &cluster, node)?;
+        self.follow(&cluster, node);
         Ok(cluster.wait_node_ready(node, START_LIMIT).await?)
+    }
+
+    fn follow(&self, cluster: &LocalCluster, node: u32) -> Threads {
+        let threads = self.threads.lock().entry(node).or_default().clone();
+        threads.follow(cluster.pid(node).unwrap_or_default());
+        threads
     }
 
     /// Returns only once the disk is all but full, or a local node exits unasked.

@@ -2,7 +2,7 @@
 //!
 //! With a thread each, a flood of replies to one load cannot delay the timing of another.
 
-use crate::{answer::Answer, etcd, scenario::Load};
+use crate::{answer::Answer, etcd, scenario::Load, unary::Unary};
 use anyhow::Result;
 use futures::{FutureExt, future::RemoteHandle};
 use quillmark_client::{Client, Options};
@@ -16,7 +16,7 @@ const UNTIMED_DEADLINE_MICROS: u64 = 10_000_000;
 /// How to reach the system under test.
 #[derive(Clone)]
 pub(crate) enum Address {
-    Quillmark { seeds: Vec<String>, options: Box<Options> },
+    Quillmark { seeds: Vec<String>, options: Box<Options>, is_unary: bool },
     Etcd(etcd::Leader),
 }
 
@@ -25,7 +25,9 @@ impl Address {
     pub(crate) fn for_load(&self, load: &Load) -> Address {
         let mut address = self.clone();
         match &mut address {
-            Address::Quillmark { options, .. } => options.follow_windows = !load.ignores_credits,
+            Address::Quillmark { options, is_unary, .. } => {
+                (options.follow_windows, *is_unary) = (!load.ignores_credits, load.unary);
+            }
             Address::Etcd(leader) => leader.is_hot = load.set.is_some(),
         }
         address
@@ -43,6 +45,7 @@ pub(crate) struct Target {
 #[derive(Clone)]
 enum Connections {
     Quillmark(Client),
+    Unary(Unary),
     Etcd(etcd::Client),
 }
 
@@ -73,6 +76,7 @@ impl Target {
     pub(crate) fn submit(&self, request: Request, done: impl FnOnce(Answer) + Send + 'static) {
         match &self.connections {
             Connections::Quillmark(client) => client.submit(request, |reply| done(reply.into())),
+            Connections::Unary(unary) => drop(self.runtime.spawn(unary.call(request).map(done))),
             Connections::Etcd(client) => client.submit(request, done),
         }
     }
@@ -91,10 +95,14 @@ impl Target {
 impl Connections {
     async fn open(address: Address) -> Result<Connections> {
         Ok(match address {
-            Address::Quillmark { seeds, options } => {
+            Address::Quillmark { seeds, options, is_unary } => {
                 // Every BUSY comes from a node or its windows, and must be seen. Deadlines bound what waits.
                 let options = Options { retry_busy: false, max_in_flight: 1 << 24, ..*options };
-                Connections::Quillmark(Client::connect(seeds, options).await?)
+                let client = Client::connect(seeds, options).await?;
+                match is_unary {
+                    true => Connections::Unary(Unary::connect(client).await?),
+                    false => Connections::Quillmark(client),
+                }
             }
             Address::Etcd(leader) => Connections::Etcd(etcd::Client::connect(leader).await?),
         })

@@ -6,6 +6,7 @@ use crate::{
     ledger::Volume,
     monitor::inspect,
     plan::{Relation, Seat},
+    progress,
     record::Transfer,
 };
 use anyhow::{Result, bail, ensure};
@@ -60,6 +61,7 @@ impl Director<'_> {
         let is_peer_input = |name: &str| name.contains("received") && name.contains("bytes");
         let received = counters.iter().filter(|(name, _)| is_peer_input(name));
         Ok(Transfer {
+            groups: 0,
             entry_bytes: now.entry_bytes - before.entry_bytes,
             request_bytes: now.request_bytes - before.request_bytes,
             received_bytes: received.map(|(_, &bytes)| bytes).max(),
@@ -83,6 +85,19 @@ impl Director<'_> {
         let output = wait.output().await?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`cluster wait` failed: {complaint}");
+        Ok(())
+    }
+
+    /// Restarts each node in turn. A cluster that was already running is left to its operator.
+    pub(crate) async fn start_cold(&self) -> Result<()> {
+        let Ok(local) = self.subject.local() else { return Ok(()) };
+        progress::stage("restarting each node");
+        let nodes = local.lock().await.ids();
+        for node in nodes {
+            self.stop_node(node).await?;
+            self.start_node(node).await?;
+            self.await_leaderships(node).await?;
+        }
         Ok(())
     }
 

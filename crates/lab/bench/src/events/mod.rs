@@ -60,6 +60,7 @@ impl Director<'_> {
         let local = async || anyhow::Ok(subject.local()?.lock().await);
         match event {
             Event::Wave => return self.run_wave().await,
+            Event::SparseWave => return self.run_sparse_wave().await,
             Event::UndoWave => return self.undo_wave().await,
             Event::Backup => return back_up(self.scenario, self.setup, subject).await,
             Event::AwaitCleanup => self.await_cleanup().await?,
@@ -73,7 +74,7 @@ impl Director<'_> {
             Event::StartNode(node) => self.start_node(node).await?,
             Event::FillMib(mib) => {
                 let bytes = (mib << 20) / self.books.groups.len();
-                ledger::fill(self.books, self.targets, |_| bytes).await?;
+                ledger::fill(self.books, self.targets, |_| bytes, 0.0).await?;
             }
             Event::WriteToAll => ledger::write_to_all(self.books, &self.targets[0]).await?,
             Event::Pause => local().await?.pause(stressed)?,
@@ -86,7 +87,7 @@ impl Director<'_> {
                 }
             }
             Event::Heal => local().await?.network().heal_all(),
-            Event::AwaitLeaderships => self.await_leaderships().await?,
+            Event::AwaitLeaderships => self.await_leaderships(stressed).await?,
             Event::SlowSyncs(delay) => {
                 let sync_delay_micros = delay.as_micros() as u64;
                 let fault = InjectFaultRequest { sync_delay_micros, ..Default::default() };
@@ -102,10 +103,10 @@ impl Director<'_> {
         Ok(Transfer::default())
     }
 
-    async fn await_leaderships(&self) -> Result<()> {
-        let own = self.subject.map.spans.iter().filter(|span| span.nodes[0] == self.plan.stressed);
+    async fn await_leaderships(&self, id: u32) -> Result<()> {
+        let own = self.subject.map.spans.iter().filter(|span| span.nodes[0] == id);
         let at_first: u64 = own.map(|span| span.end - span.start).sum();
-        let node = self.subject.node(self.plan.stressed).await?;
+        let node = self.subject.node(id).await?;
         until(async || Ok(status(&node).await?.leaders * 100 >= at_first * 99)).await;
         Ok(())
     }

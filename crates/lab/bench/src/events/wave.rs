@@ -25,7 +25,7 @@ type Moves = BTreeMap<(u32, u32), Vec<u64>>;
 impl Director<'_> {
     pub(super) async fn run_wave(&mut self) -> Result<Transfer> {
         let directory = self.subject.data_directory(self.plan.stressed).await;
-        let transfer = self.wave_transfer();
+        let transfer = self.transfer_of(&self.plan.wave);
         self.memory.before_wave = Space {
             disk_bytes: directory.map_or(0, |directory| disk_usage(&directory)),
             staying_bytes: self.books.volume(stays).entry_bytes,
@@ -35,8 +35,15 @@ impl Director<'_> {
         Ok(transfer)
     }
 
+    pub(super) async fn run_sparse_wave(&self) -> Result<Transfer> {
+        let groups = &self.plan.sparse_wave;
+        let transfer = self.transfer_of(groups);
+        self.move_all([((self.plan.stressed, 0), groups.clone())].into()).await?;
+        Ok(transfer)
+    }
+
     pub(super) async fn undo_wave(&self) -> Result<Transfer> {
-        let transfer = self.wave_transfer();
+        let transfer = self.transfer_of(&self.plan.wave);
         self.move_all(self.wave_undone().await?).await?;
         Ok(transfer)
     }
@@ -61,9 +68,11 @@ impl Director<'_> {
         Ok(())
     }
 
-    fn wave_transfer(&self) -> Transfer {
-        let entry_bytes = self.books.volume(|seat| seat.moves).entry_bytes;
-        Transfer { entry_bytes, ..Transfer::default() }
+    fn transfer_of(&self, groups: &[u64]) -> Transfer {
+        let moved: HashSet<_> = groups.iter().collect();
+        let entry_bytes =
+            self.books.volume(|seat| seat.moves && moved.contains(&seat.group)).entry_bytes;
+        Transfer { groups: groups.len() as u64, entry_bytes, ..Transfer::default() }
     }
 
     fn wave(&self) -> Moves {

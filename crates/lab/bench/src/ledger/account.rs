@@ -1,23 +1,17 @@
-//! The requests that one account is sent, and what their answers must be.
+//! One account, and what the answers to its requests must be.
 
 use super::{
-    BALANCE,
-    contents::{KEY_BYTES, Key, Name},
-    group::{ACCOUNT_SKEW, ENTRY_BYTES, Group},
+    contents::{Key, Name},
+    group::{ACCOUNT_SKEW, Group},
     tally::{Known, Seen},
 };
-use crate::{answer::Answer, scenario::VALUE_BYTES};
+use crate::answer::Answer;
 use bytes::Bytes;
-use prost::Message;
 use quillmark_proto::{Op, OpResult, Request};
 use std::{
     fmt::{self, Display, Formatter},
-    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
-
-/// How many entries a statement scans.
-const SCAN_ENTRIES: u32 = 100;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Account<'a> {
@@ -29,14 +23,16 @@ pub(crate) struct Account<'a> {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Stub {
     pub(super) account: usize,
-    asked: Asked,
-    known: Known,
+    pub(super) asked: Asked,
+    pub(super) known: Known,
 }
 
 #[derive(Debug, Clone, Copy)]
-enum Asked {
+pub(super) enum Asked {
     Posting { entry: u32, entry_bytes: u32, request_bytes: u32 },
     Statement { from: Key },
+    Balance,
+    Overwrite { entry: u32, stamp: u32 },
 }
 
 impl Group {
@@ -51,54 +47,6 @@ impl Group {
 }
 
 impl Account<'_> {
-    /// A ledger posting: a new entry, guarded against duplicates, and an addition to the balance.
-    /// With `keep`, it also deletes the entry that many before it.
-    pub(crate) fn posting(self, value_bytes: usize, keep: Option<u32>) -> (Request, Stub) {
-        self.post(value_bytes, keep, 0..0)
-    }
-
-    /// A posting that carries these old entries along.
-    pub(super) fn filling(self, old_entries: Range<u32>) -> (Request, Stub) {
-        self.post(VALUE_BYTES, None, old_entries)
-    }
-
-    fn post(self, value_bytes: usize, keep: Option<u32>, old: Range<u32>) -> (Request, Stub) {
-        let mut tally = self.group.tally.lock();
-        let (entry, known) = (tally.issue(self.index), tally.known(self.index));
-        let expired = keep.and_then(|keep| entry.checked_sub(keep));
-        if let Some(expired) = expired {
-            let deleted_below = &mut tally.account(self.index).deleted_below;
-            *deleted_below = (*deleted_below).max(expired + 1);
-        }
-        drop(tally);
-
-        let (name, key) = (self.name(), self.name().entry(entry));
-        let key_bytes = key.bytes();
-        let mut ops = vec![
-            Op::expect_missing(key_bytes.clone()),
-            Op::put(key_bytes, name.value(key, value_bytes)),
-            Op::add(BALANCE, 1, None),
-        ];
-        ops.extend(expired.map(|expired| Op::delete(name.entry(expired).bytes())));
-        let entry_bytes = (KEY_BYTES + value_bytes + old.len() * ENTRY_BYTES) as u32;
-        let old_keys = old.map(|number| name.old_entry(number));
-        ops.extend(old_keys.map(|key| Op::put(key.bytes(), name.value(key, VALUE_BYTES))));
-
-        let request_id = Bytes::copy_from_slice(&rand::random::<u128>().to_le_bytes());
-        let request = Request { request_id, ..self.request(ops) };
-        let asked =
-            Asked::Posting { entry, entry_bytes, request_bytes: request.encoded_len() as u32 };
-        (request, Stub { account: self.index, asked, known })
-    }
-
-    /// A read of the balance and of a page of entries.
-    pub(crate) fn statement(self) -> (Request, Stub) {
-        let from = self.name().old_entry(rand::random_range(0..self.old_entries().max(1)));
-        let ops = vec![Op::get(BALANCE), Op::scan(from.bytes(), Bytes::new(), SCAN_ENTRIES)];
-        let known = self.group.tally.lock().known(self.index);
-        (self.request(ops), Stub { account: self.index, asked: Asked::Statement { from }, known })
-    }
-
     /// Whether the request was carried out, or else what is wrong with the answer.
     pub(super) fn settle(self, stub: Stub, answer: &Answer) -> Result<bool, String> {
         let tally = &self.group.tally;
@@ -119,8 +67,22 @@ impl Account<'_> {
             (Answer::Done { results, version }, Asked::Statement { from }) => {
                 tally.lock().read(self.index, stub.known, seen(results.first(), *version)?)?;
                 if !results.get(1).is_some_and(|page| self.is_right_page(from, page)) {
-                    return Err(format!("the scan from {:?} is wrong", from.bytes()));
+                    return Err(format!("the scan from {:?} is wrong", self.key_bytes(from)));
                 }
+            }
+            (Answer::Done { results, version }, Asked::Balance) => {
+                tally.lock().read(self.index, stub.known, seen(results.first(), *version)?)?;
+            }
+            (Answer::Done { version, .. }, Asked::Overwrite { entry, stamp }) => {
+                let version = version.ok_or("an overwrite has no version")?;
+                tally.lock().acknowledge_overwrite(stub.known, version)?;
+                self.group.overwrites.lock().of(self.index, entry).acknowledge(version, stamp);
+            }
+            (Answer::Busy | Answer::Refused, Asked::Overwrite { .. }) => {
+                tally.lock().refuse_overwrite();
+            }
+            (Answer::Unknown, Asked::Overwrite { entry, stamp }) => {
+                self.group.overwrites.lock().of(self.index, entry).doubt(stamp);
             }
             (Answer::Busy | Answer::Refused, Asked::Posting { entry, .. }) => {
                 tally.lock().refuse(self.index, entry);
@@ -128,7 +90,7 @@ impl Account<'_> {
             (Answer::Unknown, Asked::Posting { entry, .. }) => {
                 tally.lock().doubt(self.index, entry)
             }
-            (_, Asked::Statement { .. }) => {}
+            (_, Asked::Statement { .. } | Asked::Balance) => {}
         }
         Ok(matches!(answer, Answer::Done { .. }))
     }
@@ -137,12 +99,15 @@ impl Account<'_> {
     fn is_right_page(self, from: Key, page: &OpResult) -> bool {
         let old_keys = self.old_keys();
         let mut awaited = old_keys[old_keys.partition_point(|&key| key < from)..].iter().peekable();
-        let mut previous = None;
+        let (name, layout, mut previous) = (self.name(), self.group.seat.layout, None);
         let are_right = page.entries.iter().all(|entry| {
-            let Some(key) = Key::parse(&entry.key) else { return false };
+            let Some(key) = Key::parse(&entry.key, layout) else { return false };
             let is_in_order = key >= from && previous.replace(key) < Some(key);
-            let is_whole = awaited.next_if_eq(&&key).is_none() || entry.value.len() == VALUE_BYTES;
-            is_in_order && is_whole && self.name().is_value_of(key, &entry.value)
+            let is_whole = awaited.next_if_eq(&&key).is_none()
+                || entry.value.len() == layout.old_value_bytes();
+            let is_written =
+                name.is_value_of(key, &entry.value) || name.stamp_of(key, &entry.value).is_some();
+            is_in_order && is_whole && is_written
         });
         let is_complete = match awaited.next() {
             Some(&next) => page.more && previous.is_some_and(|last| last < next),
@@ -169,6 +134,10 @@ impl Account<'_> {
         self.group.names[self.index]
     }
 
+    pub(super) fn key_bytes(self, key: Key) -> Bytes {
+        key.bytes(self.group.seat.layout)
+    }
+
     pub(super) fn request(self, ops: Vec<Op>) -> Request {
         Request { account: self.name().bytes(), ops, ..Request::default() }
     }
@@ -191,22 +160,23 @@ pub(super) fn seen(balance: Option<&OpResult>, version: Option<u64>) -> Result<S
 mod tests {
     use super::*;
     use crate::{
-        ledger::Books,
-        plan::{Relation, Seat},
+        ledger::{Books, Layout, group::ENTRY_BYTES},
+        plan::Seat,
+        scenario::VALUE_BYTES,
     };
     use quillmark_proto::Entry;
 
     #[test]
     fn a_page_may_hold_new_entries_but_may_not_skip_reorder_or_damage_old_ones() {
-        let relation = Relation::Leader;
-        let seat = Seat { group: 0, leader: 1, relation, fill_bytes: 0, accounts: 1, moves: false };
-        let books = Books::open(&[seat], 1);
+        let books = Books::open(&[Seat::alone(1, Layout::Real)], 1);
         books.groups[0].filled_bytes.store(4 * ENTRY_BYTES, Relaxed);
         let account = books.groups[0].account(0);
         let (name, old) = (account.name(), account.old_keys());
         let page = |keys: &[Key], more| {
-            let entry =
-                |&key: &Key| Entry { key: key.bytes(), value: name.value(key, VALUE_BYTES) };
+            let entry = |&key: &Key| Entry {
+                key: account.key_bytes(key),
+                value: name.value(key, VALUE_BYTES),
+            };
             OpResult { entries: keys.iter().map(entry).collect(), more, value: None }
         };
         let mut all = [&old[..], &[name.entry(0)]].concat();
@@ -221,5 +191,13 @@ mod tests {
         for page in wrong.into_iter().chain([page(&[], true), damaged]) {
             assert!(!account.is_right_page(old[0], &page), "{page:?}");
         }
+
+        let deleted = name.forerunner(0);
+        let mut with_deleted = [&old[..], &[deleted]].concat();
+        with_deleted.sort_unstable();
+        let mut revived = page(&with_deleted, false);
+        let place = with_deleted.binary_search(&deleted).unwrap();
+        revived.entries[place].value = name.forerunner_value(deleted, VALUE_BYTES);
+        assert!(!account.is_right_page(with_deleted[0], &revived));
     }
 }

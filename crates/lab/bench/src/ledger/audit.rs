@@ -87,16 +87,36 @@ impl Reader<'_> {
         if self.count_present(account, &certain).await? < certain.len() as u32 {
             return Err(format!("one of the acknowledged entries {certain:?} is missing").into());
         }
+        let overwritten = self.check_overwritten(account).await?;
         if account.old_entries() > 0 {
             let (request, stub) = account.statement();
             account.settle(stub, &self.call(request).await?)?;
         }
         Ok(Checks {
             accounts_read_back: 1,
-            entries_read_back: (doubtful.len() + refused.len() + certain.len()) as u64,
+            entries_read_back: (doubtful.len() + refused.len() + certain.len() + overwritten)
+                as u64,
             unknown_resolved: doubtful.len() as u64,
             ..Checks::default()
         })
+    }
+
+    /// Returns how many entries it has read.
+    async fn check_overwritten(&self, account: Account<'_>) -> Result<usize, Trouble> {
+        let name = account.name();
+        let entries: Vec<_> = account.group.overwrites.lock().in_account(account.index).collect();
+        for entries in entries.chunks(GETS_PER_REQUEST) {
+            let get = |(entry, _): &(u32, _)| Op::get(account.key_bytes(name.old_entry(*entry)));
+            let (results, _) = self.get(account, entries.iter().map(get).collect()).await?;
+            for (position, (entry, overwritten)) in entries.iter().enumerate() {
+                let value = results.get(position).and_then(|it| it.value.as_deref());
+                let stamp = value.and_then(|value| name.stamp_of(name.old_entry(*entry), value));
+                if !overwritten.may_hold(stamp) {
+                    return Err(format!("old entry {entry} lacks its last overwrite").into());
+                }
+            }
+        }
+        Ok(entries.len())
     }
 
     async fn read_balance(&self, account: Account<'_>) -> Result<u32, Trouble> {
@@ -112,11 +132,12 @@ impl Reader<'_> {
         let mut present = 0;
         for entries in entries.chunks(GETS_PER_REQUEST) {
             let keys = entries.iter().map(|&entry| account.name().entry(entry));
-            let ops = keys.clone().map(|key| Op::get(key.bytes())).collect();
+            let ops = keys.clone().map(|key| Op::get(account.key_bytes(key))).collect();
             for (key, result) in keys.zip(self.get(account, ops).await?.0) {
                 let Some(value) = result.value else { continue };
                 if !account.name().is_value_of(key, &value) {
-                    return Err(format!("{:?} does not hold what was written", key.bytes()).into());
+                    let key = account.key_bytes(key);
+                    return Err(format!("{key:?} does not hold what was written").into());
                 }
                 present += 1;
             }

@@ -1,5 +1,6 @@
 //! The names, keys and values of a run, all derived from numbers so that few need be stored.
 
+use crate::scenario::VALUE_BYTES;
 use bytes::Bytes;
 use quillmark_proto::group_of;
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
@@ -8,6 +9,26 @@ pub(crate) const BALANCE: &[u8] = b"balance";
 const ENTRY_PREFIX: &[u8] = b"entry/";
 /// The prefix and 24 random hexadecimal digits.
 pub(crate) const KEY_BYTES: usize = 30;
+
+const SMALL_ENTRY_PREFIX: &[u8] = b"e";
+const SMALL_VALUE_BYTES: usize = 2;
+
+/// How large entries are.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Layout {
+    Real,
+    /// So that a full node's keys fit a small disk.
+    Small,
+}
+
+impl Layout {
+    pub(super) fn old_value_bytes(self) -> usize {
+        match self {
+            Layout::Real => VALUE_BYTES,
+            Layout::Small => SMALL_VALUE_BYTES,
+        }
+    }
+}
 
 /// An account's name. Its first half differs between runs, so that every run starts afresh.
 #[derive(Debug, Clone, Copy)]
@@ -61,6 +82,29 @@ impl Name {
         Key(scramble(scramble(self.0) ^ (u64::from(number) << 1 | 1)))
     }
 
+    /// The key of the entry that is deleted when that old one is written.
+    pub(super) fn forerunner(self, number: u32) -> Key {
+        self.old_entry(!number)
+    }
+
+    /// It is not the value of `key`, so a forerunner that comes back is a wrong answer.
+    pub(super) fn forerunner_value(self, key: Key, length: usize) -> Bytes {
+        self.value(key, length).iter().map(|byte| !byte).collect()
+    }
+
+    /// What an overwrite puts at `key`. It begins with `stamp`, which names that overwrite.
+    pub(super) fn stamped_value(self, key: Key, stamp: u32) -> Bytes {
+        let rest =
+            self.value(Key(scramble(key.0) ^ u64::from(stamp)), VALUE_BYTES - size_of::<u32>());
+        [&stamp.to_le_bytes(), &rest[..]].concat().into()
+    }
+
+    /// The overwrite of `key` that `value` is from, if any.
+    pub(super) fn stamp_of(self, key: Key, value: &[u8]) -> Option<u32> {
+        let stamp = u32::from_le_bytes(*value.first_chunk()?);
+        (*value == self.stamped_value(key, stamp)).then_some(stamp)
+    }
+
     /// The value of `key`: random, so that it does not compress.
     pub(super) fn value(self, key: Key, length: usize) -> Bytes {
         let mut value = vec![0; length];
@@ -74,13 +118,23 @@ impl Name {
 }
 
 impl Key {
-    pub(super) fn bytes(self) -> Bytes {
-        [ENTRY_PREFIX, &hex(self.0), &hex(scramble(self.0))[..8]].concat().into()
+    pub(super) fn bytes(self, layout: Layout) -> Bytes {
+        match layout {
+            Layout::Real => [ENTRY_PREFIX, &hex(self.0), &hex(scramble(self.0))[..8]].concat(),
+            Layout::Small => [SMALL_ENTRY_PREFIX, &self.0.to_be_bytes()].concat(),
+        }
+        .into()
     }
 
-    pub(super) fn parse(bytes: &[u8]) -> Option<Key> {
-        let digits = str::from_utf8(bytes.strip_prefix(ENTRY_PREFIX)?.get(..16)?).ok()?;
-        Some(Key(u64::from_str_radix(digits, 16).ok()?)).filter(|key| key.bytes() == bytes)
+    pub(super) fn parse(bytes: &[u8], layout: Layout) -> Option<Key> {
+        let number = match layout {
+            Layout::Real => {
+                let digits = str::from_utf8(bytes.strip_prefix(ENTRY_PREFIX)?.get(..16)?).ok()?;
+                u64::from_str_radix(digits, 16).ok()?
+            }
+            Layout::Small => u64::from_be_bytes(*bytes.last_chunk()?),
+        };
+        Some(Key(number)).filter(|key| key.bytes(layout) == bytes)
     }
 }
 
@@ -130,8 +184,11 @@ mod tests {
         let keys: Vec<Key> = (0..1_000).map(|number| Name(5).entry(number)).collect();
         let rises = keys.windows(2).filter(|pair| pair[0] < pair[1]).count();
         assert!((400..600).contains(&rises), "{rises}");
-        assert!(keys.windows(2).all(|it| (it[0] < it[1]) == (it[0].bytes() < it[1].bytes())));
-        assert_eq!(keys[0].bytes().len(), KEY_BYTES);
-        assert_eq!(Key::parse(&keys[0].bytes()), Some(keys[0]));
+        for (layout, length) in [(Layout::Real, KEY_BYTES), (Layout::Small, 9)] {
+            let bytes = |key: Key| key.bytes(layout);
+            assert!(keys.windows(2).all(|it| (it[0] < it[1]) == (bytes(it[0]) < bytes(it[1]))));
+            assert_eq!(bytes(keys[0]).len(), length);
+            assert_eq!(Key::parse(&bytes(keys[0]), layout), Some(keys[0]));
+        }
     }
 }

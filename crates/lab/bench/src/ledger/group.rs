@@ -2,6 +2,7 @@
 
 use super::{
     contents::{KEY_BYTES, Key, Name},
+    overwrites::Overwrites,
     tally::GroupTally,
 };
 use crate::{plan::Seat, scenario::VALUE_BYTES};
@@ -24,6 +25,7 @@ pub(crate) struct Group {
     pub seat: Seat,
     pub(super) names: Vec<Name>,
     pub(super) tally: Mutex<GroupTally>,
+    pub(super) overwrites: Mutex<Overwrites>,
     /// How many bytes of old entries it has been filled with.
     pub(super) filled_bytes: AtomicUsize,
     /// The keys of the old entries, ascending, for each account that has been scanned.
@@ -38,6 +40,7 @@ impl Group {
             seat,
             names,
             tally: Mutex::new(GroupTally::new(seat.accounts)),
+            overwrites: Mutex::default(),
             filled_bytes: AtomicUsize::new(0),
             old_keys: Mutex::default(),
             entry_bytes: AtomicU64::new(0),
@@ -56,12 +59,11 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::Relation;
+    use crate::ledger::Layout;
 
     #[test]
     fn a_full_group_has_2_mib_of_230_byte_entries_spread_unevenly() {
-        let (relation, fill_bytes) = (Relation::Leader, 2 << 20);
-        let seat = Seat { group: 0, leader: 1, relation, fill_bytes, accounts: 200, moves: false };
+        let (seat, fill_bytes) = (Seat::alone(200, Layout::Real), 2 << 20);
         let group = Group::new(seat, Name::find(&[(0, seat.accounts)], 1).remove(0));
         let entries: Vec<u32> = (0..200).map(|it| group.old_entries(it, fill_bytes)).collect();
         assert_eq!(entries.iter().sum::<u32>() as usize, fill_bytes.div_ceil(230));

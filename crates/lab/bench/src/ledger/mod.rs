@@ -4,12 +4,14 @@ mod account;
 mod audit;
 mod contents;
 mod group;
+mod overwrites;
 mod preload;
+mod requests;
 mod tally;
 
 pub(crate) use account::{Account, Stub};
 pub(crate) use audit::audit;
-pub(crate) use contents::BALANCE;
+pub(crate) use contents::{BALANCE, Layout};
 pub(crate) use group::Group;
 pub(crate) use preload::{fill, preload, write_to_all};
 
@@ -66,7 +68,9 @@ impl Books {
     pub(crate) fn checks(&self) -> Checks {
         let mut checks = self.checks.lock().clone();
         for group in &self.groups {
-            for (_, tally) in group.tally.lock().used() {
+            let tally = group.tally.lock();
+            checks.answers += u64::from(tally.other_answers);
+            for (_, tally) in tally.used() {
                 checks.answers += u64::from(tally.acknowledged);
                 checks.unknown_outcomes += u64::from(tally.doubts);
             }

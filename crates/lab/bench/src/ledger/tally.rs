@@ -3,7 +3,7 @@
 //! Every posting adds 1 to its account's balance, and nobody else writes to the group. So the
 //! balances in the acknowledgements number an account's postings, the versions number the group's,
 //! and the two orders agree. A posting that is lost, doubled, reordered, or applied though refused
-//! breaks that numbering.
+//! breaks that numbering. An overwrite takes a version too, and leaves the balance alone.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +18,8 @@ pub(super) struct GroupTally {
     versions: Numbering,
     /// The version before this run's first posting.
     first_version: Option<u64>,
+    /// How many reads and overwrites have been checked.
+    pub other_answers: u32,
 }
 
 /// An account's history, in brief.
@@ -66,7 +68,12 @@ impl GroupTally {
     /// Until one posting has been acknowledged, all must go to the same account.
     pub(super) fn new(accounts: usize) -> GroupTally {
         let accounts = vec![None; accounts].into();
-        GroupTally { accounts, versions: Numbering::default(), first_version: None }
+        GroupTally {
+            accounts,
+            versions: Numbering::default(),
+            first_version: None,
+            other_answers: 0,
+        }
     }
 
     pub(super) fn account(&mut self, account: usize) -> &mut AccountTally {
@@ -121,7 +128,23 @@ impl GroupTally {
         Ok(())
     }
 
+    pub(super) fn issue_overwrite(&mut self) {
+        self.versions.possible += 1;
+    }
+
+    pub(super) fn refuse_overwrite(&mut self) {
+        self.versions.possible -= 1;
+    }
+
+    pub(super) fn acknowledge_overwrite(&mut self, known: Known, version: u64) -> Checked {
+        self.other_answers += 1;
+        let seen = Seen { balance: known.balance, version: Some(version) };
+        let Some(version) = self.version_in_run(seen)? else { return Ok(()) };
+        self.versions.claim("version", version, known.version)
+    }
+
     pub(super) fn read(&mut self, account: usize, known: Known, seen: Seen) -> Checked {
+        self.other_answers += 1;
         self.account(account).balances.observe("balance", seen.balance, known.balance)?;
         let Some(version) = self.version_in_run(seen)? else { return Ok(()) };
         self.versions.observe("version", version, known.version)?;

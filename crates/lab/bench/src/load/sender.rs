@@ -7,7 +7,7 @@ use crate::{
     answer::Answer,
     ledger::Books,
     pacing::{self, COARSE_INTERVAL, QUIET_INTERVAL, Timer},
-    scenario::{Bursts, Load, Pace},
+    scenario::{Bursts, Load, Pace, Sends},
     target::Target,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -28,8 +28,8 @@ const DEADLINE: Duration = Duration::from_secs(1);
 const LONGEST_SLEEP: Duration = Duration::from_millis(10);
 /// A sender that is behind lets answers be read after this many requests.
 const MAX_SENDS_PER_TURN: usize = 64;
-/// A load other than the quiet one skips ahead once it is this far behind, and the report shows
-/// what was offered. The quiet load never skips: its lag is part of its latency.
+/// A load on a set skips ahead once it is this far behind, and the report shows what was offered.
+/// One on the quiet groups never skips: its lag is part of its latency.
 const LONGEST_LAG: Duration = Duration::from_millis(100);
 
 /// What a sender shares with its open requests.
@@ -117,9 +117,11 @@ impl Sender {
         let Some(rank) = self.pick(timeline.ms(due)) else { return then() };
         let index = self.groups.start + rank;
         let account = self.shared.books.groups[index].any_account();
-        let (mut request, stub) = match rand::random_bool(self.load.read_share) {
-            true => account.statement(),
-            false => account.posting(self.load.value_bytes, self.load.keep_entries),
+        let (mut request, stub) = match self.load.sends {
+            _ if rand::random_bool(self.load.read_share) => account.statement(),
+            Sends::Postings => account.posting(self.load.value_bytes, self.load.keep_entries),
+            Sends::Balances => account.balance(),
+            Sends::Overwrites => account.overwrite(),
         };
         request.deadline_unix_micros = timeline.unix_micros(due + DEADLINE);
         let shared = self.shared.clone();

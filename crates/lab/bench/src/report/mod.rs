@@ -1,8 +1,10 @@
 //! Judges a record against its scenario's thresholds, and presents it as text, JSON or HTML.
 
+mod costs;
 mod figures;
 mod html;
 mod judged;
+mod nodes;
 mod plot;
 mod tables;
 #[cfg(test)]
@@ -14,8 +16,8 @@ pub use verdict::Verdict;
 
 use crate::record::Record;
 use anyhow::Result;
-use figures::NodeFigures;
 use judged::Judged;
+use nodes::NodeFigures;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -51,7 +53,7 @@ impl Report {
         Report {
             verdict: Verdict::of(&record, &windows),
             quiet_p99_ms: headline(&windows),
-            nodes: figures::of_nodes(&record, &record.measured()),
+            nodes: nodes::of_nodes(&record, &record.measured()),
             windows,
             record,
         }

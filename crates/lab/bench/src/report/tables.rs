@@ -5,7 +5,7 @@ use super::{
     figures::{self, number},
     judged::{Judged, JudgedThreshold},
 };
-use crate::scenario::QUIET;
+use crate::{monitor::STEPS, scenario::QUIET};
 use std::cmp::Reverse;
 
 /// Of a large cluster, only this many nodes are listed. The JSON has them all.
@@ -32,6 +32,7 @@ impl Report {
     pub(super) fn tables(&self) -> Vec<Table> {
         let mut tables = vec![self.quiet_table(), self.load_table(), self.window_table()];
         tables.extend([
+            self.write_cost_table(),
             self.node_table(),
             self.stage_table(),
             self.threshold_table("Promises", true),
@@ -103,6 +104,23 @@ impl Report {
         };
         let headings = [&["window", "seconds"][..], &columns.map(|(heading, _)| heading)].concat();
         Table::new("Windows", &headings, self.listed_windows().iter().map(row))
+    }
+
+    fn write_cost_table(&self) -> Table {
+        let usage = ["cpu_micros", "disk_reads", "read_bytes", "written_bytes", "logged_bytes"];
+        let names = [&usage[..], &STEPS.map(|(name, _)| name)].concat();
+        let row = |window: &Judged| {
+            let values: Vec<_> =
+                names.iter().map(|it| window.figure(&format!("write.{it}"))).collect();
+            let cells = [window.name.clone()].into_iter().chain(values.iter().copied().map(number));
+            values.iter().any(Option::is_some).then(|| cells.collect())
+        };
+        let title = "For each request that was served, over all nodes";
+        Table::new(
+            title,
+            &[&["window"], &names[..]].concat(),
+            self.listed_windows().iter().filter_map(row),
+        )
     }
 
     fn node_table(&self) -> Table {

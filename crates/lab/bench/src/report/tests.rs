@@ -4,10 +4,15 @@ use crate::{
     Record, Report, Scenario, Verdict, built_in_names,
     histogram::Histogram,
     load::{FOLLOWED, STAYING},
+    monitor::STEPS,
     record::{Checks, Inside, NodeSample, Slot, Transfer, WindowRecord},
+    scenario::Event,
+    threads::{Use, Work},
 };
 
 const WINDOW_SECONDS: u64 = 10;
+const COUNTED_PER_SECOND: u64 = 6_000;
+const WAVE_GROUPS: u64 = 20;
 
 /// A run in which every series serves 1,000 requests a second, each in 2 ms.
 fn steady(name: &str) -> Record {
@@ -17,12 +22,24 @@ fn steady(name: &str) -> Record {
     let loads = scenario.loads.keys().filter(|load| *load != "quiet");
     let names =
         loads.map(|load| format!("{load}/group-0")).chain([STAYING, FOLLOWED].map(String::from));
-    let sample =
-        |second| NodeSample { at_ms: second * 1_000, resident_bytes: 1 << 30, ..<_>::default() };
-    let window = |index| {
+    let works = [Work::Logging, Work::Applying, Work::Moving, Work::Removing, Work::Other];
+    let uses = [Use::CpuMicros, Use::ReadCalls, Use::ReadBytes, Use::WrittenBytes];
+    let usage = works.into_iter().flat_map(|work| uses.map(|of| work.count(of)));
+    let counts: Vec<_> = usage.chain(STEPS.map(|(_, counter)| counter.into())).collect();
+    let sample = |second| NodeSample {
+        at_ms: second * 1_000,
+        resident_bytes: 1 << 30,
+        counts: counts.iter().map(|name| (name.clone(), second * COUNTED_PER_SECOND)).collect(),
+        ..<_>::default()
+    };
+    let window = |index: usize| {
         let start = index as u64 * WINDOW_SECONDS * 1_000;
         let span = start..start + WINDOW_SECONDS * 1_000;
-        let transfer = Transfer { entry_bytes: 1, request_bytes: 1, received_bytes: Some(1) };
+        let event = scenario.windows[index].event;
+        let is_wave = matches!(event, Some(Event::Wave | Event::SparseWave | Event::UndoWave));
+        let groups = if is_wave { WAVE_GROUPS } else { 0 };
+        let transfer =
+            Transfer { groups, entry_bytes: 1, request_bytes: 1, received_bytes: Some(1) };
         WindowRecord {
             transfer,
             index,
@@ -65,7 +82,8 @@ fn every_built_in_threshold_names_a_figure_and_every_summary_is_short() {
             assert!(is_known, "{name}, {window}: {}", verdict.threshold.text);
         }
         let summary = report.summary(None);
-        assert!(summary.lines().count() <= 20, "{summary}");
+        let costs_onwards = &summary[summary.find("a write costs").unwrap()..];
+        assert!(summary.lines().count() <= 32 && costs_onwards.len() <= 1_500, "{summary}");
         assert_eq!(summary.lines().last(), Some(&*Verdict::Passed.to_string()), "{name}");
         assert!(report.to_html().contains("<polyline"), "{name}");
     }
@@ -122,4 +140,26 @@ fn shares_merge_through_json_and_a_missing_one_fails_the_run() {
     assert_eq!(merged.windows[0].figure("quiet.served_per_second"), Some(4_000.0));
     assert_eq!(Report::new(Record::merge(vec![share(0)]).unwrap()).verdict.exit_code(), 1);
     assert!(Record::merge(vec![share(0), share(0)]).is_err());
+}
+
+#[test]
+fn a_count_is_shared_by_the_requests_served_even_across_a_restart() {
+    let mut record = steady("calm");
+    for (second, sample) in (0..).zip(&mut record.nodes.get_mut(&1).unwrap()[5..]) {
+        sample.counts.insert("replica_turns_total".into(), (second + 1) * COUNTED_PER_SECOND);
+    }
+    let window = &Report::new(record).windows[0];
+    let figures = ["write.turns", "write.logged_bytes", "write.written_bytes", "write.cpu_micros"];
+    assert_eq!(figures.map(|it| window.figure(it).unwrap()), [3.0, 3.0, 6.0, 9.0]);
+}
+
+#[test]
+fn a_removal_is_followed_until_the_next_wave_and_only_finished_ones_share_the_cost() {
+    let mut record = steady("storm-full");
+    let position = |name| record.scenario.windows.iter().position(|it| it.name == name).unwrap();
+    let (sparse, wave) = (position("sparse"), position("wave"));
+    record.nodes.get_mut(&1).unwrap()[wave * WINDOW_SECONDS as usize].cleanups_pending = 5;
+    let window = &Report::new(record).windows[sparse];
+    let figures = ["move.cpu_ms", "removal.finished", "removal.cpu_ms"];
+    assert_eq!(figures.map(|it| window.figure(it).unwrap()), [60.0 / 20.0, 15.0, 120.0 / 15.0]);
 }

@@ -18,7 +18,8 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "hot-account", "hot-large", "hot-reads", "move-off", "move-on", "overload-2x", "overload-5x",
     "kill", "pause", "cut-off", "slow-disk", "catch-up", "second-failure", "empty-disk",
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
-    "backup",
+    "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
+    "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",
 ];
 
 /// The names that [`Scenario::load`] knows.
@@ -88,7 +89,16 @@ mod tests {
 
     #[test]
     fn mistakes_are_refused() {
-        for mistake in ["cluster.nods = 7", "aims = ['elections = 0']", "loads.hot.set = 'none'"] {
+        let mistakes = [
+            "cluster.nods = 7",
+            "aims = ['elections = 0']",
+            "loads.hot.set = 'none'",
+            "loads.quiet.set = 'merchants'",
+            "loads.quiet.sends = 'overwrites'",
+            "cluster.turnover = 2",
+            "windows = [{ name = 'few', loads = [], event = 'sparse-wave' }]",
+        ];
+        for mistake in mistakes {
             assert!(parse("mine", &format!("extends = 'hot'\n{mistake}")).is_err(), "{mistake}");
         }
     }

@@ -1,16 +1,20 @@
 //! What a benchmark does, as read from TOML: a cluster, loads, and a sequence of judged windows.
 
 mod catalog;
+mod event;
+mod load;
 mod sizing;
 mod threshold;
 
 pub use catalog::built_in_names;
+pub(crate) use event::Event;
+pub(crate) use load::{Bursts, Load, Pace, Sends};
 pub use sizing::Overrides;
 pub(crate) use threshold::Threshold;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, time::Duration};
 
 /// The load whose latency is the headline. It covers every group that no set claims.
 pub(crate) const QUIET: &str = "quiet";
@@ -29,6 +33,7 @@ pub struct Scenario {
     pub(crate) sets: BTreeMap<String, GroupSet>,
     pub(crate) loads: BTreeMap<String, Load>,
     pub(crate) wave: Option<Wave>,
+    pub(crate) disk_traffic: Option<DiskTraffic>,
     /// How long the first window's loads run before anything counts.
     #[serde(with = "quillmark_config::duration")]
     pub(crate) warm_up: Duration,
@@ -68,6 +73,26 @@ pub(crate) struct ClusterShape {
     /// Old entries written to every group beforehand.
     #[serde(default)]
     pub fill_bytes: usize,
+    /// In a full group. By default 200.
+    pub accounts: Option<usize>,
+    /// The part of each account's old entries that take the place of earlier ones, which are
+    /// written first and then deleted. That ages the store.
+    #[serde(default)]
+    pub turnover: f64,
+    /// Entries have keys of 9 bytes, and the old ones values of 2. They are as many as otherwise.
+    #[serde(default)]
+    pub small_entries: bool,
+    /// Restarts each node once the groups are filled, so that the filling warms no cache.
+    #[serde(default)]
+    pub cold_start: bool,
+}
+
+/// What a larger store's merges would ask of the disk, all through the run. As much is freed as written.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct DiskTraffic {
+    pub written_mb_per_second: f64,
+    pub read_mb_per_second: f64,
 }
 
 /// Groups set aside from the quiet load.
@@ -82,55 +107,6 @@ pub(crate) struct GroupSet {
     /// Old entries written to each beforehand.
     #[serde(default)]
     pub fill_bytes: usize,
-}
-
-/// One stream of requests.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Load {
-    /// The set it goes to. Only the quiet load has none.
-    pub set: Option<String>,
-    pub pace: Pace,
-    /// The group at rank `n * u^skew` is picked, for a uniform `u`; 1 is uniform.
-    #[serde(default = "uniform")]
-    pub skew: f64,
-    #[serde(default = "value_bytes")]
-    pub value_bytes: usize,
-    /// The part of the requests that read the balance and scan old entries instead of posting.
-    #[serde(default)]
-    pub read_share: f64,
-    /// Each posting deletes the entry this many before it, so that a long run fits the disk.
-    pub keep_entries: Option<u32>,
-    pub bursts: Option<Bursts>,
-    /// Threads that send it, each on connections of its own.
-    #[serde(default = "one")]
-    pub senders: usize,
-    /// Uses that load's connections instead of its own.
-    pub connections_of: Option<String>,
-    /// Its own connections send everything, whatever windows the nodes give, as a plain gRPC
-    /// client does.
-    #[serde(default)]
-    pub ignores_credits: bool,
-}
-
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Pace {
-    /// Open loop, over all its groups together.
-    PerSecond(f64),
-    /// Open loop, at a multiple of what the first window served.
-    TimesFirstWindow(f64),
-    /// Closed loop, to find out what the cluster can take.
-    InFlight(usize),
-}
-
-/// Every `length`, the load moves to another `groups` of its set, or falls silent.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Bursts {
-    pub groups: usize,
-    #[serde(with = "quillmark_config::duration")]
-    pub length: Duration,
 }
 
 /// Replicas that move at once, scattered over the groups.
@@ -149,6 +125,8 @@ pub(crate) struct Wave {
     /// Asks for each in a call of its own, instead of all in one.
     #[serde(default)]
     pub separately: bool,
+    /// For [`Event::SparseWave`].
+    pub sparse_one_in: Option<NonZero<usize>>,
 }
 
 /// A stretch of the run. It begins with its event, and ends once that is over and `lasts` is up.
@@ -171,50 +149,6 @@ pub(crate) struct Window {
     pub aims: Vec<Threshold>,
 }
 
-/// Something done to the stressed node or the cluster.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum Event {
-    /// Over at the last acknowledged removal.
-    Wave,
-    /// Puts the wave's replicas back, so that it can be repeated.
-    UndoWave,
-    AwaitCleanup,
-    /// Over once cleanup is, and the files have shrunk by four fifths of what the wave removed.
-    AwaitSpace,
-    Kill,
-    /// Kills the node, and empties its disk.
-    Wipe,
-    /// Restarts the node, and is over once every one of its replicas has caught up.
-    CatchUp,
-    KillNode(u32),
-    /// Asks that node to stop, with SIGTERM.
-    StopNode(u32),
-    /// Starts that node, and is over once `quillmark cluster wait` has succeeded.
-    StartNode(u32),
-    /// Writes this many MiB of old entries, spread over all groups.
-    FillMib(usize),
-    /// Over once every group has taken a new write.
-    WriteToAll,
-    /// Over once the node is ready.
-    Restart,
-    Pause,
-    Resume,
-    CutOff,
-    Heal,
-    /// Over once the node leads nearly all that it led at first.
-    AwaitLeaderships,
-    SlowSyncs(#[serde(with = "quillmark_config::duration")] Duration),
-    /// Over once replicas and leaders are even to within 10%.
-    AddNodes(u32),
-    /// Over once the added nodes hold nothing.
-    RetireAdded,
-    /// Over once the stressed node's replicas all exist elsewhere.
-    AwaitRebuild,
-    /// Over once `quillmark backup` is.
-    Backup,
-}
-
 impl Scenario {
     pub(crate) fn has_event(&self, event: Event) -> bool {
         self.windows.iter().any(|window| window.event == Some(event))
@@ -228,27 +162,37 @@ impl Scenario {
         for name in self.windows.iter().flat_map(|window| &window.loads) {
             ensure!(self.loads.contains_key(name), "there is no load named `{name}`");
         }
-        for (name, load) in &self.loads {
-            let set = load.set.as_ref().and_then(|set| self.sets.get(set));
-            let has_groups = set.is_some_and(|set| set.count > 0);
-            ensure!(has_groups != (name == QUIET), "every load but `{QUIET}` must name a set");
-            let is_filled = set.is_some_and(|set| set.fill_bytes > 0);
-            ensure!(load.read_share == 0.0 || is_filled, "`{name}` reads a set that is not filled");
-            ensure!(set.is_none_or(|set| set.accounts != Some(0)), "`{name}` needs an account");
-            ensure!(load.senders > 0, "`{name}` needs a sender");
+        let one_in = self.wave.as_ref().and_then(|wave| wave.sparse_one_in);
+        ensure!(
+            one_in.is_some() || !self.has_event(Event::SparseWave),
+            "`sparse_one_in` is missing"
+        );
+        ensure!((0.0..=1.0).contains(&self.cluster.turnover), "`turnover` must be from 0 to 1");
+        ensure!(self.cluster.accounts != Some(0), "a group needs an account");
+        if let Some(DiskTraffic { written_mb_per_second, read_mb_per_second }) = self.disk_traffic {
+            let is_in_range = |rate| (1.0..=1e5).contains(&rate);
+            let are_in_range =
+                is_in_range(written_mb_per_second) && is_in_range(read_mb_per_second);
+            ensure!(are_in_range, "the rates of [disk_traffic] must be from 1 to 100,000");
         }
+        self.loads.iter().try_for_each(|(name, load)| self.validate_load(name, load))
+    }
+
+    fn validate_load(&self, name: &str, load: &Load) -> Result<()> {
+        let set = load.set.as_ref().and_then(|set| self.sets.get(set));
+        let has_groups = load.set.is_none() || set.is_some_and(|set| set.count > 0);
+        ensure!(has_groups, "`{name}` names a set that is missing or empty");
+        ensure!(name != QUIET || set.is_none(), "`{QUIET}` cannot name a set");
+        let is_filled = self.cluster.fill_bytes > 0 || set.is_some_and(|set| set.fill_bytes > 0);
+        let overwrites = load.sends == Sends::Overwrites;
+        let needs_entries = load.read_share > 0.0 || overwrites;
+        ensure!(is_filled || !needs_entries, "`{name}` needs groups that are filled");
+        ensure!((0.0..=1.0).contains(&load.read_share), "`read_share` must be from 0 to 1");
+        ensure!(!overwrites || !self.cluster.small_entries, "small entries cannot be overwritten");
+        ensure!(set.is_none_or(|set| set.accounts != Some(0)), "`{name}` needs an account");
+        ensure!(load.senders > 0, "`{name}` needs a sender");
+        let is_own = load.connections_of.is_none();
+        ensure!(is_own || !load.unary, "`{name}` needs connections of its own to be `unary`");
         Ok(())
     }
-}
-
-fn uniform() -> f64 {
-    1.0
-}
-
-fn value_bytes() -> usize {
-    VALUE_BYTES
-}
-
-fn one() -> usize {
-    1
 }

@@ -119,6 +119,10 @@ impl Scenario {
         if let Some(wave) = &mut self.wave {
             (wave.groups, wave.full) = (scaled(wave.groups), scaled(wave.full));
         }
+        if let Some(traffic) = &mut self.disk_traffic {
+            traffic.written_mb_per_second *= scale;
+            traffic.read_mb_per_second *= scale;
+        }
         self.sized_down = scale < 1.0;
         self.notes.push(format!("sized to {scale:.3} of the groups, data, rates and moves"));
     }

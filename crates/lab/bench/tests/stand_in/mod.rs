@@ -11,7 +11,10 @@ use quillmark_proto::{
     reply::Outcome,
     *,
 };
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 use tonic::{Response, Status, Streaming, transport::server::TcpIncoming};
 
 const NODES: u32 = 3;
@@ -32,6 +35,9 @@ pub(crate) enum Fault {
     ForgetsEntries,
     AppliesRefused,
     AddsTwice,
+    ForgetsOverwrites,
+    ForgetsDeletes,
+    ReadsStaleBalances,
 }
 
 #[derive(Clone)]
@@ -47,14 +53,14 @@ struct State {
     /// By request id, since the client may send a posting again.
     replies: HashMap<Bytes, Reply>,
     accounts: HashMap<Bytes, Account>,
-    /// Each group's is the sum of its balances.
+    /// Each group's is the sum of its balances, and its number of overwrites.
     versions: HashMap<u64, u64>,
 }
 
 #[derive(Default, Clone)]
 struct Account {
     balance: u64,
-    entries: HashMap<Bytes, Bytes>,
+    entries: BTreeMap<Bytes, Bytes>,
     late: Vec<Kind>,
 }
 
@@ -80,9 +86,14 @@ impl StandIn {
         let is_preloaded = state.postings > u64::from(NODES) * GROUPS_EACH;
         let strikes =
             is_preloaded && request.writes() && state.postings.is_multiple_of(FAULT_PERIOD);
-        let fault = if strikes { self.fault } else { Fault::None };
+        let (is_read, is_alone) = (!request.writes(), request.ops.len() == 1);
+        let overwrites = u64::from(!is_read && is_alone);
+        let fault = match self.fault {
+            Fault::ReadsStaleBalances if is_read && is_alone => self.fault,
+            _ if strikes => self.fault,
+            _ => Fault::None,
+        };
 
-        let is_read = !request.writes();
         let State { accounts, versions, .. } = &mut *state;
         let group = group_of(&request.account, u64::from(NODES) * GROUPS_EACH);
         let group_version = versions.entry(group).or_default();
@@ -90,14 +101,14 @@ impl StandIn {
         let mut account = stored.clone();
         let kinds = request.ops.into_iter().filter_map(|op| op.kind);
         let results = kinds.map(|kind| account.run(kind, fault)).collect();
-        let version = *group_version + account.balance - stored.balance;
+        let version = *group_version + overwrites + account.balance - stored.balance;
         if is_read {
             for kind in std::mem::take(&mut account.late) {
                 account.run(kind, Fault::None);
             }
         }
         if !matches!(fault, Fault::Refuses | Fault::ForgetsPosting) {
-            *group_version += account.balance - stored.balance;
+            *group_version += overwrites + account.balance - stored.balance;
             *stored = account;
         }
         let outcome = match fault {
@@ -128,7 +139,26 @@ impl Account {
                 self.balance += if fault == Fault::AddsTwice { 2 } else { 1 };
                 Some(self.balance.to_string().into())
             }
-            Kind::Get(get) if get.key == "balance" => Some(self.balance.to_string().into()),
+            Kind::Get(get) if get.key == "balance" => {
+                let behind = u64::from(fault == Fault::ReadsStaleBalances);
+                Some(self.balance.saturating_sub(behind).to_string().into())
+            }
+            Kind::Scan(scan) => {
+                let entry = |(key, value): (&Bytes, &Bytes)| Entry {
+                    key: key.clone(),
+                    value: value.clone(),
+                };
+                let entries = self.entries.range(scan.start..).map(entry).collect();
+                return OpResult { entries, ..OpResult::default() };
+            }
+            Kind::Delete(delete) if fault != Fault::ForgetsDeletes => {
+                self.entries.remove(&delete.key)
+            }
+            Kind::Put(put)
+                if fault == Fault::ForgetsOverwrites && self.entries.contains_key(&put.key) =>
+            {
+                None
+            }
             Kind::Get(get) => self.entries.get(&get.key).cloned(),
             Kind::Put(put) if fault != Fault::ForgetsEntries => {
                 self.entries.insert(put.key, put.value)
@@ -145,8 +175,8 @@ type Answered<T> = Result<Response<T>, Status>;
 impl Ledger for StandIn {
     type PipelineStream = BoxStream<'static, Result<ReplyBatch, Status>>;
 
-    async fn execute(&self, _: tonic::Request<Request>) -> Answered<Reply> {
-        Err(Status::unimplemented("the benchmark uses Pipeline"))
+    async fn execute(&self, call: tonic::Request<Request>) -> Answered<Reply> {
+        Ok(Response::new(self.answer(call.into_inner())))
     }
 
     async fn pipeline(

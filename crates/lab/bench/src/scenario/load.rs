@@ -1,0 +1,83 @@
+//! The requests that a scenario sends.
+
+use super::VALUE_BYTES;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// One stream of requests.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Load {
+    /// The set it goes to. Without one it goes to the quiet groups, and is timed as precisely.
+    pub set: Option<String>,
+    #[serde(default)]
+    pub sends: Sends,
+    pub pace: Pace,
+    /// The group at rank `n * u^skew` is picked, for a uniform `u`; 1 is uniform.
+    #[serde(default = "uniform")]
+    pub skew: f64,
+    #[serde(default = "value_bytes")]
+    pub value_bytes: usize,
+    /// The part of the requests that read the balance and scan old entries instead.
+    #[serde(default)]
+    pub read_share: f64,
+    /// Each posting deletes the entry this many before it, so that a long run fits the disk.
+    pub keep_entries: Option<u32>,
+    pub bursts: Option<Bursts>,
+    /// Threads that send it, each on connections of its own.
+    #[serde(default = "one")]
+    pub senders: usize,
+    /// Uses that load's connections instead of its own.
+    pub connections_of: Option<String>,
+    /// Its own connections send everything, whatever windows the nodes give, as a plain gRPC
+    /// client does.
+    #[serde(default)]
+    pub ignores_credits: bool,
+    /// Each request is an `Execute` call of its own, in place of a part of a `Pipeline`.
+    #[serde(default)]
+    pub unary: bool,
+}
+
+/// The kind of a load's requests.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Sends {
+    #[default]
+    Postings,
+    /// Reads of an account's balance.
+    Balances,
+    /// Puts over old entries, which ask for nothing to be read.
+    Overwrites,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Pace {
+    /// Open loop, over all its groups together.
+    PerSecond(f64),
+    /// Open loop, at a multiple of what the first window served.
+    TimesFirstWindow(f64),
+    /// Closed loop, to find out what the cluster can take.
+    InFlight(usize),
+}
+
+/// Every `length`, the load moves to another `groups` of its set, or falls silent.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Bursts {
+    pub groups: usize,
+    #[serde(with = "quillmark_config::duration")]
+    pub length: Duration,
+}
+
+fn uniform() -> f64 {
+    1.0
+}
+
+fn value_bytes() -> usize {
+    VALUE_BYTES
+}
+
+fn one() -> usize {
+    1
+}
