@@ -10,6 +10,7 @@ use super::{
 use crate::{
     monitor::STEPS,
     record::{NodeSample, Record, WindowRecord, rise},
+    scenario::Event,
     threads::{Use, Work},
 };
 use std::ops::Range;
@@ -43,16 +44,21 @@ pub(super) fn of_wave(record: &Record, position: usize) -> Figures {
     if transfer.groups == 0 {
         return Figures::new();
     }
-    let next = record.windows[position + 1..].iter().find(|it| it.transfer.groups > 0);
-    let aftermath = span.start..next.map_or(record.measured().end, |it| it.span.start);
+    let mut later = record.windows[position + 1..].iter().take_while(|it| it.transfer.groups == 0);
+    let aftermath = span.start..later.clone().last().map_or(span.end, |it| it.span.end);
+    // The last sample may be from before the last of them.
+    let are_finished = later.any(|it| {
+        let event = record.scenario.windows[it.index].event;
+        matches!(event, Some(Event::AwaitCleanup | Event::AwaitSpace)) && it.event_over_ms.is_some()
+    });
     let pending_at = |ms: u64| {
         let latest = |samples: &Vec<NodeSample>| {
             samples.iter().rfind(|it| it.at_ms <= ms).map(|it| it.cleanups_pending)
         };
         record.nodes.values().filter_map(latest).sum::<u64>()
     };
-    let removed =
-        (transfer.groups + pending_at(span.start)).saturating_sub(pending_at(aftermath.end));
+    let left = if are_finished { 0 } else { pending_at(aftermath.end) };
+    let removed = (transfer.groups + pending_at(span.start)).saturating_sub(left);
     let size = transfer.entry_bytes as f64 / transfer.groups as f64;
 
     let mut figures = Figures::from([("removal.finished".into(), removed as f64)]);

@@ -159,6 +159,8 @@ fn a_removal_is_followed_until_the_next_wave_and_only_finished_ones_share_the_co
     let position = |name| record.scenario.windows.iter().position(|it| it.name == name).unwrap();
     let (sparse, wave) = (position("sparse"), position("wave"));
     record.nodes.get_mut(&1).unwrap()[wave * WINDOW_SECONDS as usize].cleanups_pending = 5;
+    assert_eq!(Report::new(record.clone()).windows[sparse].figure("removal.finished"), Some(20.0));
+    record.windows[sparse + 1].event_over_ms = None;
     let window = &Report::new(record).windows[sparse];
     let figures = ["move.cpu_ms", "removal.finished", "removal.cpu_ms"];
     assert_eq!(figures.map(|it| window.figure(it).unwrap()), [60.0 / 20.0, 15.0, 120.0 / 15.0]);
