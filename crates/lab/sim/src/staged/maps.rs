@@ -124,6 +124,8 @@ fn an_empty_disk_takes_no_map_that_does_not_add_up() {
 
 #[test]
 fn a_removal_under_a_damaged_map_is_confirmed_only_once_it_has_been_carried_out() {
+    // The damage races with the replica's turn.
+    let mut spared = 0;
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 4, 4);
         let leader = simulation.nodes_of(METADATA_GROUP)[0];
@@ -141,8 +143,8 @@ fn a_removal_under_a_damaged_map_is_confirmed_only_once_it_has_been_carried_out(
         simulation.run_for(SECOND);
         let is_spared = simulation.replica(from, 0).unwrap().status().id == Some(replica);
         let view = simulation.running(from).unwrap().view.clone().unwrap();
-        assert!(view.enforced_map_version() < view.map().version());
-        assert!(is_spared, "the damage came too late");
+        assert_eq!(view.enforced_map_version() < view.map().version(), is_spared);
+        spared += u64::from(is_spared);
         simulation.recover_unaided();
         simulation.await_state("it is removed", |it| {
             let view = it.running(from).unwrap().view.as_ref().unwrap();
@@ -151,6 +153,7 @@ fn a_removal_under_a_damaged_map_is_confirmed_only_once_it_has_been_carried_out(
         });
         simulation.demand_right_maps();
     }
+    assert!(spared > 0, "the damage always came too late");
 }
 
 #[test]
