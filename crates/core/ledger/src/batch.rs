@@ -9,10 +9,8 @@ use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{Request, limits::ID_BYTES, op::Kind};
 
-/// The format's version, and the entry's [growth](Batch::growth_of).
+/// Of an entry of the second format: that version, and its growth.
 const HEADER_BYTES: usize = 1 + 4;
-/// The header and the time.
-const BARE_BYTES: usize = HEADER_BYTES + 9;
 /// A number or a version in a reply, with its framing.
 const NUMBER_BYTES: u32 = 24;
 /// What a write may read without being proposed twice.
@@ -74,39 +72,6 @@ impl Batch {
     pub(crate) fn total_growth(&self) -> usize {
         let writes = self.requests.iter().zip(&self.allowances);
         writes.map(|(it, &allowance)| Batch::growth(it, allowance)).sum()
-    }
-
-    /// The same for all the writes in an entry's data, without decoding them.
-    pub fn growth_of(data: &[u8]) -> usize {
-        match data.first_chunk::<HEADER_BYTES>() {
-            Some(&[format::VERSION, ref growth @ ..]) => u32::from_le_bytes(*growth) as usize,
-            _ => 0,
-        }
-    }
-
-    /// Whether an entry's data holds no request, so that it can only free space.
-    pub fn is_bare(data: &[u8]) -> bool {
-        data.len() <= BARE_BYTES
-    }
-
-    /// The data of its entry.
-    pub fn to_bytes(&self) -> Bytes {
-        let writes = self.requests.iter().zip(&self.allowances);
-        let growth: usize = writes.map(|(it, &allowance)| Batch::growth(it, allowance)).sum();
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + self.encoded_len());
-        bytes.push(format::VERSION);
-        bytes.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
-        self.encode(&mut bytes).expect("a vector grows");
-        bytes.into()
-    }
-
-    /// The reverse. The entry that begins a leader's term has no data, and is an empty batch.
-    /// `None` if `bytes` are anything else that this version does not fully understand.
-    pub fn from_bytes(bytes: Bytes) -> Option<Batch> {
-        if bytes.is_empty() {
-            return Some(Batch::default());
-        }
-        Batch::from_old_entry(&bytes)
     }
 
     /// Reads an entry of the first or the second format.

@@ -15,7 +15,9 @@ use prost::Message;
 use quillmark_model::{Entry, EntryKind, Membership, Receipt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const MARK: u8 = 0x83;
+const MARK: u8 = 0xf3;
+/// An older membership begins with its number of voters. No one bit turns the mark into that.
+const MAX_VOTERS: u8 = 15;
 const KIND_AT: usize = 5;
 const CHECKSUM_AT: usize = 6;
 const HEADER_BYTES: usize = 14;
@@ -92,6 +94,7 @@ impl Command {
         let data = &entry.data;
         if data.first() != Some(&MARK) {
             let command = match entry.kind {
+                EntryKind::Membership if *data.first()? > MAX_VOTERS => return None,
                 EntryKind::Membership => Command::Configure(postcard::from_bytes(data).ok()?),
                 EntryKind::Requests if data.is_empty() => Command::BeginTerm,
                 EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),

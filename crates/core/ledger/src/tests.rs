@@ -1,10 +1,11 @@
 mod damage;
+mod drafts;
 mod outcomes;
 mod scans;
 
-use crate::{Batch, Cache, Cursor, Ledger, MemoryData, Oversized};
+use crate::{Batch, Cache, Command, Cursor, Ledger, MemoryData, Oversized};
 use bytes::Bytes;
-use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
+use quillmark_model::{Applied, CopyId, Data, Entry, EntryKind, Membership, Position, ReplicaId};
 use quillmark_proto::{
     Op, OpResult, Reply, Request, aborted, account_hash, refusal, reply::Outcome,
 };
@@ -18,7 +19,7 @@ struct Group {
 
 impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
-        let entry = Batch::new(unix_micros, requests).to_bytes();
+        let entry = encode(Batch::new(unix_micros, requests));
         self.apply_entry(entry).into_iter().map(Result::unwrap).collect()
     }
 
@@ -26,7 +27,7 @@ impl Group {
         let mut ledger =
             Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache);
         let mut replies = Vec::new();
-        ledger.apply(&Batch::from_bytes(entry).unwrap(), |reply| replies.push(reply));
+        ledger.apply(&decode(entry).unwrap(), |reply| replies.push(reply));
         let (summary, changes) = ledger.close();
         if self.data.is_unreadable(0) {
             return replies;
@@ -45,6 +46,22 @@ impl Group {
 
     fn run(&mut self, ops: impl Into<Vec<Op>>) -> Reply {
         self.apply(0, vec![request(ops)]).remove(0)
+    }
+}
+
+fn encode(batch: Batch) -> Bytes {
+    Command::Writes(batch).to_entry(1, None).data
+}
+
+fn with_data(data: Bytes) -> Entry {
+    Entry { term: 1, kind: EntryKind::Requests, data }
+}
+
+fn decode(data: Bytes) -> Option<Batch> {
+    match Command::decode(&with_data(data))?.command {
+        Command::Writes(batch) => Some(batch),
+        Command::BeginTerm => Some(Batch::default()),
+        other => panic!("{other:?}"),
     }
 }
 
@@ -182,7 +199,7 @@ fn a_different_write_under_a_used_id_is_invalid() {
 
 #[test]
 fn an_entry_that_cannot_be_decoded_is_no_batch() {
-    let encode = |request| Batch::new(1, vec![request]).to_bytes();
+    let encode = |request| encode(Batch::new(1, vec![request]));
     let good = encode(deposit(1, 100));
     let bad = [
         good.slice(..good.len() - 1),
@@ -192,13 +209,9 @@ fn an_entry_that_cannot_be_decoded_is_no_batch() {
         encode(Request { request_id: "short".into(), ..deposit(1, 100) }),
     ];
     for bytes in bad {
-        assert_eq!(Batch::from_bytes(bytes.clone()), None, "{bytes:?}");
+        assert_eq!(decode(bytes.clone()), None, "{bytes:?}");
     }
-    assert_eq!(
-        Batch::from_bytes(Bytes::new()),
-        Some(Batch::default()),
-        "a new leader's first entry"
-    );
+    assert_eq!(decode(Bytes::new()), Some(Batch::default()), "a new leader's first entry");
 }
 
 #[test]

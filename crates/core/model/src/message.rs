@@ -2,7 +2,8 @@
 //!
 //! This is an allow-list: a peer cannot express a Raft message that is not meant for the wire.
 
-use crate::{Entry, GroupId, Position, ReplicaId};
+use crate::{Entry, GroupId, Opinion, Position, ReplicaId};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// A message with its addresses. It may be lost, delayed, repeated or reordered.
@@ -14,6 +15,8 @@ pub struct Envelope {
     pub to: ReplicaId,
     pub term: u64,
     pub body: Body,
+    /// The sender's latest receipt.
+    pub opinion: Option<Opinion>,
 }
 
 /// A message. `settled` is an index up to which no member needs entries any more.
@@ -47,10 +50,14 @@ pub enum Body {
     NotLeading,
     /// Where the receiver's copy is to be read. It is for the receiver's node, and replicas ignore it.
     Landmarks(Vec<Landmark>),
-    /// The leader asks what came of the committed entry at `index`. It will ask about none before `oldest`.
-    AskOutcomes { index: u64, oldest: u64 },
-    /// The checksum of that entry's outcomes on the sender's copy, if it can tell.
-    Outcomes { index: u64, checksum: Option<u64> },
+    /// The leader lacks a second receipt for a committed entry.
+    AskReceipt,
+    /// Only carries the sender's opinion, which came too late for its acknowledgement or was asked for.
+    Receipt,
+    /// The leader asks what these reads find, as of the committed entry at `position`.
+    Read { number: u64, position: Position, is_careful: bool, requests: Bytes },
+    /// A checksum of each reply, or none at all if the sender cannot tell.
+    ReadChecksums { number: u64, checksums: Vec<Option<u64>> },
 }
 
 /// An index at which a caveat has a checksum, or is going to have one.
@@ -62,10 +69,17 @@ pub struct Landmark {
 }
 
 impl Envelope {
+    /// One without an opinion.
+    pub fn new(group: GroupId, from: ReplicaId, to: ReplicaId, term: u64, body: Body) -> Envelope {
+        Envelope { group, from, to, term, body, opinion: None }
+    }
+
     /// Roughly its size in bytes, for the queues that it waits in.
     pub fn cost(&self) -> usize {
         let payload = match &self.body {
             Body::Append { entries, .. } => entries.iter().map(|entry| entry.data.len() + 16).sum(),
+            Body::Read { requests, .. } => requests.len(),
+            Body::ReadChecksums { checksums, .. } => checksums.len() * 8,
             _ => 0,
         };
         64 + payload

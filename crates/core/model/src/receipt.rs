@@ -11,3 +11,12 @@ pub struct Receipt {
     pub position: Position,
     pub hash: u64,
 }
+
+/// A member's latest receipt, as it tells the others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Opinion {
+    pub receipt: Receipt,
+    /// Whether two copies have had it. Otherwise it is of a draft.
+    pub is_agreed: bool,
+}

@@ -99,6 +99,8 @@ pub(crate) struct LogBytes {
     pub(crate) retained: usize,
     /// Those of `pending` that must wait for a leader or a majority. Such a group takes no more.
     pub(crate) stranded: usize,
+    /// Those of `pending` that the applier has yet to draft.
+    pub(crate) undrafted: usize,
 }
 
 /// Counts a reply against a [`Budget`] until it is dropped.
@@ -117,10 +119,12 @@ pub struct Budget {
     pending_bytes: AtomicUsize,
     retained_bytes: AtomicUsize,
     stranded_bytes: AtomicUsize,
+    undrafted_bytes: AtomicUsize,
+    /// Entries on their way to the store, and reads that wait at appliers.
     applying_bytes: AtomicUsize,
     /// Spooled entries from other nodes that are still in mailboxes.
     arriving_bytes: AtomicUsize,
-    /// Large replies that wait to be corroborated.
+    /// Large replies that wait for a second copy.
     held_bytes: Arc<AtomicUsize>,
     index_bytes: AtomicUsize,
     /// How much of the limit on hot work is being withheld, in thousandths.
@@ -171,6 +175,7 @@ impl Budget {
         resize(&self.pending_bytes, before.pending, after.pending);
         resize(&self.retained_bytes, before.retained, after.retained);
         resize(&self.stranded_bytes, before.stranded, after.stranded);
+        resize(&self.undrafted_bytes, before.undrafted, after.undrafted);
     }
 
     pub(crate) fn resize_index(&self, before: usize, after: usize) {
@@ -199,7 +204,7 @@ impl Budget {
         self.applying_bytes.fetch_sub(bytes, Relaxed);
     }
 
-    /// Counts a large reply that must wait to be corroborated, unless such replies take too much already.
+    /// Counts a large reply that must wait for a second copy, unless such replies take too much already.
     pub(crate) fn hold_reply(&self, bytes: usize) -> Option<HeldBytes> {
         let before = self.held_bytes.fetch_add(bytes, Relaxed);
         let held = HeldBytes(self.held_bytes.clone(), bytes);
@@ -265,13 +270,17 @@ impl Budget {
     /// Whether to ignore other leaders' entries for now. Only memory that frees itself may count:
     /// nodes full of uncommitted entries would otherwise wait for each other for ever.
     pub(crate) fn is_behind_with_applying(&self) -> bool {
-        self.applying_bytes.load(Relaxed) > self.room_for_applying()
+        self.backlog_bytes() > self.room_for_applying()
     }
 
     /// Whether to take spooled entries from other nodes. They must leave room for new ones.
     pub fn has_room_for_catch_up(&self) -> bool {
-        let bytes = self.applying_bytes.load(Relaxed) + self.arriving_bytes.load(Relaxed);
+        let bytes = self.backlog_bytes() + self.arriving_bytes.load(Relaxed);
         bytes <= (self.room_for_applying() / 4).min(4 << 20)
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        self.undrafted_bytes.load(Relaxed) + self.applying_bytes.load(Relaxed)
     }
 
     fn room_for_applying(&self) -> usize {
@@ -384,7 +393,7 @@ mod tests {
     #[test]
     fn groups_that_lose_their_majorities_one_after_another_take_bounded_memory() {
         let budget = Budget::new(Limits { entry_bytes: 64_000, ..Limits::default() });
-        let stranded = LogBytes { pending: 1_000, retained: 0, stranded: 1_000 };
+        let stranded = LogBytes { pending: 1_000, retained: 0, stranded: 1_000, undrafted: 0 };
         for _ in (0..1_000).take_while(|_| !budget.is_exhausted()) {
             budget.resize_log(LogBytes::default(), stranded);
         }

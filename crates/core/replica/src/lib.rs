@@ -1,10 +1,11 @@
 //! One member of one consensus group, free of I/O and of ticks.
 //!
 //! A [`Replica`] takes [`Input`]s in turns and returns [`Effects`]. It asks for a timer only while
-//! it has unfinished work, and between writes it is parked in a few hundred bytes. What it commits
-//! goes, as [`Task`]s, to the group's [`Applier`], which may block on the disk and so runs elsewhere.
+//! it has unfinished work, and between writes it is parked in a few hundred bytes. Its entries and
+//! reads go, as [`Task`]s, to the group's [`Applier`]. That runs within the turn if it needs only
+//! memory, and otherwise elsewhere.
 //!
-//! Both are generic over a ticket `T`: whatever the caller needs to deliver a request's reply.
+//! A replica is generic over a ticket `T`: whatever the caller needs to deliver a request's reply.
 //! Every ticket that goes in comes out exactly once, with a reply.
 
 mod apply;
@@ -20,11 +21,11 @@ mod status;
 mod turn;
 mod writes;
 
-pub use apply::{Applier, Audience, Outcome, Outcomes, Question, Task};
+pub use apply::{Applier, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 pub use budget::{Budget, Limits};
 pub use consensus::{is_loadable, memory_of};
 pub use replica::{Replica, redirect};
 pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};
 pub use status::{Role, Status};
-pub use turn::{Effects, Input, LogWrite, Revival, Turn};
+pub use turn::{ApplierUse, Effects, Input, LogWrite, Revival, Turn};

@@ -59,6 +59,7 @@ impl<T> Replica<T> {
         let was_parked = matches!(self.occupant, Occupant::Parked(_));
         self.wake(turn);
         turn.effects.rebuilds += u64::from(was_parked && self.vouched);
+        let earlier_messages = turn.effects.messages.len();
         for input in inputs {
             self.handle(input, turn);
         }
@@ -66,6 +67,8 @@ impl<T> Replica<T> {
             return self.remind(turn);
         };
         let timer = member.advance(&mut self.writes, turn);
+        let opinion = member.opinion();
+        turn.effects.messages[earlier_messages..].iter_mut().for_each(|it| it.0.opinion = opinion);
         if self.writes.is_idle()
             && member.is_idle()
             && let Occupant::Awake(member) =
@@ -128,7 +131,7 @@ impl<T> Replica<T> {
         }
     }
 
-    /// The last applied entry that is durable here. `None` unless the occupant is awake, for only then can
+    /// The last stored entry that is durable in the log here. `None` unless the occupant is awake, for only then can
     /// it be ahead of its disk.
     pub fn secured(&self) -> Option<u64> {
         let Occupant::Awake(member) = &self.occupant else { return None };
@@ -201,10 +204,11 @@ impl<T> Replica<T> {
             (Input::Request(request, ticket), Occupant::Awake(member)) => {
                 member.enqueue(*request, None, ticket, turn)
             }
-            (Input::Oversized(request, oversized, ticket), Occupant::Awake(member)) => {
-                member.enqueue(*request, Some(oversized), ticket, turn)
+            (Input::Drafted(drafted), Occupant::Awake(member)) => member.take_draft(*drafted, turn),
+            (Input::Readout(readout), Occupant::Awake(member)) => {
+                member.take_readout(*readout, turn)
             }
-            (Input::Applied(outcomes), Occupant::Awake(member)) => member.hold(outcomes),
+            (Input::Adopt(adoption), Occupant::Awake(member)) => member.adoption = Some(adoption),
             (Input::Spooled(envelope, bytes), _) => {
                 turn.budget.finish_arriving(bytes as usize);
                 self.handle(Input::Message(envelope), turn);
@@ -227,9 +231,6 @@ impl<T> Replica<T> {
             (Input::EntriesEnded(to, delivery), Occupant::Awake(member)) => {
                 member.entries_ended(to, delivery, turn)
             }
-            (Input::Charge(bytes), Occupant::Awake(member)) => member.charge(bytes, turn),
-            (Input::SweepAfter(time), Occupant::Awake(member)) => member.plan_sweep(time, turn),
-            (Input::Backdate(time), Occupant::Awake(member)) => member.backdate = Some(time),
             (Input::Witnessed(round), Occupant::Awake(member)) => member.witnessed(round),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
@@ -243,15 +244,15 @@ impl<T> Replica<T> {
                 member.resume(turn)
             }
 
-            (Input::Request(_, ticket) | Input::Oversized(.., ticket), _) => {
+            (Input::Request(_, ticket), _) => {
                 turn.refuse(ticket, redirect(turn.world, turn.group, 0))
             }
             (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
-            (Input::Resume(_) | Input::Backdate(_) | Input::Applied(_), _) => {}
-            (Input::SnapshotEnded(_) | Input::EntriesEnded(..) | Input::SweepAfter(_), _) => {}
-            (Input::Charge(_) | Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
+            (Input::Drafted(_) | Input::Readout(_) | Input::Adopt(_) | Input::Resume(_), _) => {}
+            (Input::SnapshotEnded(_) | Input::EntriesEnded(..), _) => {}
+            (Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }
     }
 

@@ -21,6 +21,6 @@ pub struct Status {
     pub id: Option<ReplicaId>,
     pub role: Role,
     pub term: u64,
-    /// The last entry handed to the applier.
+    /// The last entry that it has taken as committed.
     pub applied: u64,
 }

@@ -1,21 +1,26 @@
 //! What goes into a replica's turn, and what comes out.
 
-use crate::{Budget, Delivery, Outcomes, Snapshot, SpoolTask, Task};
-use quillmark_ledger::Oversized;
+use crate::{
+    Applier, Budget, Context, Delivery, Drafted, Outcome, Readout, Snapshot, SpoolTask, Task,
+};
+use quillmark_ledger::Adoption;
 use quillmark_model::{
-    Body, CopyId, Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId, Position, ReadRound,
-    ReplicaId, Urgency, World,
+    Body, CopyId, Data, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
+    ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
+use smallvec::SmallVec;
 
 /// Something for a replica to act on.
 pub enum Input<T> {
     /// A valid client request with an explicit deadline.
     Request(Box<Request>, T),
-    /// A write that has had no effect, since it needs a larger allowance for its reply.
-    Oversized(Box<Request>, Oversized, T),
-    /// What came of an entry that this replica proposed.
-    Applied(Box<Outcomes>),
+    /// What came of an entry on this copy.
+    Drafted(Box<Drafted>),
+    /// What came of some reads.
+    Readout(Box<Readout>),
+    /// To be proposed, if this replica leads.
+    Adopt(Box<Adoption>),
     /// A message from another replica.
     Message(Envelope),
     /// One that came from its spool, and the bytes given to [`Budget::begin_arriving`] for it.
@@ -32,12 +37,6 @@ pub enum Input<T> {
     SnapshotEnded(ReplicaId),
     /// The same for an [`EntriesOrder`](crate::EntriesOrder).
     EntriesEnded(ReplicaId, Delivery),
-    /// Replies turned out to cost this many bytes.
-    Charge(usize),
-    /// The group keeps outcomes, which can be forgotten after this time by the wall clock.
-    SweepAfter(u64),
-    /// The group needs a sweep with this earlier time, which tells it that the clocks have jumped.
-    Backdate(u64),
     /// The metadata group has answered this boot since it was asked about this round of reads.
     Witnessed(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.
@@ -80,7 +79,7 @@ pub struct Effects<T> {
     /// For the log.
     pub writes: Vec<LogWrite>,
     /// For the groups' appliers, in order.
-    pub tasks: Vec<(GroupId, Task<T>)>,
+    pub tasks: Vec<(GroupId, Task)>,
     /// For the spool, in order.
     pub spool_tasks: Vec<(GroupId, SpoolTask)>,
     /// Requests that end here.
@@ -91,10 +90,12 @@ pub struct Effects<T> {
     pub unwitnessed: Vec<(GroupId, ReadRound)>,
     /// Groups in which this node's floor has held up an election.
     pub obstructed: Vec<GroupId>,
-    /// Groups in which a write has had different outcomes on two copies.
+    /// Groups in which two copies have differed, so that this one is to be proved.
     pub contradicted: Vec<GroupId>,
     /// Received copies that were not needed.
     pub discarded: Vec<(GroupId, CopyId)>,
+    /// The entries that have been found to be committed, with their indexes, if the caller wants them.
+    pub committed: Option<Vec<(u64, Entry)>>,
     /// Elections begun, pre-votes aside.
     pub elections: u64,
     /// Of those, the ones that a leader asked for.
@@ -118,6 +119,7 @@ impl<T> Default for Effects<T> {
             obstructed: Vec::new(),
             contradicted: Vec::new(),
             discarded: Vec::new(),
+            committed: None,
             elections: 0,
             handovers: 0,
             rewinds: 0,
@@ -125,6 +127,9 @@ impl<T> Default for Effects<T> {
         }
     }
 }
+
+/// Something to do with an applier and its store.
+pub type ApplierUse<'a> = &'a mut dyn FnMut(&mut Applier, &dyn Data);
 
 /// Everything outside a replica, for the length of one turn.
 #[allow(missing_docs)]
@@ -140,8 +145,8 @@ pub struct Turn<'a, T> {
     pub budget: &'a Budget,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,
-    /// Whether a node's build can be asked for an entry's outcomes.
-    pub can_corroborate: &'a dyn Fn(NodeId) -> bool,
+    /// Lends the group's applier, unless that has tasks.
+    pub with_idle_applier: &'a dyn Fn(ApplierUse<'_>),
     pub effects: &'a mut Effects<T>,
 }
 
@@ -154,8 +159,24 @@ impl<T> Turn<'_, T> {
         self.effects.replies.push((ticket, refusal.into()));
     }
 
-    pub(crate) fn hand_to_applier(&mut self, task: Task<T>) {
+    pub(crate) fn hand_to_applier(&mut self, task: Task) {
         self.effects.tasks.push((self.group, task));
+    }
+
+    /// Returns what comes of `task`, if the applier has no earlier one and can run it without waiting.
+    pub(crate) fn run_or_hand_over(&mut self, task: Task) -> SmallVec<[Outcome; 1]> {
+        let Turn { group, budget, unix_micros, .. } = *self;
+        let (mut outcomes, mut has_run) = (SmallVec::new(), false);
+        if self.effects.tasks.iter().rev().all(|(other, _)| *other != group) {
+            (self.with_idle_applier)(&mut |applier, data| {
+                let context = Context { group, data, budget, unix_micros: &|| unix_micros };
+                has_run = applier.try_in_memory(context, &task, &mut |it| outcomes.push(it));
+            });
+        }
+        if !has_run {
+            self.hand_to_applier(task);
+        }
+        outcomes
     }
 
     pub(crate) fn hand_to_spool(&mut self, task: SpoolTask) {
@@ -171,7 +192,7 @@ impl<T> Turn<'_, T> {
         body: Body,
         urgency: Urgency,
     ) {
-        self.effects.messages.push((Envelope { group: self.group, from, to, term, body }, urgency));
+        self.effects.messages.push((Envelope::new(self.group, from, to, term, body), urgency));
     }
 
     pub(crate) fn discard(&mut self, snapshot: &Snapshot) {

@@ -29,6 +29,11 @@ impl Writes {
         self.0.iter().all(|it| matches!(it, OnPersisted::Barrier | OnPersisted::Enforced(_)))
     }
 
+    /// Whether a snapshot has yet to be installed. Until then the applier has the copy that it replaces.
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.0.iter().any(|it| matches!(it, OnPersisted::Restored(_)))
+    }
+
     /// Notes that the write which was just started is a barrier.
     pub(crate) fn mark_as_barrier(&mut self) {
         *self.0.back_mut().expect("a write was started") = OnPersisted::Barrier;

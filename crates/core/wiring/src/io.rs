@@ -2,9 +2,7 @@
 
 use crate::{Job, Waiter};
 use quillmark_coordinator::{Event, Gate, View};
-use quillmark_model::{
-    BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, ProtocolVersion, Stamp, Urgency,
-};
+use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Stamp, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use std::ops::Deref;
@@ -49,7 +47,7 @@ pub trait Io {
     fn post(&self, mail: impl IntoIterator<Item = Mail<Input<Waiter<Self::Ticket>>>>) -> u64;
 
     /// Puts tasks in appliers' mailboxes.
-    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task<Waiter<Self::Ticket>>>>);
+    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task>>);
 
     /// Calls `run` with the group's applier and the state store, unless the applier has tasks.
     fn with_idle_applier(&self, group: GroupId, run: impl FnOnce(&mut Applier, &dyn Data));
@@ -65,9 +63,6 @@ pub trait Io {
 
     /// Sends messages to other nodes, where they reach [`receive`](crate::receive) or are lost.
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>);
-
-    /// Whether `peer` spoke `version` or a later one when it last connected.
-    fn speaks(&self, peer: NodeId, version: ProtocolVersion) -> bool;
 
     /// This boot.
     fn boot(&self) -> BootId;
@@ -86,8 +81,8 @@ pub trait Io {
     /// Queues tasks for the spool. Orders are carried out by the steps in [`spool`](crate::spool).
     fn spool(&self, tasks: impl IntoIterator<Item = (GroupId, SpoolTask)>);
 
-    /// Has the group's copies compared soon, since a write has had different outcomes on two of them.
-    fn scrub_soon(&self, group: GroupId);
+    /// Has this node's copy proved soon, since it has differed from another. It may be called often.
+    fn prove_soon(&self, group: GroupId);
 
     /// Gives up a received copy that was not needed.
     fn discard(&self, group: GroupId, copy: CopyId);

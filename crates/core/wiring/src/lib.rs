@@ -7,9 +7,11 @@
 //! A write passes through them in this order:
 //!
 //! ```text
-//! submit -> take_turn, flush -+-> (the log)  -> synced  -+-> take_turn, flush (-> apply) -> reply
+//! submit -> take_turn, flush -+-> (the log)  -> synced  -+-> take_turn, flush -> reply
 //!                             +-> (the peers) -> receive -+
 //! ```
+//!
+//! An entry or a read that needs the disk also goes through [`apply`], and comes back as mail.
 //!
 //! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up,
 //! [`snapshots`], and the [`custody`] of copies.

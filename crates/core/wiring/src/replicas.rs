@@ -1,10 +1,8 @@
 //! A replica's turn, and where its effects go. Nothing here waits.
 
-use crate::{
-    AfterSync, Io, Job, Waiter, Write, appliers::run_small_tasks, clients::reply, peers::send,
-};
+use crate::{AfterSync, Io, Job, Waiter, Write, appliers, clients::reply, peers::send};
 use quillmark_coordinator::Event;
-use quillmark_model::{CORROBORATING_PROTOCOL, GroupId, Moment};
+use quillmark_model::{GroupId, Moment};
 use quillmark_replica::{Effects, Input, LogWrite, Replica, Turn};
 
 /// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
@@ -31,7 +29,7 @@ pub fn take_turn<I: Io>(
         world: &*view,
         budget,
         is_withdrawn,
-        can_corroborate: &|node| io.speaks(node, CORROBORATING_PROTOCOL),
+        with_idle_applier: &|run| io.with_idle_applier(group, run),
         effects,
     };
     replica.turn(inputs.drain(..), &mut turn)
@@ -45,11 +43,10 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     if !effects.messages.is_empty() {
         send(io, effects.messages.drain(..));
     }
-    let tasks = run_small_tasks(io, effects.tasks.drain(..), &mut effects.replies);
-    // First, because one of those tasks may report that a removed replica has sent its last reply.
+    // First, because one of the tasks may report that a removed replica has sent its last reply.
     reply(io, effects.replies.drain(..));
-    if !tasks.is_empty() {
-        io.post_tasks(tasks);
+    if !effects.tasks.is_empty() {
+        io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
     }
     if !effects.spool_tasks.is_empty() {
         io.spool(effects.spool_tasks.drain(..));
@@ -64,7 +61,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         io.tell(Event::Obstructed(group));
     }
     for group in effects.contradicted.drain(..) {
-        io.scrub_soon(group);
+        io.prove_soon(group);
     }
     for (group, copy) in effects.discarded.drain(..) {
         io.discard(group, copy);

@@ -7,6 +7,7 @@ use crate::{
     Io, Mail,
     custody::{self, Recipient, Withheld},
 };
+use quillmark_ledger::Adoption;
 use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId, Stamp, World};
 use quillmark_replica::{Input, Snapshot, SnapshotOrder};
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,11 @@ pub fn condemn(io: &impl Io, group: GroupId, replica: ReplicaId) {
 /// Tells `replica` that its copy, which was condemned for a failed read, can be read again.
 pub fn resume(io: &impl Io, group: GroupId, replica: ReplicaId) {
     io.post([Mail::signal(group, Input::Resume(replica))]);
+}
+
+/// Has the group propose `adoption`, if its leader is on this node. The head shows whether it took.
+pub fn adopt(io: &impl Io, group: GroupId, adoption: Adoption) {
+    io.post([Mail::signal(group, Input::Adopt(Box::new(adoption)))]);
 }
 
 /// Has a leader tell its followers all that is committed, so that their copies come to one index.

@@ -43,7 +43,7 @@ pub fn appends(
         let Excerpt { previous, entries } = excerpt;
         let body =
             Body::Append { previous, entries, commit: last, settled: last.min(order.settled) };
-        (last, Envelope { group, from: order.from, to: order.to, term: order.term, body })
+        (last, Envelope::new(group, order.from, order.to, order.term, body))
     })
 }
 

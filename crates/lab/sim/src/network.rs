@@ -105,7 +105,11 @@ impl Simulation {
         // The metadata group's members ask once a second whether they lead it.
         let routine = matches!(
             envelope.body,
-            Body::Doubt | Body::ReadIndex { .. } | Body::ReadIndexAck { .. }
+            Body::Doubt
+                | Body::ReadIndex { .. }
+                | Body::ReadIndexAck { .. }
+                | Body::Read { .. }
+                | Body::ReadChecksums { .. }
         );
         if !(routine && envelope.group == METADATA_GROUP) {
             self.last_activity = self.event_queue.now();
@@ -146,7 +150,7 @@ impl Simulation {
 }
 
 /// An envelope without the bytes of its entries.
-pub(crate) fn describe(Envelope { group, from, to, term, body }: &Envelope) -> String {
+pub(crate) fn describe(Envelope { group, from, to, term, body, .. }: &Envelope) -> String {
     let body = match body {
         Body::Append { previous, entries, commit, settled } => format!(
             "Append {{ {} after {}/{}, commit: {commit}, settled: {settled} }}",

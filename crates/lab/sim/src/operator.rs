@@ -93,11 +93,7 @@ impl Simulation {
             Body::ReadIndex { round: 1 },
         ];
         for body in bodies {
-            self.post(
-                node,
-                group,
-                Input::Message(Envelope { group, from, to: replica, term, body }),
-            );
+            self.post(node, group, Input::Message(Envelope::new(group, from, replica, term, body)));
         }
         let applied = Applied {
             replica,

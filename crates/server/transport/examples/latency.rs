@@ -92,7 +92,14 @@ fn cpu() -> Duration {
 fn append(to: NodeId, term: u64, data: Bytes) -> Envelope {
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data }];
     let body = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 1, settled: 1 };
-    Envelope { group: 1, from: ReplicaId::new(1, 1), to: ReplicaId::new(to, 1), term, body }
+    Envelope {
+        group: 1,
+        from: ReplicaId::new(1, 1),
+        to: ReplicaId::new(to, 1),
+        term,
+        body,
+        opinion: None,
+    }
 }
 
 /// Calls `send` on a fixed schedule, and returns how long each call took. Delays count from the

@@ -13,7 +13,7 @@ fn take(id: u128) -> Request {
 fn entry(request: Request, allowance: u32) -> Bytes {
     let mut batch = Batch::new(1, Vec::new());
     batch.push(request, allowance);
-    batch.to_bytes()
+    encode(batch)
 }
 
 /// As version 0.2 wrote it.
@@ -31,12 +31,12 @@ fn a_write_beyond_its_allowance_has_no_effect_until_it_is_given_more() {
     let before = (group.summary.clone(), group.data.contents(0, CopyId::BOOTSTRAP));
     let aborting = Request { ops: vec![Op::add("large", 1, None)], ..deposit(2, 100) };
     for write in [take(1), aborting] {
-        let oversized = group.apply_entry(Batch::new(1, vec![write]).to_bytes()).remove(0);
+        let oversized = group.apply_entry(encode(Batch::new(1, vec![write]))).remove(0);
         assert!(oversized.unwrap_err().reply_bytes > 64 << 10);
         assert!(before == (group.summary.clone(), group.data.contents(0, CopyId::BOOTSTRAP)));
     }
     let allowed = entry(take(1), 65 << 10);
-    assert!(Batch::growth_of(&allowed) >= 65 << 10);
+    assert!(Command::growth_of(&with_data(allowed.clone())) >= 65 << 10);
     let first = group.apply_entry(allowed).remove(0).unwrap();
     assert!(first.encoded_len() > 64 << 10 && first.version == 2);
     assert_eq!(group.apply(2, vec![take(1)]), [first], "a copy stores nothing, so it needs none");

@@ -1,7 +1,7 @@
 //! Raft between writes: only what is needed to rebuild the library's state.
 
 use super::{
-    Consensus,
+    Agreed, Consensus,
     log::Log,
     spares::{self, Machine},
 };
@@ -23,6 +23,7 @@ pub(crate) struct Dormant {
     id: ReplicaId,
     log: Log,
     handed: u64,
+    agreed: Agreed,
     /// Empty unless leading. It lives in memory only: a leader that crashed may have forgotten
     /// entries that it had sent, and must not reuse their indexes.
     followers: SmallVec<[Follower; 2]>,
@@ -41,9 +42,11 @@ impl Dormant {
         assert!(hard_state.term >= applied.position.term, "applied an entry from a later term");
         // The commit index is written only along with something else, so it may lag.
         hard_state.commit = hard_state.commit.max(handed);
+        let receipt = quillmark_ledger::receipt_of(&applied).ok().flatten();
+        let agreed = Agreed { index: handed, receipt };
         let mut log = Log::new(applied.position, hard_state, applied.membership);
         log.append(handed + 1, entries);
-        Dormant { id: applied.replica, log, handed, followers: SmallVec::new() }
+        Dormant { id: applied.replica, log, handed, agreed, followers: SmallVec::new() }
     }
 
     pub(crate) fn lead_bootstrap_term(&mut self) {
@@ -69,7 +72,7 @@ impl Dormant {
         &self.log.membership
     }
 
-    /// Whether it knows of committed entries that the applier has not been given.
+    /// Whether it knows of committed entries that it has not taken up.
     pub(crate) fn has_unapplied(&self) -> bool {
         self.handed < self.log.hard_state.commit
     }
@@ -116,7 +119,7 @@ impl Dormant {
                 }
             }
         }
-        Consensus { raft, was_reconfigured: false, handed: self.handed }
+        Consensus { raft, was_reconfigured: false, handed: self.handed, agreed: self.agreed }
     }
 }
 
@@ -163,6 +166,6 @@ impl Consensus {
         if !self.was_reconfigured {
             spares::keep(self.raft);
         }
-        Dormant { id, log, handed, followers }
+        Dormant { id, log, handed, agreed: self.agreed, followers }
     }
 }

@@ -1,12 +1,8 @@
 //! What only a leader asks of the Raft library.
 
-use super::{
-    Consensus,
-    membership::{decode_membership, encode_membership},
-    wire,
-};
-use bytes::Bytes;
-use quillmark_model::{Body, Entry, EntryKind, Membership, ReplicaId};
+use super::{Consensus, membership::decode_membership, wire};
+use quillmark_ledger::Command;
+use quillmark_model::{Body, Entry, EntryKind, Membership, Position, ReplicaId};
 use raft::{
     ProgressState,
     eraftpb::{self, Message, MessageType},
@@ -70,6 +66,10 @@ impl Consensus {
     pub(crate) fn resend(&mut self, follower: ReplicaId) {
         self.probe(follower).resume();
         self.raft.send_append(follower.0);
+        // No follower would ever take it. A restart reads it from the log again.
+        let resent = self.raft.msgs.last().into_iter().flat_map(|message| message.entries.iter());
+        let is_intact = resent.map(wire::from_raft_entry).all(|entry| Command::is_intact(&entry));
+        assert!(is_intact, "an entry has been damaged in memory");
     }
 
     /// Until then a new leader knows neither the commit index nor the membership for sure.
@@ -78,8 +78,12 @@ impl Consensus {
     }
 
     /// Returns the new entry's index.
-    pub(crate) fn propose(&mut self, requests: Bytes) -> u64 {
-        self.append(EntryKind::Requests, requests)
+    pub(crate) fn propose(&mut self, command: &Command) -> u64 {
+        assert!(self.is_leader(), "only a leader proposes");
+        let entry = wire::to_raft_entry(0, command.to_entry(0, self.receipt()));
+        assert!(self.raft.append_entry(&mut [entry]), "the library has no limit set");
+        self.raft.bcast_append();
+        self.last_index()
     }
 
     /// Changes go one at a time, and only on top of a membership that is known to be the latest.
@@ -93,8 +97,7 @@ impl Consensus {
     /// Whether the membership is joint, or an entry that has yet to be applied will make it so.
     pub(crate) fn is_joint(&self) -> bool {
         let joins = |entry: &Entry| {
-            entry.kind == EntryKind::Membership
-                && !decode_membership(&entry.data).outgoing.is_empty()
+            entry.kind == EntryKind::Membership && !decode_membership(entry).outgoing.is_empty()
         };
         let mut stored = (self.handed() + 1..).map_while(|index| self.raft.store().get(index));
         let unstable = self.raft.raft_log.unstable_entries().iter();
@@ -106,7 +109,7 @@ impl Consensus {
 
     pub(crate) fn propose_membership(&mut self, membership: &Membership) {
         assert!(self.may_reconfigure(), "two membership changes at once");
-        self.append(EntryKind::Membership, encode_membership(membership));
+        self.propose(&Command::Configure(membership.clone()));
     }
 
     /// Asks a quorum to confirm that this replica still leads. Reusing a `round` within a term
@@ -125,20 +128,14 @@ impl Consensus {
         self.raft.ping();
     }
 
-    /// Confirmed rounds, each with the index that its reads must wait for.
-    pub(crate) fn take_confirmed(&mut self) -> impl Iterator<Item = (u64, u64)> {
-        self.raft
-            .read_states
-            .drain(..)
-            .map(|state| (wire::round_of_context(&state.request_ctx), state.index))
+    /// The rounds that have been confirmed.
+    pub(crate) fn take_confirmed(&mut self) -> impl Iterator<Item = u64> {
+        self.raft.read_states.drain(..).map(|state| wire::round_of_context(&state.request_ctx))
     }
 
-    fn append(&mut self, kind: EntryKind, data: Bytes) -> u64 {
-        assert!(self.is_leader(), "only a leader proposes");
-        let entry = wire::to_raft_entry(0, Entry { term: 0, kind, data });
-        assert!(self.raft.append_entry(&mut [entry]), "the library has no limit set");
-        self.raft.bcast_append();
-        self.last_index()
+    /// The last committed entry, which is of this term once reads may begin.
+    pub(crate) fn committed_position(&self) -> Position {
+        Position { index: self.committed(), term: self.term() }
     }
 
     fn progress(&self, follower: ReplicaId) -> &raft::Progress {

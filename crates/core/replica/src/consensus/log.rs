@@ -4,7 +4,7 @@ use super::{
     membership::{conf_state, decode_membership},
     wire::to_raft_entry,
 };
-use quillmark_ledger::Batch;
+use quillmark_ledger::Command;
 use quillmark_model::{
     Entry, EntryKind, HardState, LogSummary, Membership, Position, ReplicaId, VoteFloor,
 };
@@ -13,11 +13,7 @@ use std::collections::VecDeque;
 
 /// Roughly the memory that an entry holds, or may come to as it is applied.
 pub fn memory_of(entry: &Entry) -> usize {
-    let growth = match entry.kind {
-        EntryKind::Requests => Batch::growth_of(&entry.data),
-        EntryKind::Membership => 0,
-    };
-    entry.data.len() + growth + 96
+    entry.data.len() + Command::growth_of(entry) + 96
 }
 
 /// What the Raft library treats as its storage.
@@ -50,7 +46,7 @@ impl Log {
         self.get(index).map(|entry| Position { index, term: entry.term }).or(base)
     }
 
-    /// What this log's `owner`, having handed over entries up to `handed`, has to tell others.
+    /// What this log's `owner`, having taken entries up to `handed` as committed, has to tell others.
     ///
     /// Of a member without a vote, only the committed entries set a floor. It could never be elected
     /// to pass on the others, but it may be the leader that committed these, before it lost its vote.
@@ -58,7 +54,7 @@ impl Log {
         let membership_at = |index| {
             let mut unapplied = (handed + 1..=index).rev().filter_map(|index| self.get(index));
             let change = unapplied.find(|entry| entry.kind == EntryKind::Membership);
-            change.map_or_else(|| self.membership.clone(), |entry| decode_membership(&entry.data))
+            change.map_or_else(|| self.membership.clone(), decode_membership)
         };
         let committed = membership_at(self.hard_state.commit);
         let end =

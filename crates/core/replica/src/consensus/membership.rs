@@ -1,28 +1,23 @@
 //! Translates memberships for the Raft library, which wants differences between them.
 
-use bytes::Bytes;
-use quillmark_model::{EntryKind, LogRecord, Membership, ReplicaId, Replicas, Stored};
+use quillmark_ledger::{Command, Decoded};
+use quillmark_model::{Entry, LogRecord, Membership, ReplicaId, Replicas, Stored};
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
 };
 
-pub(super) fn encode_membership(membership: &Membership) -> Bytes {
-    postcard::to_stdvec(membership).expect("a membership encodes").into()
-}
-
-pub(super) fn is_membership(data: &[u8]) -> bool {
-    postcard::from_bytes::<Membership>(data).is_ok()
-}
-
-/// Whether a replica can be loaded from `stored`. It could not tell who votes if one of the memberships
-/// in its log were malformed, and no snapshot mends that.
+/// Whether a replica can be loaded from `stored`. With a damaged entry in its log it might not be able
+/// to tell who votes, and as leader it could pass that entry to nobody.
 pub fn is_loadable(stored: &Stored) -> bool {
     let Some(LogRecord::Tail(tail)) = &stored.record else { return true };
-    tail.entries.iter().all(|it| it.kind != EntryKind::Membership || is_membership(&it.data))
+    tail.entries.iter().all(Command::is_intact)
 }
 
-pub(crate) fn decode_membership(data: &[u8]) -> Membership {
-    postcard::from_bytes(data).expect("memberships are checked before they enter the log")
+pub(super) fn decode_membership(entry: &Entry) -> Membership {
+    match Command::decode(entry) {
+        Some(Decoded { command: Command::Configure(membership), .. }) => membership,
+        _ => panic!("a membership has been damaged in memory"),
+    }
 }
 
 pub(super) fn conf_state(membership: &Membership) -> ConfState {

@@ -12,13 +12,13 @@ mod wire;
 
 pub(crate) use dormant::Dormant;
 pub use log::memory_of;
-pub(crate) use membership::decode_membership;
 pub use membership::is_loadable;
 
 use crate::{Role, Status, budget::LogBytes};
+use membership::decode_membership;
 use quillmark_model::{
     Body, Entry, EntryKind, Envelope, Excerpt, GroupId, HardState, LogSummary, Membership,
-    Position, ReplicaId, Tail,
+    Position, Receipt, ReplicaId, Tail,
 };
 use raft::{
     StateRole,
@@ -34,6 +34,14 @@ pub(crate) struct Consensus {
     was_reconfigured: bool,
     /// The library's own applied index may not pass what is durable here, and so can lag this.
     handed: u64,
+    agreed: Agreed,
+}
+
+/// The last entry that is committed, and whose result a second copy has worked out too.
+#[derive(Clone, Copy)]
+struct Agreed {
+    index: u64,
+    receipt: Option<Receipt>,
 }
 
 impl Consensus {
@@ -50,7 +58,7 @@ impl Consensus {
         HardState { term: self.term(), vote, commit: self.committed() }
     }
 
-    /// As of the last entry handed to the applier.
+    /// As of the last entry that has been [handed](Self::handed) on.
     pub(crate) fn membership(&self) -> &Membership {
         &self.raft.store().membership
     }
@@ -88,17 +96,46 @@ impl Consensus {
         (self.committed() + 1..=self.last_index()).take_while(is_earlier).last().unwrap_or(0)
     }
 
-    /// The last entry handed to the applier.
+    /// The last committed entry that has been handed on, to take effect and to be stored once agreed.
     pub(crate) fn handed(&self) -> u64 {
         self.handed
     }
 
-    /// The last of those that is also durable here.
-    pub(crate) fn secured(&self) -> u64 {
-        self.raft.raft_log.applied
+    /// The last of those that is agreed, and so has been sent to the store.
+    pub(crate) fn agreed(&self) -> u64 {
+        self.agreed.index
     }
 
-    fn holds(&self, position: Position) -> bool {
+    /// Its receipt.
+    pub(crate) fn receipt(&self) -> Option<Receipt> {
+        self.agreed.receipt
+    }
+
+    pub(crate) fn agree(&mut self, index: u64, receipt: Option<Receipt>) {
+        assert!(index <= self.handed, "only what is committed is stored");
+        self.agreed = Agreed { index, receipt };
+    }
+
+    /// The last agreed entry that is also durable here. Later ones stay in memory, since no snapshot has them.
+    pub(crate) fn secured(&self) -> u64 {
+        self.raft.raft_log.applied.min(self.agreed())
+    }
+
+    /// Whether every entry is committed, and durable here.
+    pub(crate) fn is_all_handed(&self) -> bool {
+        self.raft.raft_log.applied == self.last_index()
+    }
+
+    /// An entry that is in memory, whether or not it has been taken for the disk.
+    pub(crate) fn entry(&self, index: u64) -> Option<Entry> {
+        let unstable = &self.raft.raft_log.unstable;
+        match index.checked_sub(unstable.offset) {
+            Some(place) => unstable.entries.get(place as usize).map(wire::from_raft_entry),
+            None => self.raft.store().get(index).cloned(),
+        }
+    }
+
+    pub(crate) fn holds(&self, position: Position) -> bool {
         position.index <= self.last_index()
             && self.raft.raft_log.match_term(position.index, position.term)
     }
@@ -113,10 +150,12 @@ impl Consensus {
         last.is_behind(self.last())
     }
 
-    pub(crate) fn log_bytes(&self) -> LogBytes {
+    /// The applier has been through the entries up to `drafted`.
+    pub(crate) fn log_bytes(&self, drafted: u64) -> LogBytes {
         let log = self.raft.store();
         let retained = log.bytes_through(self.secured());
-        LogBytes { pending: log.bytes - retained, retained, stranded: 0 }
+        let undrafted = log.bytes - log.bytes_through(drafted);
+        LogBytes { pending: log.bytes - retained, retained, stranded: 0, undrafted }
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -179,7 +218,7 @@ impl Consensus {
         next.is_some_and(|entry| {
             entry.kind == EntryKind::Membership
                 && self.membership().votes(self.id())
-                && !decode_membership(&entry.data).votes(self.id())
+                && !decode_membership(entry).votes(self.id())
         })
     }
 
@@ -199,7 +238,7 @@ impl Consensus {
             return None;
         }
         if entry.kind == EntryKind::Membership {
-            let next = decode_membership(&entry.data);
+            let next = decode_membership(&entry);
             for change in membership::conf_changes(self.membership(), &next) {
                 self.raft.apply_conf_change(&change).expect("a leader proposes only valid steps");
             }

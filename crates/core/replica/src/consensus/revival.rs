@@ -1,8 +1,9 @@
 //! The one step outside Raft: a survivor makes itself the only voter, on an operator's word.
 
-use super::{Consensus, membership::encode_membership, wire::to_raft_entry};
+use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_model::{Entry, EntryKind, Membership, Replicas};
+use quillmark_ledger::Command;
+use quillmark_model::{Membership, Replicas};
 
 impl Consensus {
     /// Commits the whole log, and after it a membership of this replica alone. It does nothing if the
@@ -22,7 +23,7 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let entry = Entry { term, kind: EntryKind::Membership, data: encode_membership(&alone) };
+        let entry = Command::Configure(alone).to_entry(term, self.receipt());
         self.raft.become_follower(term, raft::INVALID_ID);
         self.raft.vote = self.raft.id;
         let index = self.last_index() + 1;

@@ -1,7 +1,7 @@
 //! Translates between our messages and the Raft library's.
 
-use super::membership::is_membership;
 use bytes::Bytes;
+use quillmark_ledger::Command;
 use quillmark_model::{Body, Entry, EntryKind, Envelope, GroupId, Position, ReplicaId};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 
@@ -45,8 +45,7 @@ pub(super) fn is_plausible(envelope: &Envelope, last_index: u64, own_term: u64) 
             Body::Append { previous, entries, .. } => {
                 is_position(previous)
                     && entries.iter().all(|entry| {
-                        (previous.term..=term).contains(&entry.term)
-                            && (entry.kind == EntryKind::Requests || is_membership(&entry.data))
+                        (previous.term..=term).contains(&entry.term) && Command::is_intact(entry)
                     })
             }
             Body::AppendAccepted { index } => *index <= last_index || term != own_term,
@@ -105,7 +104,9 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
         }
         Body::TimeoutNow => MessageType::MsgTimeoutNow,
         Body::Behind { .. } | Body::Doubt | Body::NotLeading | Body::Landmarks(_) => return None,
-        Body::AskOutcomes { .. } | Body::Outcomes { .. } => return None,
+        Body::AskReceipt | Body::Receipt | Body::Read { .. } | Body::ReadChecksums { .. } => {
+            return None;
+        }
     };
     Some(message)
 }
@@ -145,11 +146,5 @@ pub(super) fn from_raft(message: Message, group: GroupId, settled: u64) -> Optio
         }
         other => unreachable!("{other:?} is never asked of the library"),
     };
-    Some(Envelope {
-        group,
-        from: ReplicaId(message.from),
-        to: ReplicaId(message.to),
-        term: message.term,
-        body,
-    })
+    Some(Envelope::new(group, ReplicaId(message.from), ReplicaId(message.to), message.term, body))
 }

@@ -7,7 +7,7 @@ use super::Member;
 
 impl<T> Member<T> {
     pub(crate) fn answers_needed(&self) -> u8 {
-        if !self.only_replicates() {
+        if !self.only_replicates() || self.consensus.agreed() < self.consensus.handed() {
             return 1;
         }
         let (consensus, voters) = (&self.consensus, &self.consensus.membership().voters);

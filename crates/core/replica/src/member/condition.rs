@@ -50,9 +50,8 @@ impl Glance<'_> {
             let followers = &lasting.followers;
             let is_caught_up = |id| is_present(id) && followers.is_caught_up(id, now);
             let is_responsive = |id| is_present(id) && followers.is_responsive(id, now);
-            // A write is acknowledged only once another voter has had the same outcome.
-            let may_corroborate = |id| is_responsive(id) && Some(id) != followers.dissenter;
-            if followers.dissenter.is_some() && !others().any(may_corroborate) {
+            // No write is acknowledged while the copies that answer keep differing.
+            if lasting.agreement.as_ref().and_then(|it| it.redraft).is_some_and(|it| it.count > 0) {
                 return Condition::NoQuorum;
             }
             return if others().all(is_caught_up) && !membership.has_sole_voter() {

@@ -10,9 +10,6 @@ pub(super) struct Followers {
     laggards: Vec<Laggard>,
     /// The commit and settled indexes that everyone was last told, while the group was quiet.
     announced: (u64, u64),
-    /// A voter that had another outcome of a write, if none has corroborated that write or a later one.
-    /// It bears only on what the group's health is said to be.
-    pub(super) dissenter: Option<ReplicaId>,
 }
 
 impl Followers {
@@ -109,17 +106,24 @@ impl Followers {
             .fold(consensus.secured(), u64::min)
     }
 
-    /// Once the group falls quiet, tells the followers what they may apply and drop. While it is
+    /// Has the last announcement repeated, for a follower that still lacks this copy's receipt.
+    pub(super) fn announce_again(&mut self) {
+        self.announced = (0, 0);
+    }
+
+    /// Once the group falls quiet, tells the followers what they may store and drop. While it is
     /// busy its appends do that. A review repeats it, for followers that have restarted.
     pub(super) fn announce<T>(
         &mut self,
         consensus: &Consensus,
         settled: u64,
-        reviewing: bool,
+        (reviewing, is_condemned): (bool, bool),
         turn: &mut Turn<'_, T>,
     ) {
         let news = (consensus.committed(), settled);
-        let quiet = !self.expects_answers() && consensus.secured() == consensus.last_index();
+        // The notice carries the receipt by which they store, if this copy is going to have one.
+        let has_receipt = is_condemned || consensus.agreed() == consensus.last_index();
+        let quiet = !self.expects_answers() && consensus.is_all_handed() && has_receipt;
         if !(reviewing || (quiet && news != self.announced)) {
             return;
         }

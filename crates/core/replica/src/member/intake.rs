@@ -6,8 +6,8 @@ use crate::{
     consensus::{Consensus, memory_of},
     headroom::Claim,
 };
-use quillmark_ledger::{Batch, Oversized};
-use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, ReplicaId, Strain, Urgency};
+use quillmark_ledger::{Command, Oversized};
+use quillmark_model::{Entry, METADATA_GROUP, NodeId, ReplicaId, Strain, Urgency};
 use quillmark_proto::{Refusal, Request};
 
 impl<T> Member<T> {
@@ -106,8 +106,7 @@ pub(super) fn take_room<T>(
 
 /// Counts a leader's entries against this node's disk, unless they must be ignored for now.
 pub(super) fn takes_entries<T>(entries: &[Entry], turn: &Turn<'_, T>) -> bool {
-    let is_bare = |entry: &Entry| entry.kind == EntryKind::Requests && Batch::is_bare(&entry.data);
     let has_room = || turn.budget.disk.take(entries.iter().map(memory_of).sum(), Claim::Follow);
-    entries.iter().all(is_bare)
+    entries.iter().all(Command::is_bare)
         || !turn.budget.is_behind_with_applying() && (turn.group == METADATA_GROUP || has_room())
 }

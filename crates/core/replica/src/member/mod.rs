@@ -1,8 +1,9 @@
 //! A replica that is awake. Each concern owns its own state; this file sets the order they run in.
 
+mod agreement;
 mod answers;
 mod condition;
-mod corroboration;
+mod drafting;
 mod election;
 mod followers;
 mod intake;
@@ -10,6 +11,7 @@ mod lag;
 mod laggard;
 mod leader_transfer;
 mod pace;
+mod readings;
 mod receive;
 mod reconfigure;
 mod refill;
@@ -17,39 +19,49 @@ mod repair;
 mod requests;
 mod retention;
 mod roles;
+mod rounds;
 mod sweep;
 mod voice;
 mod waiting;
 
 use crate::{
-    Audience, Delivery, Question, Revival, Status, Task, Turn,
-    consensus::{Consensus, Dormant, memory_of},
+    Delivery, Revival, Status, Turn,
+    consensus::{Consensus, Dormant},
     writes::Writes,
 };
+use agreement::Agreement;
 use election::Election;
 use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
+use quillmark_ledger::Adoption;
 use quillmark_model::{
     Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
     ReplicaId, Urgency,
 };
+use readings::Readings;
 use requests::Requests;
 use retention::Retention;
+use rounds::Asking;
 use std::mem;
 
 pub(crate) struct Member<T> {
     consensus: Consensus,
     lasting: Lasting,
     requests: Requests<T>,
-    /// What a leader has asked about entries that have yet to go to the applier.
-    questions: Vec<Question>,
+    readings: Readings,
+    /// The cost of the tasks that this turn has given the applier.
+    spent: usize,
+    /// Whether it has a receipt that its leader may need, and has not been sent.
+    owes_receipt: bool,
+    /// To be proposed. If this is lost, whoever asked for it asks again.
+    pub(crate) adoption: Option<Box<Adoption>>,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
     has_turned_away: bool,
-    /// The time for a sweep that the applier has asked for. If this is lost, the next write asks again.
-    pub(crate) backdate: Option<u64>,
+    /// The time for a sweep that a draft has asked for. If this is lost, the next write asks again.
+    backdate: Option<u64>,
     /// The move that has been reported as done since waking.
     reported: Option<MapVersion>,
 }
@@ -65,13 +77,18 @@ struct Lasting {
     move_at: Option<Moment>,
     /// When a leader is to have its group forget outcomes.
     sweep_at: Option<Moment>,
-    /// The latest that it wakes for that.
+    /// Whether a draft has said when that is, since the last sweep.
+    is_sweep_planned: bool,
+    /// The latest that it wakes for a sweep.
     vigil_until: Moment,
     /// When a follower that is below its floor is to say so.
     seek_at: Option<Moment>,
-    /// The last round of reads.
+    /// The last round of reads, or try at one.
     round: u64,
     retention: Retention,
+    agreement: Option<Box<Agreement>>,
+    /// Rises whenever drafts are discarded.
+    generation: u32,
     /// Whether its copy is damaged, and waits to be replaced.
     is_condemned: bool,
 }
@@ -116,7 +133,10 @@ impl Parked {
             consensus: consensus.wake(),
             lasting,
             requests: Requests::default(),
-            questions: Vec::new(),
+            readings: Readings::default(),
+            spent: 0,
+            owes_receipt: false,
+            adoption: None,
             reviewing: false,
             has_turned_away: false,
             backdate: None,
@@ -150,6 +170,8 @@ impl<T> Member<T> {
         let is_alone =
             self.consensus.is_leader() && self.consensus.membership().members().count() == 1;
         self.requests.is_empty()
+            && !self.readings.is_running()
+            && self.drafted() == self.ordered()
             && !is_alone
             && !self.consensus.is_campaigning()
             && !self.lasting.followers.expects_answers()
@@ -179,7 +201,7 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn witnessed(&mut self, round: ReadRound) {
-        self.requests.witnessed(round);
+        self.requests.rounds.witnessed(round);
     }
 
     pub(crate) fn review(&mut self) {
@@ -187,7 +209,6 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, now: Moment) {
-        self.lasting.followers.dissenter.take_if(|&mut id| id == to);
         if let Some(laggard) = self.lasting.followers.laggard_mut(to) {
             laggard.snapshot_ended(now);
         }
@@ -202,21 +223,20 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn charge(&mut self, bytes: usize, turn: &Turn<'_, T>) {
-        self.lasting.pace.spend(bytes, turn);
-    }
-
     /// Does all that the turn's inputs have made possible, and returns the next timer.
     pub(crate) fn advance(
         &mut self,
         writes: &mut Writes,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        self.hand_committed(writes.is_idle(), turn);
-        self.hand_questions(turn);
+        self.spent = 0;
+        if !writes.is_restoring() {
+            self.hand_committed(writes.is_idle(), turn);
+            self.work_out(turn);
+        }
         self.requests.expire(&mut self.consensus, turn);
         if self.consensus.is_leader() {
-            self.corroborate(turn);
+            self.tend_rounds(turn);
         }
         let reviewing = mem::take(&mut self.reviewing);
         if self.consensus.is_leader() || self.consensus.is_candidate() {
@@ -230,9 +250,29 @@ impl<T> Member<T> {
         } else {
             self.follow(reviewing, writes, turn)
         };
+        let was_condemned = self.lasting.is_condemned;
+        if self.consensus.is_leader() && !writes.is_restoring() {
+            self.work_out(turn);
+        }
+        let at_once = (self.lasting.is_condemned != was_condemned).then_some(turn.now);
+        let ask_at = self.ask_for_receipts(turn);
         self.flush(writes, turn);
         self.trim(turn);
-        earliest([timer, self.requests.timer(), self.ask_for_snapshot(writes, turn)])
+        earliest([
+            timer,
+            at_once,
+            ask_at,
+            self.requests.timer(),
+            self.ask_for_snapshot(writes, turn),
+        ])
+    }
+
+    fn tend_rounds(&mut self, turn: &mut Turn<'_, T>) {
+        let (consensus, readings) = (&mut self.consensus, &mut self.readings);
+        let asking = &mut Asking { consensus, readings, number: &mut self.lasting.round };
+        if self.requests.rounds.tend(asking, turn).is_err() {
+            self.condemn(turn);
+        }
     }
 
     /// Once a member has lost its vote, its floor is its commit index. So that goes to the disk first.
@@ -243,12 +283,8 @@ impl<T> Member<T> {
         while may_hand(&self.consensus)
             && let Some((index, entry)) = self.consensus.hand_next()
         {
-            turn.budget.begin_applying(memory_of(&entry));
-            let is_asked_for = self.questions.iter().any(|question| question.index >= index);
-            let audience = self.requests.commit(Position { index, term: entry.term }, turn);
-            let audience =
-                audience.unwrap_or(if is_asked_for { Audience::Leader } else { Audience::Nobody });
-            turn.hand_to_applier(Task::Apply { index, entry, audience });
+            self.requests.note_committed(Position { index, term: entry.term }, turn.now);
+            turn.effects.committed.iter_mut().for_each(|it| it.push((index, entry.clone())));
         }
     }
 
@@ -263,13 +299,19 @@ impl<T> Member<T> {
         // A sole voter leads before its term is durable, and could lead in it again after a crash.
         let may_race = may_race && !self.consensus.membership().has_sole_voter();
         let wait = !may_race && (unwritten || !writes.is_idle());
-        let mut held: Vec<Envelope> = Vec::new();
+        let (mut held, opinion) = (Vec::new(), self.opinion());
         for envelope in self.consensus.take_messages(turn.group, self.lasting.retention.settled) {
+            self.owes_receipt &= !matches!(envelope.body, Body::AppendAccepted { .. });
             match envelope.body {
                 Body::Append { .. } if !turn.is_present(envelope.to) => {}
-                _ if wait => held.push(envelope),
+                _ if wait => held.push(Envelope { opinion, ..envelope }),
                 _ => turn.effects.messages.push((envelope, urgency)),
             }
+        }
+        if mem::take(&mut self.owes_receipt)
+            && let Some(leader) = self.lasting.election.live_leader(turn.world)
+        {
+            turn.send(self.id(), leader, self.consensus.term(), Body::Receipt, urgency);
         }
         if unwritten || !held.is_empty() {
             writes.start(LogRecord::Tail(self.consensus.take_unwritten()), held, urgency, turn);
@@ -283,6 +325,7 @@ impl<T> Member<T> {
         // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
         let is_hot = || self.lasting.pace.urgency(turn.now) == Urgency::Hot;
         let may_sleep = self.is_idle() && !(self.consensus.is_leader() && is_hot());
+        let drafted = self.drafted();
         let Lasting { election, followers, retention, is_condemned, .. } = &mut self.lasting;
         let cut = if self.consensus.is_leader() {
             followers.cut(&self.consensus, retention.has_spool(), turn.budget)
@@ -296,9 +339,9 @@ impl<T> Member<T> {
         if *is_condemned {
             return retention.hold(&mut self.consensus, is_stranded, turn);
         }
-        retention.trim(&mut self.consensus, cut, is_stranded, turn);
+        retention.trim(&mut self.consensus, (cut, drafted), is_stranded, turn);
         if may_sleep && retention.budgeted_bytes.retained > 0 && !turn.budget.may_retain_asleep() {
-            retention.trim(&mut self.consensus, u64::MAX, is_stranded, turn);
+            retention.trim(&mut self.consensus, (u64::MAX, drafted), is_stranded, turn);
         }
     }
 }

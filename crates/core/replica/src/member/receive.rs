@@ -1,7 +1,10 @@
 //! What a member does with messages and snapshots from the others.
 
-use super::{Member, intake};
-use crate::{Question, Snapshot, SnapshotOrder, Task, Turn, consensus::Dormant, writes::Writes};
+use super::{Member, agreement::Source, intake};
+use crate::{
+    Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Dormant,
+    writes::Writes,
+};
 use quillmark_model::{
     Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
 };
@@ -22,14 +25,26 @@ impl<T> Member<T> {
         {
             laggard.hear(turn.now);
         }
+        envelope.opinion.into_iter().for_each(|it| self.note_opinion(Source::Member(from), it));
         match &envelope.body {
             Body::Doubt => return self.answer_doubt(from, term, turn),
-            &Body::AskOutcomes { index, oldest } => {
-                let question = Question { from, to: self.id(), term, index, oldest };
-                return self.note_question(question, turn);
+            Body::AskReceipt => {
+                return turn.send(self.id(), from, term, Body::Receipt, Urgency::Quiet);
             }
-            &Body::Outcomes { index, checksum } => {
-                return self.note_report(from, index, checksum, turn.now);
+            Body::Receipt if envelope.opinion.is_some_and(|it| !it.is_agreed) => {
+                return self.lasting.followers.announce_again();
+            }
+            &Body::Read { number, position, is_careful, ref requests } => {
+                let (question, requests) =
+                    (Question { leader: from, term, number }, requests.clone());
+                self.lasting.pace.note(envelope.cost(), turn.now);
+                return self
+                    .readings
+                    .admit(Reading { question, position, is_careful, requests }, turn);
+            }
+            &Body::ReadChecksums { number, ref checksums } => {
+                let question = Question { leader: self.id(), term, number };
+                return self.requests.rounds.note_other(question, from, checksums.clone());
             }
             Body::NotLeading if term >= self.consensus.term() => {
                 return self.lasting.election.disown(from);
@@ -162,7 +177,8 @@ impl<T> Member<T> {
         turn.send(self.id(), to, self.consensus.term(), notice, Urgency::Quiet);
     }
 
-    /// Takes up a snapshot, unless the log already reaches as far and the copy is sound.
+    /// Takes up a snapshot, unless the log already reaches as far and the copy is sound. A damaged
+    /// copy's member keeps the entries that follow it.
     pub(crate) fn restore(
         &mut self,
         snapshot: Snapshot,
@@ -176,13 +192,7 @@ impl<T> Member<T> {
             commit: position.index,
             settled: 0,
         };
-        let append = Envelope {
-            group: turn.group,
-            from: snapshot.from,
-            to: self.id(),
-            term: snapshot.term,
-            body,
-        };
+        let append = Envelope::new(turn.group, snapshot.from, self.id(), snapshot.term, body);
         let current =
             snapshot.term >= self.consensus.term() + u64::from(self.consensus.is_leader());
         if !(current
@@ -196,13 +206,17 @@ impl<T> Member<T> {
         }
         // As an empty append it settles the term, and is acknowledged if the log has its last entry.
         self.step(append, turn);
-        if self.consensus.reaches(position) && !self.is_repaired_by(position) {
+        let reaches = self.consensus.reaches(position);
+        if reaches && !self.is_repaired_by(position) {
             return turn.discard(&snapshot);
         }
+        let later = (position.index + 1..).map_while(|index| self.consensus.entry(index));
+        let kept = if reaches { later.collect() } else { Vec::new() };
         self.lasting.is_condemned = false;
+        self.lasting.forget_drafts();
         self.requests.abandon(snapshot.from.node(), turn);
         self.consensus =
-            Dormant::new(snapshot.applied.clone(), self.consensus.hard_state(), Vec::new()).wake();
+            Dormant::new(snapshot.applied.clone(), self.consensus.hard_state(), kept).wake();
         self.adopt(snapshot, writes, turn);
     }
 
@@ -219,9 +233,12 @@ impl<T> Member<T> {
         if is_from_leader {
             self.lasting.election.follow(from, turn.world);
             let body = Body::AppendAccepted { index: applied.position.index };
-            held.push(Envelope { group: turn.group, from: self.id(), to: from, term, body });
+            held.push(Envelope::new(turn.group, self.id(), from, term, body));
         }
-        let tail = Tail { restore: Some(Box::new(applied)), ..self.consensus.take_unwritten() };
+        let first_index = applied.position.index + 1;
+        let entries = (first_index..).map_while(|index| self.consensus.entry(index)).collect();
+        let restore = Some(Box::new(applied));
+        let tail = Tail { restore, first_index, entries, ..self.consensus.take_unwritten() };
         writes.start(LogRecord::Tail(tail), held, Urgency::Hot, turn);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Its log and its votes are not in doubt, so it goes on voting. It stops taking entries, and tells
 //! its leader that it has none, which brings a snapshot. It gives up its copy only for a snapshot that
-//! covers its whole log, so it forgets nothing. To Raft, all this is no more than lost messages.
+//! has come as far, and keeps the entries beyond that, so it forgets nothing. To Raft, all this is no more than lost messages.
 
 use super::{Lasting, Member, Parked};
 use crate::{Task, Turn, writes::Writes};
@@ -14,8 +14,14 @@ const ASK_INTERVAL: Duration = Duration::from_millis(250);
 impl Lasting {
     fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
         if !mem::replace(&mut self.is_condemned, true) {
+            self.forget_drafts();
             turn.hand_to_applier(Task::Condemn);
         }
+    }
+
+    /// For when the applier is about to lose them.
+    pub(super) fn forget_drafts(&mut self) {
+        (self.agreement, self.generation) = (None, self.generation.wrapping_add(1));
     }
 }
 
@@ -50,7 +56,7 @@ impl<T> Member<T> {
         self.lasting.is_condemned && self.consensus.last().term == self.consensus.term()
     }
 
-    /// Whether, besides, any snapshot that its leader takes from now on covers its log.
+    /// Whether, besides, it knows all its entries to be committed.
     fn is_ready_for_snapshot(&self) -> bool {
         self.has_stopped() && self.consensus.committed() == self.consensus.last_index()
     }
@@ -103,6 +109,6 @@ impl<T> Member<T> {
 
     /// Whether a snapshot that ends at `position` should take the place of a damaged copy.
     pub(super) fn is_repaired_by(&self, position: Position) -> bool {
-        self.lasting.is_condemned && position == self.consensus.last()
+        self.lasting.is_condemned && position.index >= self.consensus.agreed()
     }
 }

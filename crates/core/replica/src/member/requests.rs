@@ -4,12 +4,16 @@
 //! cannot: if it must be given up, its outcome is unknown.
 
 use super::{
-    corroboration::Uncorroborated, intake, pace::Pace, sweep::entry_time, waiting::Waiting,
+    intake,
+    pace::Pace,
+    rounds::{Asking, Rounds},
+    sweep::entry_time,
+    waiting::Waiting,
 };
-use crate::{Audience, Task, Turn, apply::REMEMBERED, consensus::Consensus};
-use quillmark_ledger::Batch;
-use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, ReadRound};
-use quillmark_proto::{Refusal, Request, refusal::Reason};
+use crate::{Turn, consensus::Consensus};
+use quillmark_ledger::{Batch, Command};
+use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
+use quillmark_proto::{Refusal, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
 
 /// How much is started at once. It bounds a turn, here and at every later stage.
@@ -18,13 +22,15 @@ const QUANTUM_BYTES: usize = 64 << 10;
 const IN_FLIGHT: usize = 8;
 /// The longest gap between looks at deadlines, since the wall clock may jump.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
-const UNHEARD_AFTER: Duration = Duration::from_secs(4);
+/// Entries that may be drafted and not yet stored.
+const UNSTORED: u64 = 16;
+/// A leader transfer waits no longer for a second copy, since it may be the cure for a store that is stuck.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Requests<T> {
     queue: VecDeque<Waiting<T>>,
     proposals: VecDeque<Proposal<T>>,
-    pub(super) uncorroborated: Uncorroborated<T>,
-    rounds: VecDeque<Round<T>>,
+    pub(super) rounds: Rounds<T>,
     /// No deadline is earlier.
     earliest_deadline: u64,
     inspect_at: Option<Moment>,
@@ -32,22 +38,11 @@ pub(super) struct Requests<T> {
     bulk_at: Option<Moment>,
 }
 
-pub(super) struct Proposal<T> {
-    pub(super) position: Position,
+struct Proposal<T> {
+    position: Position,
+    committed_at: Option<Moment>,
     deadlines: Vec<u64>,
-    pub(super) tickets: Vec<Option<T>>,
-}
-
-struct Round<T> {
-    term: u64,
-    number: u64,
-    began: Moment,
-    /// Known once a quorum has confirmed the round.
-    index: Option<u64>,
-    /// A sole voter is its own quorum, and would not learn that a clone of its node has gone on. So it
-    /// also waits for the metadata group, which knows of any such clone.
-    needs_witness: bool,
-    reads: Vec<(Request, T)>,
+    tickets: Vec<Option<T>>,
 }
 
 impl<T> Default for Requests<T> {
@@ -55,8 +50,7 @@ impl<T> Default for Requests<T> {
         Requests {
             queue: VecDeque::new(),
             proposals: VecDeque::new(),
-            uncorroborated: Uncorroborated::default(),
-            rounds: VecDeque::new(),
+            rounds: Rounds::default(),
             earliest_deadline: u64::MAX,
             inspect_at: None,
             bulk_at: None,
@@ -70,12 +64,8 @@ impl<T> Requests<T> {
     }
 
     pub(super) fn is_in_flight(&self, now: Moment) -> bool {
-        !self.proposals.is_empty() || self.uncorroborated.has_recent(now) || !self.rounds.is_empty()
-    }
-
-    /// Whether a round of reads has found no quorum for longer than any working disk explains.
-    pub(super) fn is_unheard(&self, now: Moment) -> bool {
-        self.rounds.front().is_some_and(|it| it.index.is_none() && now - it.began > UNHEARD_AFTER)
+        let is_recent = |it: &Proposal<T>| it.committed_at.is_none_or(|at| now - at < PATIENCE);
+        self.proposals.back().is_some_and(is_recent) || self.rounds.has_recent(PATIENCE, now)
     }
 
     pub(super) fn has_proposals(&self) -> bool {
@@ -83,7 +73,7 @@ impl<T> Requests<T> {
     }
 
     pub(super) fn has_only_proposals(&self) -> bool {
-        self.queue.is_empty() && self.uncorroborated.is_empty() && self.rounds.is_empty()
+        self.queue.is_empty() && self.rounds.is_empty()
     }
 
     pub(super) fn timer(&self) -> Option<Moment> {
@@ -98,12 +88,12 @@ impl<T> Requests<T> {
     /// Starts one quantum of the queue. Returns when to come back for more, if that is up to a timer.
     pub(super) fn serve(
         &mut self,
-        consensus: &mut Consensus,
+        asking: &mut Asking<'_>,
         pace: &mut Pace,
         ceiling: Option<u64>,
-        round: &mut u64,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
+        let consensus = &mut *asking.consensus;
         let is_revived = consensus.membership().has_sole_voter() && turn.group != METADATA_GROUP;
         if is_revived {
             self.refuse_writes_to_sole_voter(turn);
@@ -112,7 +102,7 @@ impl<T> Requests<T> {
         if self.queue.is_empty() || uncommitted + self.rounds.len() >= IN_FLIGHT {
             return None;
         }
-        if self.proposals.len() + self.uncorroborated.len() >= REMEMBERED {
+        if consensus.last_index() - consensus.agreed() >= UNSTORED {
             return None;
         }
         if let Some(until) = pace.held_until(turn.now).or_else(|| self.await_bulk_slot(turn)) {
@@ -156,17 +146,7 @@ impl<T> Requests<T> {
             }
         }
         if !reads.is_empty() {
-            *round += 1;
-            consensus.confirm(*round);
-            self.rounds.push_back(Round {
-                term: consensus.term(),
-                number: *round,
-                began: turn.now,
-                index: None,
-                needs_witness: is_revived,
-                reads,
-            });
-            self.ask_for_witness(turn);
+            self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
         pace.spend(bytes, turn);
         (weight >= QUANTUM_BYTES && !self.queue.is_empty())
@@ -201,49 +181,30 @@ impl<T> Requests<T> {
             batch.push(request, allowance);
             tickets.push(Some(ticket));
         }
-        let index = consensus.propose(batch.to_bytes());
+        let index = consensus.propose(&Command::Writes(batch));
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
+            committed_at: None,
             deadlines,
             tickets,
         });
     }
 
-    /// Who waits for a committed entry, if it was proposed here. Its term tells it from another
-    /// leader's at that index.
-    pub(super) fn commit(&mut self, position: Position, turn: &Turn<'_, T>) -> Option<Audience<T>> {
-        let proposal = self.proposals.pop_front_if(|proposal| proposal.position == position)?;
-        if turn.group == METADATA_GROUP {
-            return Some(Audience::Callers(proposal.tickets));
-        }
-        self.uncorroborated.push(proposal, turn.now);
-        Some(Audience::Proposer)
+    /// Whether clients wait here for an entry. Its term tells it from another leader's at that index.
+    pub(super) fn awaits(&self, position: Position) -> bool {
+        self.proposals.iter().rev().any(|proposal| proposal.position == position)
     }
 
-    fn ask_for_witness(&self, turn: &mut Turn<'_, T>) {
-        let last = self.rounds.iter().rfind(|round| round.needs_witness);
-        turn.effects.unwitnessed.extend(last.map(|it| (turn.group, (it.term, it.number))));
+    pub(super) fn note_committed(&mut self, position: Position, now: Moment) {
+        if let Some(proposal) = self.proposals.iter_mut().find(|it| it.position == position) {
+            proposal.committed_at = Some(now);
+        }
     }
 
-    pub(super) fn witnessed(&mut self, through: ReadRound) {
-        self.rounds.iter_mut().for_each(|it| it.needs_witness &= (it.term, it.number) > through);
-    }
-
-    /// Sends confirmed reads to the applier, behind the entries that they must see.
-    pub(super) fn release_reads(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {
-        let (term, handed) = (consensus.term(), consensus.handed());
-        for (number, index) in consensus.take_confirmed() {
-            if let Some(round) =
-                self.rounds.iter_mut().find(|round| (round.term, round.number) == (term, number))
-            {
-                round.index = Some(index);
-            }
-        }
-        let is_due =
-            |it: &mut Round<T>| !it.needs_witness && it.index.is_some_and(|it| it <= handed);
-        while let Some(round) = self.rounds.pop_front_if(is_due) {
-            turn.hand_to_applier(Task::Read(round.reads));
-        }
+    /// Whoever still waits for each request of an entry that is now agreed on.
+    pub(super) fn finish(&mut self, position: Position) -> Vec<Option<T>> {
+        let proposal = self.proposals.pop_front_if(|proposal| proposal.position == position);
+        proposal.map_or_else(Vec::new, |proposal| proposal.tickets)
     }
 
     /// Answers whatever is past its deadline, and repeats the questions that may have been lost.
@@ -253,13 +214,7 @@ impl<T> Requests<T> {
             return;
         }
         if self.inspect_at.take_if(|at| *at <= turn.now).is_some() {
-            self.drop_overdue(turn);
-            self.uncorroborated.ask_again();
-            self.rounds.retain(|round| !round.needs_witness || !round.reads.is_empty());
-            self.ask_for_witness(turn);
-            if !self.rounds.is_empty() {
-                consensus.confirm_again();
-            }
+            self.drop_overdue(consensus, turn);
         }
         // A millisecond at least, so that a long queue is not searched once for each request in it.
         let until_deadline =
@@ -268,36 +223,32 @@ impl<T> Requests<T> {
         self.inspect_at = Some(self.inspect_at.map_or(next, |at| at.min(next)));
     }
 
-    fn drop_overdue(&mut self, turn: &mut Turn<'_, T>) {
+    fn drop_overdue(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {
         let now = turn.unix_micros;
         let mut earliest = u64::MAX;
         let mut overdue = |deadline: u64| {
             earliest = if deadline > now { earliest.min(deadline) } else { earliest };
             deadline <= now
         };
-        for waiting in self.rounds.iter_mut().map(|round| &mut round.reads) {
-            for (_, ticket) in
-                waiting.extract_if(.., |(request, _)| overdue(request.deadline_unix_micros))
-            {
-                turn.refuse(ticket, expired());
-            }
-        }
+        self.rounds.inspect(&mut overdue, consensus, turn);
         let mut queue = Vec::from(mem::take(&mut self.queue));
         for waiting in queue.extract_if(.., |it| overdue(it.request.deadline_unix_micros)) {
             turn.refuse(waiting.ticket, expired());
         }
         self.queue = queue.into();
-        let uncommitted = self.proposals.iter_mut().map(|it| (it, "not committed by its deadline"));
-        let late = "no second copy had reported its outcome by its deadline";
-        for (proposal, why) in
-            uncommitted.chain(self.uncorroborated.proposals().map(|it| (it, late)))
-        {
+        for proposal in &mut self.proposals {
+            let why = match proposal.committed_at {
+                None => "not committed by its deadline",
+                Some(_) => "no second copy had worked out the same by its deadline",
+            };
             for (ticket, &deadline) in proposal.tickets.iter_mut().zip(&proposal.deadlines) {
                 if let Some(ticket) = ticket.take_if(|_| overdue(deadline)) {
                     turn.refuse(ticket, Refusal::new(Reason::OutcomeUnknown, why));
                 }
             }
         }
+        self.proposals
+            .retain(|it| it.committed_at.is_none() || it.tickets.iter().any(Option::is_some));
         self.earliest_deadline = earliest;
     }
 
@@ -312,15 +263,10 @@ impl<T> Requests<T> {
     /// Gives up on what was started as leader.
     pub(super) fn abandon_in_flight(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         let unknown = |why| Refusal { leader, ..Refusal::new(Reason::OutcomeUnknown, why) };
-        for ticket in self.uncorroborated.abandon().flat_map(|it| it.tickets).flatten() {
+        for ticket in self.proposals.drain(..).flat_map(|proposal| proposal.tickets).flatten() {
             turn.refuse(ticket, unknown("the leader lost its majority, or its copy is damaged"));
         }
-        for ticket in self.proposals.drain(..).flat_map(|proposal| proposal.tickets).flatten() {
-            turn.refuse(ticket, unknown("the leader lost its majority"));
-        }
-        for (_, ticket) in self.rounds.drain(..).flat_map(|round| round.reads) {
-            turn.refuse(ticket, Refusal::not_leader(leader));
-        }
+        self.rounds.abandon(leader, turn);
     }
 }
 

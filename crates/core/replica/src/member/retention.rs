@@ -32,11 +32,12 @@ impl Retention {
         if consensus.secured() <= self.settled || is_brief() { self.settled } else { u64::MAX }
     }
 
-    /// Takes the entries up to `cut` out of memory, and spools those that some member lacks.
+    /// Takes the entries up to `cut` out of memory, and spools those that some member lacks. Those up to
+    /// `drafted` no longer wait for the applier.
     pub(super) fn trim<T>(
         &mut self,
         consensus: &mut Consensus,
-        cut: u64,
+        (cut, drafted): (u64, u64),
         is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
         turn: &mut Turn<'_, T>,
     ) {
@@ -48,7 +49,7 @@ impl Retention {
             self.spooled = unsettled.last().index;
             turn.hand_to_spool(SpoolTask::Keep(unsettled));
         }
-        self.account(log_bytes(consensus, is_stranded, turn), turn);
+        self.account(log_bytes(consensus, drafted, is_stranded, turn), turn);
     }
 
     /// Drops only what every member has. No snapshot of a condemned copy could make up for the rest, and
@@ -60,7 +61,7 @@ impl Retention {
         turn: &Turn<'_, T>,
     ) {
         consensus.trim(self.settled, 0, usize::MAX);
-        self.account(log_bytes(consensus, is_stranded, turn), turn);
+        self.account(log_bytes(consensus, u64::MAX, is_stranded, turn), turn);
     }
 
     /// Gives back all the memory and disk that the replica holds for entries.
@@ -82,10 +83,11 @@ impl Retention {
 
 fn log_bytes<T>(
     consensus: &Consensus,
+    drafted: u64,
     is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
     turn: &Turn<'_, T>,
 ) -> LogBytes {
-    let bytes = consensus.log_bytes();
+    let bytes = consensus.log_bytes(drafted);
     let stranded =
         if bytes.pending > 0 && is_stranded(consensus, turn) { bytes.pending } else { 0 };
     LogBytes { stranded, ..bytes }

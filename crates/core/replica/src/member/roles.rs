@@ -6,8 +6,10 @@ use super::{
     followers::Followers,
     leader_transfer::LeaderTransfer,
     reconfigure::{self, Readiness},
+    rounds::Asking,
 };
 use crate::{Turn, budget::BackgroundTask, recovery::next_reminder, writes::Writes};
+use quillmark_ledger::Command;
 use quillmark_model::{Body, METADATA_GROUP, Moment, Position, ReplicaId, Urgency, Willingness};
 use std::{mem, time::Duration};
 
@@ -30,12 +32,15 @@ impl<T> Member<T> {
         } else if !self.lasting.leader_transfer.is_under_way() {
             move_at = self.reconfigure(reviewing, turn);
             sweep_at = self.sweep(turn);
-            let Lasting { pace, round, followers, .. } = &mut self.lasting;
-            resume =
-                self.requests.serve(&mut self.consensus, pace, followers.ceiling(), round, turn);
+            if let Some(adoption) = self.adoption.take() {
+                self.consensus.propose(&Command::Adopt(*adoption));
+            }
+            let Lasting { pace, round: number, followers, .. } = &mut self.lasting;
+            let (consensus, readings) = (&mut self.consensus, &mut self.readings);
+            let asking = &mut Asking { consensus, readings, number };
+            resume = self.requests.serve(asking, pace, followers.ceiling(), turn);
         }
         self.prolong_vigil(turn);
-        self.requests.release_reads(&mut self.consensus, turn);
 
         let urgency = self.lasting.pace.urgency(turn.now);
         let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
@@ -44,7 +49,7 @@ impl<T> Member<T> {
         let probe =
             is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);
-        followers.announce(&self.consensus, retention.settled, reviewing, turn);
+        followers.announce(&self.consensus, retention.settled, (reviewing, is_condemned), turn);
         let in_flight = self.requests.is_in_flight(turn.now);
         let leader_transfer = leader_transfer.tend(
             &self.consensus,
@@ -110,7 +115,7 @@ impl<T> Member<T> {
         let membership = self.consensus.membership();
         // A member that has restarted is present, but says nothing while it waits for one that it misses.
         let is_silent = |id| {
-            (self.requests.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
+            (self.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
                 && turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Settling)
         };
         let live = |id| id == self.id() || turn.is_present(id) && !is_silent(id);

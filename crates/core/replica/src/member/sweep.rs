@@ -1,7 +1,7 @@
 //! How a group that has fallen idle comes to forget its outcomes.
 //!
 //! Only an entry may make it forget them, or replicas would differ. So once their deadlines have
-//! passed, the leader proposes a *sweep*: an entry with the time and no requests. Its applier says
+//! passed, the leader proposes a *sweep*: an entry with the time and no requests. Its drafts say
 //! when, at the first record and again after each entry without requests, such as a new leader's
 //! first. That ends once no record is left.
 //!
@@ -10,10 +10,10 @@
 
 use super::{Member, pace::Pace};
 use crate::Turn;
-use quillmark_ledger::Batch;
+use quillmark_ledger::{Command, Findings};
 use quillmark_model::{Moment, STEP_PROBATION, Urgency};
 use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 /// How far an entry's time is behind the clock. After a jump, a group that forgets an outcome refuses
 /// every deadline in the same whole second, so all of that second must have passed.
@@ -48,7 +48,14 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn plan_sweep(&mut self, after_unix_micros: u64, turn: &Turn<'_, T>) {
+    /// Takes in what an entry that is now stored means for the next sweep.
+    pub(super) fn plan_sweep(&mut self, is_sweep: bool, findings: Findings, turn: &Turn<'_, T>) {
+        self.backdate = findings.backdate.or(self.backdate);
+        self.lasting.is_sweep_planned &= !is_sweep;
+        let Some(after_unix_micros) = findings.sweep_after else { return };
+        if mem::replace(&mut self.lasting.is_sweep_planned, true) {
+            return;
+        }
         // The clock may have gone back since that time was worked out.
         let due =
             after_unix_micros.min(turn.steady_unix_micros + DEADLINE_AHEAD_MICROS) + GRACE_MICROS;
@@ -60,11 +67,11 @@ impl<T> Member<T> {
     /// Proposes a sweep if one is due, and otherwise returns when to wake for it.
     pub(super) fn sweep(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
         if let Some(time) = self.backdate.take() {
-            self.consensus.propose(Batch::new(time, Vec::new()).to_bytes());
+            self.consensus.propose(&Command::Sweep(time));
         }
         if self.lasting.sweep_at.take_if(|at| *at <= turn.now).is_some() {
             let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS);
-            self.consensus.propose(Batch::new(time, Vec::new()).to_bytes());
+            self.consensus.propose(&Command::Sweep(time));
         }
         self.lasting.sweep_at.filter(|&at| at <= self.lasting.vigil_until)
     }

@@ -8,10 +8,15 @@ use quillmark_model::{
 };
 use quillmark_proto::{Op, Reply, Request};
 use quillmark_replica::{
-    Applier, Budget, Delivery, Effects, Input, Limits, LogWrite, Outcome, Replica, Role, Snapshot,
-    SnapshotOrder, SpoolTask, Status, Turn,
+    Applier, Budget, Context, Delivery, Effects, Input, Limits, LogWrite, Outcome, Replica, Role,
+    Snapshot, SnapshotOrder, SpoolTask, Status, Turn,
 };
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    mem,
+    time::Duration,
+};
 
 pub(crate) const A_WHILE: Duration = Duration::from_secs(5);
 const GROUP: GroupId = 0;
@@ -27,7 +32,7 @@ fn ids(nodes: &[NodeId]) -> Replicas {
 }
 
 pub(crate) fn envelope(from: NodeId, to: NodeId, term: u64, body: Body) -> Envelope {
-    Envelope { group: GROUP, from: id(from), to: id(to), term, body }
+    Envelope::new(GROUP, id(from), id(to), term, body)
 }
 
 /// A group in which one write has been answered.
@@ -42,7 +47,7 @@ pub(crate) fn written_once() -> Group {
 
 pub(crate) struct Node {
     replica: Replica<()>,
-    applier: Applier,
+    applier: RefCell<Applier>,
     pub(crate) budget: Budget,
     pub(crate) data: MemoryData,
     pub(crate) record: Option<LogRecord>,
@@ -60,10 +65,10 @@ pub(crate) struct Group {
     pub(crate) boots: [Option<BootId>; NODES as usize + 1],
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
-    /// A node whose build cannot be asked for outcomes.
-    pub(crate) outdated: Option<NodeId>,
-    /// How often the copies were found to disagree about a write.
-    pub(crate) contradictions: usize,
+    /// How long each read takes that needs the disk.
+    pub(crate) read_micros: u64,
+    /// The nodes that have been asked to prove their copies.
+    pub(crate) proofs: Vec<NodeId>,
     pub(crate) now: Moment,
     /// A step ahead of all clocks that is still on probation.
     pub(crate) step_micros: u64,
@@ -140,7 +145,7 @@ impl Node {
                 is_condemned: data.has_verdict(GROUP),
                 record: record.clone(),
             }),
-            applier: Applier::default(),
+            applier: RefCell::default(),
             budget: Budget::new(limits),
             data,
             record,
@@ -171,8 +176,8 @@ impl Group {
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
             boots: [Some(BootId(0)); _],
             full: None,
-            outdated: None,
-            contradictions: 0,
+            read_micros: 0,
+            proofs: Vec::new(),
             now: Moment(0),
             step_micros: 0,
             in_flight: VecDeque::new(),
@@ -279,6 +284,11 @@ impl Group {
         }
     }
 
+    /// The messages on their way, without their senders' opinions.
+    pub(crate) fn sent(&self) -> Vec<Envelope> {
+        self.in_flight.iter().map(|it| Envelope { opinion: None, ..it.clone() }).collect()
+    }
+
     pub(crate) fn deliver_all(&mut self) {
         self.deliver(|_| true);
     }
@@ -333,7 +343,7 @@ impl Group {
             world,
             budget,
             is_withdrawn: self.is_withdrawn,
-            can_corroborate: &|node| Some(node) != self.outdated,
+            with_idle_applier: &|run| run(&mut own.applier.borrow_mut(), &own.data),
             effects: &mut effects,
         };
         own.timer = own.replica.turn(inputs.into_iter(), &mut turn);
@@ -342,32 +352,20 @@ impl Group {
         self.in_flight.extend(effects.messages.into_iter().map(|(envelope, _)| envelope));
         self.replies.extend(effects.replies.into_iter().map(|((), reply)| reply));
         self.sealed.extend(effects.sealed);
-        self.contradictions += effects.contradicted.len();
+        self.proofs.extend(effects.contradicted.iter().map(|_| node));
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);
         let witnessed = effects.unwitnessed.into_iter().map(|(_, round)| Input::Witnessed(round));
         let mut returned: Vec<_> = witnessed.collect();
-        own.applier.turn(
-            GROUP,
-            tasks,
-            &own.data,
-            budget,
-            &|| now.0,
-            &mut |outcome| match outcome {
-                Outcome::Replies(replies) => {
-                    self.replies.extend(replies.into_iter().map(|it| it.1))
-                }
-                Outcome::Applied(outcomes) => returned.push(Input::Applied(outcomes)),
-                Outcome::Report(envelope) => self.in_flight.push_back(envelope),
-                Outcome::SendSnapshot(order) => self.orders.push(order),
-                Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
-                Outcome::Oversized(request, by, ()) => {
-                    returned.push(Input::Oversized(request, by, ()))
-                }
-                Outcome::Backdate(time) => returned.push(Input::Backdate(time)),
-                Outcome::SweepAfter(time) => returned.push(Input::SweepAfter(time)),
-                Outcome::Charge(_) | Outcome::Enforced(_) => {}
-            },
-        );
+        let clock = Cell::new(now.0);
+        let unix_micros = &|| clock.replace(clock.get() + self.read_micros);
+        let context = Context { group: GROUP, data: &own.data, budget, unix_micros };
+        own.applier.get_mut().turn(context, tasks, &mut |outcome| match outcome {
+            Outcome::Drafted(drafted) => returned.push(Input::Drafted(drafted.into())),
+            Outcome::Readout(readout) => returned.push(Input::Readout(readout.into())),
+            Outcome::SendSnapshot(order) => self.orders.push(order),
+            Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
+            Outcome::Enforced(_) => {}
+        });
         returned.into_iter().for_each(|input| self.turn(node, Some(input)));
         // These nodes have no room for a spool.
         let orders = effects.spool_tasks.into_iter().filter_map(|(_, task)| match task {

@@ -9,8 +9,6 @@ use std::time::Duration;
 fn forgotten_by_its_leader() -> Group {
     let mut group = written_once();
     let before = (group.node(1).data.clone(), group.node(1).record.clone());
-    // Only during an upgrade is a write acknowledged before a follower knows it to be committed.
-    group.outdated = Some(2);
     group.write(1);
     group.deliver(|envelope| envelope.to != id(3) && !matches!(envelope.body, Body::Notice { .. }));
     assert_eq!(group.versions().pop(), Some(Some(2)));

@@ -1,12 +1,13 @@
 //! One group, driven by hand. The simulator covers what chance can reach; these pin down the
 //! places where the Raft library is known to bite, and what a confused peer can send.
 
+mod agreement;
 mod answers;
-mod corroboration;
 mod fixture;
 mod forgetting;
 mod handover;
 mod pace;
+mod reads;
 mod reinstatement;
 mod room;
 mod scrubbing;

@@ -1,15 +1,26 @@
 //! Work that is charged after it is done leaves no debt for later requests to wait out.
 
-use crate::fixture::{Group, written_once};
-use quillmark_proto::refusal::Reason;
-use quillmark_replica::Input;
+use crate::{
+    fixture::{A_WHILE, Group},
+    reads::read_together,
+};
+use quillmark_proto::{Op, refusal::Reason};
+use quillmark_replica::Limits;
 use std::time::Duration;
 
-/// Has the group turn hot, and then be charged for replies that take a lone hot group `seconds`.
-fn charge(group: &mut Group, seconds: usize) {
-    for bytes in [200_000, seconds * 50_000_000] {
-        group.turn(1, Some(Input::Charge(bytes)));
+/// A group that has turned hot, and then been charged for replies that take a lone hot group `seconds`.
+fn charged(seconds: usize) -> Group {
+    let mut group = Group::with_limits(Limits { hot_bytes_per_second: 25_000, ..<_>::default() });
+    group.write_bytes(1, 50_000);
+    group.deliver_all();
+    group.wait(A_WHILE);
+    for count in [4, seconds] {
+        read_together(&mut group, vec![(vec![Op::get("key")], 60_000_000); count]);
+        group.deliver_all();
     }
+    assert_eq!(reasons(&group), vec![None; 1 + 4 + seconds]);
+    group.replies.clear();
+    group
 }
 
 fn reasons(group: &Group) -> Vec<Option<Reason>> {
@@ -18,8 +29,7 @@ fn reasons(group: &Group) -> Vec<Option<Reason>> {
 
 #[test]
 fn a_debt_is_owed_by_its_own_group_and_holds_up_the_node_only_briefly() {
-    let mut group = written_once();
-    charge(&mut group, 100);
+    let mut group = charged(100);
     group.wait(Duration::from_secs(4));
     let now = group.now;
     assert!(!group.node(1).budget.has_hot_work(now));
@@ -29,8 +39,7 @@ fn a_debt_is_owed_by_its_own_group_and_holds_up_the_node_only_briefly() {
 
 #[test]
 fn a_hot_group_refuses_reads_before_writes_while_the_node_is_overbooked() {
-    let mut group = written_once();
-    charge(&mut group, 1);
+    let mut group = charged(1);
     group.read(1);
     group.write(1);
     group.wait(Duration::from_secs(2));

@@ -28,6 +28,7 @@ fn with_two_condemned_copies() -> Group {
 fn restart(group: &mut Group, node: NodeId) {
     let own = group.node(node);
     own.record.as_mut().unwrap().prune(&own.data.applied(0).unwrap());
+    own.data.set_unreadable(0, false);
     group.restart(node);
     group.review();
 }

@@ -1,16 +1,12 @@
 //! What a replica does for the scrubber, and how a damaged copy is replaced.
 
 use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
-use bytes::Bytes;
-use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{
-    Applied, Body, BootId, Change, CopyId, Data, Entry, EntryKind, GroupId, LogRecord, NodeId,
-    ReplicaId, Stored, Strain,
+    Applied, Body, BootId, CopyId, Data, Entry, EntryKind, LogRecord, NodeId, ReplicaId, Stored,
+    Strain,
 };
-use quillmark_proto::{Op, Request, refusal::Reason};
-use quillmark_replica::{
-    Applier, Audience, Budget, Input, Limits, Outcome, Role, Snapshot, Task, is_loadable,
-};
+use quillmark_proto::refusal::Reason;
+use quillmark_replica::{Input, Limits, Role, Snapshot, is_loadable};
 use std::{cell::Cell, collections::VecDeque, fmt::Debug, time::Duration};
 
 /// Lets the group run, with its snapshots, and returns who sent one to whom.
@@ -34,7 +30,7 @@ fn contents(group: &mut Group, node: NodeId) -> impl PartialEq + Debug + use<> {
     (data.contents(0, applied.copy), applied.position, applied.summary)
 }
 
-fn assert_all_alike(group: &mut Group) {
+pub(crate) fn assert_all_alike(group: &mut Group) {
     assert_eq!(contents(group, 1), contents(group, 2));
     assert_eq!(contents(group, 1), contents(group, 3));
 }
@@ -159,71 +155,6 @@ fn a_copy_that_is_condemned_by_late_news_can_be_resumed_again() {
     assert!(group.node(2).data.is_unreadable(0));
     group.turn(2, Some(Input::Resume(id(2))));
     assert_serves_both_writes(&mut group);
-}
-
-#[test]
-fn every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too() {
-    let data = written_once().node(1).data.clone();
-    data.damage(0);
-    let request = Request {
-        account: "a".into(),
-        ops: vec![Op::get("key")],
-        deadline_unix_micros: 1,
-        ..Request::default()
-    };
-    let reads = (0..3).map(|ticket| Task::Read(vec![(request.clone(), ticket)]));
-    let mut refused = Vec::new();
-    Applier::default().turn(0, reads, &data, &Budget::default(), &|| 0, &mut |outcome| {
-        if let Outcome::Replies(replies) = outcome {
-            refused.extend(replies.iter().filter(|it| it.1.refusal().is_some()).map(|it| it.0));
-        }
-    });
-    refused.sort_unstable();
-    assert_eq!(refused, [0, 1, 2]);
-}
-
-#[test]
-fn a_read_whose_deadline_passes_behind_other_reads_is_not_run() {
-    let (data, clock) = (written_once().node(1).data.clone(), Cell::new(0));
-    let read = |deadline_unix_micros| {
-        let ops = vec![Op::get("key")];
-        (Request { account: "a".into(), ops, deadline_unix_micros, ..Request::default() }, ())
-    };
-    let reads = [Task::Read([15, 15, 15, 100].map(read).into())].into_iter();
-    let (slow_disk, mut reasons) = (|| clock.replace(clock.get() + 10), Vec::new());
-    Applier::default().turn(0, reads, &data, &Budget::default(), &slow_disk, &mut |outcome| {
-        if let Outcome::Replies(replies) = outcome {
-            reasons.extend(replies.iter().map(|it| it.1.refusal().map(|it| it.reason())));
-        }
-    });
-    assert_eq!(reasons, [None, None, Some(Reason::Expired), None]);
-}
-
-#[test]
-fn the_results_of_many_reads_are_not_all_held_at_once() {
-    let data = written_once().node(1).data.clone();
-    let ops = vec![Op::get("key"); 256];
-    let request =
-        Request { account: "a".into(), ops, deadline_unix_micros: 1, ..Request::default() };
-    let reads = [Task::Read((0..8_000).map(|ticket| (request.clone(), ticket)).collect())];
-    let mut answered = Vec::new();
-    Applier::default().turn(
-        0,
-        reads.into_iter(),
-        &data,
-        &Budget::default(),
-        &|| 0,
-        &mut |outcome| {
-            if let Outcome::Replies(replies) = outcome {
-                let bytes: usize =
-                    replies.iter().map(|it| prost::Message::encoded_len(&it.1)).sum();
-                assert!(bytes <= 2 << 20, "it held {bytes} bytes");
-                answered
-                    .extend(replies.iter().filter(|it| it.1.refusal().is_none()).map(|it| it.0));
-            }
-        },
-    );
-    assert_eq!(answered, Vec::from_iter(0..8_000));
 }
 
 #[test]
@@ -379,75 +310,6 @@ fn a_leader_whose_store_is_strained_refuses_what_it_could_not_answer() {
         let mut refusals = group.replies.iter().filter_map(|it| it.refusal());
         assert!(refusals.all(|it| it.reason() == Reason::Busy));
     }
-}
-
-/// A store that takes a snapshot after the next write, and may have to wait to do so.
-struct Awaiting(MemoryData);
-
-impl Data for Awaiting {
-    fn awaited_index(&self, group: GroupId) -> Option<u64> {
-        Some(self.applied(group)?.position.index + 1)
-    }
-
-    fn applied(&self, group: GroupId) -> Option<Applied> {
-        self.0.applied(group)
-    }
-
-    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
-        self.0.get(group, copy, key)
-    }
-
-    fn scan(
-        &self,
-        group: GroupId,
-        copy: CopyId,
-        start: &[u8],
-        end: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) {
-        self.0.scan(group, copy, start, end, visit);
-    }
-
-    fn set_unreadable(&self, _: GroupId, _: bool) {}
-
-    fn is_unreadable(&self, group: GroupId) -> bool {
-        self.0.is_unreadable(group)
-    }
-
-    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
-        self.0.write(group, applied, changes);
-    }
-
-    fn install(&self, group: GroupId, applied: &Applied) {
-        self.0.install(group, applied);
-    }
-
-    fn destroy(&self, group: GroupId) {
-        self.0.destroy(group);
-    }
-}
-
-#[test]
-fn a_worker_leaves_an_entry_to_the_appliers_if_a_snapshot_may_follow_it() {
-    let data = written_once().node(1).data.clone();
-    let applied = data.applied(0).unwrap();
-    let is_run_by_worker = |data: &dyn Data| {
-        let (mut applier, budget) = (Applier::default(), Budget::default());
-        let install = Task::<()>::Install(Box::new(applied.clone()));
-        applier.turn(0, [install].into_iter(), data, &budget, &|| 0, &mut drop);
-        let ops = vec![Op::add("key", 1, None)];
-        let requests = vec![Request { account: "account".into(), ops, ..Request::default() }];
-        let batch = Batch::new(0, requests);
-        let entry = Entry { term: 1, kind: EntryKind::Requests, data: batch.to_bytes() };
-        let task = Task::<()>::Apply {
-            index: applied.position.index + 1,
-            entry,
-            audience: Audience::Nobody,
-        };
-        applier.run_if_cached(0, task, data, &budget, &mut drop).is_none()
-    };
-    assert!(is_run_by_worker(&data.clone()));
-    assert!(!is_run_by_worker(&Awaiting(data)));
 }
 
 /// A group whose members keep no entry in memory that a majority has, and have no spool.

@@ -58,10 +58,12 @@ fn a_leader_restarts_twice_having_applied_more_than_it_logged() {
 
 #[test]
 fn an_answer_from_before_parking_confirms_no_later_read() {
+    let passes = |envelope: &Envelope| !matches!(envelope.body, Body::ReadIndexAck { .. });
     let mut group = written_once();
     group.read(1);
-    let answers = group.deliver(|envelope| matches!(envelope.body, Body::ReadIndex { .. }));
+    let answers = group.deliver(passes);
     for _ in 0..2 {
+        group.deliver(passes);
         answers.iter().for_each(|answer| group.receive(answer.clone()));
         assert_eq!(group.versions(), [Some(1)]);
         group.read(1);
@@ -345,7 +347,7 @@ fn a_stale_leader_lets_a_stranger_depose_it() {
         Body::RequestVote { pre_vote: true, leader_transfer: false, last, commit: last };
     group.receive(envelope(4, 1, 6, request_vote));
     assert_eq!(
-        group.in_flight,
+        group.sent(),
         [envelope(1, 4, 1, Body::Notice { held: Position::default(), commit: 0, settled: 0 })]
     );
     group.receive(envelope(4, 1, 5, Body::AppendAccepted { index: 0 }));
@@ -358,7 +360,7 @@ fn a_leader_that_is_being_moved_away_is_asked_whether_it_still_leads() {
     group.move_away(1);
     group.in_flight.clear();
     group.wait(A_WHILE);
-    assert!(group.in_flight.contains(&envelope(2, 1, 1, Body::Doubt)));
+    assert!(group.sent().contains(&envelope(2, 1, 1, Body::Doubt)));
 }
 
 #[test]
@@ -371,7 +373,7 @@ fn a_leader_that_was_called_back_too_late_is_asked_whether_it_still_leads() {
     group.call_back();
     group.turn(2, Some(Input::Review));
     group.wait(A_WHILE);
-    assert!(group.in_flight.contains(&envelope(2, 1, 1, Body::Doubt)));
+    assert!(group.sent().contains(&envelope(2, 1, 1, Body::Doubt)));
 }
 
 #[test]

@@ -6,9 +6,10 @@
 use crate::fixture::{Group, envelope, id};
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*};
-use quillmark_ledger::Batch;
+use quillmark_ledger::Command;
 use quillmark_model::{
-    Body, Data, Entry, EntryKind, Envelope, Membership, NodeId, Position, ReplicaId,
+    Body, Data, Entry, EntryKind, Envelope, Membership, NodeId, Opinion, Position, Receipt,
+    ReplicaId,
 };
 use std::time::Duration;
 
@@ -34,7 +35,8 @@ fn position() -> impl Strategy<Value = Position> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    let batch = any::<u64>().prop_map(|unix_micros| Batch::new(unix_micros, vec![]).to_bytes());
+    let batch =
+        any::<u64>().prop_map(|unix_micros| Command::Sweep(unix_micros).to_entry(0, None).data);
     let contents = prop_oneof![
         7 => (Just(EntryKind::Requests), batch),
         2 => Just((EntryKind::Requests, Bytes::new())),
@@ -61,8 +63,13 @@ fn body() -> impl Strategy<Value = Body> {
         ),
         2 => (any::<(bool, bool)>(), position())
             .prop_map(|((pre_vote, granted), commit)| Body::Vote { pre_vote, granted, commit }),
-        1 => (number(), number()).prop_map(|(index, oldest)| Body::AskOutcomes { index, oldest }),
-        1 => (number(), any::<Option<u64>>()).prop_map(|(index, checksum)| Body::Outcomes { index, checksum }),
+        1 => (number(), position(), any::<bool>(), vec(any::<u8>(), 0..9)).prop_map(
+            |(number, position, is_careful, bytes)| Body::Read { number, position, is_careful, requests: bytes.into() }
+        ),
+        1 => (number(), vec(any::<Option<u64>>(), 0..3))
+            .prop_map(|(number, checksums)| Body::ReadChecksums { number, checksums }),
+        1 => Just(Body::AskReceipt),
+        1 => Just(Body::Receipt),
         1 => Just(Body::TimeoutNow),
         1 => Just(Body::Doubt),
         1 => Just(Body::NotLeading),
@@ -71,9 +78,13 @@ fn body() -> impl Strategy<Value = Body> {
 
 fn forgery() -> impl Strategy<Value = Envelope> {
     let stranger = proptest::option::weighted(0.05, number().prop_map(ReplicaId));
-    (1..5u32, 1..5u32, number(), body(), stranger).prop_map(|(from, to, term, body, stranger)| {
+    let opinion = (position(), any::<(u64, bool)>()).prop_map(|(position, (hash, is_agreed))| {
+        Opinion { receipt: Receipt { position, hash }, is_agreed }
+    });
+    let parts = (1..5u32, 1..5u32, number(), body(), stranger, proptest::option::of(opinion));
+    parts.prop_map(|(from, to, term, body, stranger, opinion)| {
         let envelope = envelope(from, to, term, body);
-        Envelope { from: stranger.unwrap_or(envelope.from), ..envelope }
+        Envelope { from: stranger.unwrap_or(envelope.from), opinion, ..envelope }
     })
 }
 
@@ -91,7 +102,7 @@ fn happening() -> impl Strategy<Value = Happening> {
 
 #[test]
 fn a_committed_entry_that_cannot_be_decoded_is_not_passed_over() {
-    let entries = vec![Entry { term: 5, kind: EntryKind::Requests, data: "noise".into() }];
+    let entries = vec![Entry { term: 5, kind: EntryKind::Requests, data: "\x02noise".into() }];
     let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
     let mut group = Group::new();
     group.node(2).data.allow_malformed();
@@ -107,8 +118,7 @@ fn a_committed_membership_that_is_no_valid_step_stops_the_node() {
     // Joint consensus, with nobody on its new side.
     let outgoing = [1, 2, 3].map(id).into();
     let forged = Membership { outgoing, ..Membership::bootstrap(<_>::default()) };
-    let data = postcard::to_stdvec(&forged).unwrap().into();
-    let entries = vec![Entry { term: 5, kind: EntryKind::Membership, data }];
+    let entries = vec![Command::Configure(forged).to_entry(5, None)];
     let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
     Group::new().receive(envelope(1, 2, 5, append));
 }

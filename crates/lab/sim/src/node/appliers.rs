@@ -1,11 +1,7 @@
 //! Each group's applier, which runs behind its replica by any amount.
 
 use super::io::Host;
-use crate::{
-    event_queue::MILLISECOND,
-    simulation::Simulation,
-    world::{Step, Waiter},
-};
+use crate::{event_queue::MILLISECOND, simulation::Simulation, world::Step};
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_replica::{Applier, Task};
 use quillmark_wiring as wiring;
@@ -24,18 +20,15 @@ impl Host<'_> {
             return;
         };
         let data = mem::take(&mut process.data);
-        let before = data.applied(group).map(|applied| applied.replica);
         data.set_cached(is_cached);
         run(&mut seat.applier, &data);
         data.set_cached(true);
-        simulation.oracle.applied(group, before, &data);
         simulation.process(node).data = data;
-        simulation.oracle.maps.check_may_serve(group, node);
     }
 }
 
 impl Simulation {
-    pub(super) fn hand_to_applier(&mut self, node: NodeId, group: GroupId, task: Task<Waiter>) {
+    pub(super) fn hand_to_applier(&mut self, node: NodeId, group: GroupId, task: Task) {
         let tasks = &mut self.process(node).appliers.entry(group).or_default().tasks;
         tasks.push_back(task);
         if tasks.len() == 1 {
@@ -47,7 +40,7 @@ impl Simulation {
         let most_tasks = self.rng.pick(&[1, 3, usize::MAX]);
         let process = self.process(node);
         let mut seat = process.appliers.remove(&group).expect("it has tasks");
-        let (data, owed) = (mem::take(&mut process.data), process.unanswered.len());
+        let data = mem::take(&mut process.data);
         let batch = seat.tasks.drain(..most_tasks.min(seat.tasks.len()));
         self.wire(node, |io| {
             let before = data.applied(group).map(|applied| applied.replica);
@@ -57,10 +50,6 @@ impl Simulation {
                 simulation.oracle.applied(group, before, &data);
             }
             simulation.process(node).data = data;
-            let has_replied = simulation.process(node).unanswered.len() < owed;
-            if has_replied && !simulation.is_ghost(node) {
-                simulation.oracle.maps.check_may_serve(group, node);
-            }
         });
         if !seat.tasks.is_empty() {
             self.schedule_applier(node, group);

@@ -7,9 +7,7 @@ use crate::{
     world::{Step, Ticket, Waiter},
 };
 use quillmark_coordinator::{Event, Gate, View};
-use quillmark_model::{
-    BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, ProtocolVersion, Urgency,
-};
+use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_wiring::{Io, Job, Mail, revival::Log};
@@ -98,7 +96,7 @@ impl Io for Host<'_> {
         0
     }
 
-    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task<Waiter>>>) {
+    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task>>) {
         for Mail { group, message, .. } in mail {
             self.simulation().hand_to_applier(self.node, group, message);
         }
@@ -129,10 +127,6 @@ impl Io for Host<'_> {
         }
     }
 
-    fn speaks(&self, _: NodeId, _: ProtocolVersion) -> bool {
-        true
-    }
-
     fn boot(&self) -> BootId {
         self.simulation().process(self.node).boot
     }
@@ -154,7 +148,7 @@ impl Io for Host<'_> {
     }
 
     /// No copy here is ever changed unnoticed.
-    fn scrub_soon(&self, group: GroupId) {
+    fn prove_soon(&self, group: GroupId) {
         panic!("a write has had different outcomes on two copies of group {group}");
     }
 

@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{EPOCH, Seat, Step, Ticket, Waiter},
 };
-use quillmark_model::{GroupId, NodeId, Position, Stored};
+use quillmark_model::{Data, GroupId, NodeId, Position, Stored};
 use quillmark_proto::Request;
 use quillmark_replica::{Effects, Input, Replica, Role};
 use quillmark_wiring::{self as wiring, loading};
@@ -60,7 +60,7 @@ impl Simulation {
         let unix_micros = view.map_or(own, |view| view.time_of_day().unix_micros(now, own));
         self.oracle.clocks.check(node, unix_micros, own, EPOCH + self.event_queue.now());
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
-        let mut effects = Box::<Effects<Waiter>>::default();
+        let mut effects = Box::new(Effects { committed: Some(Vec::new()), ..Effects::default() });
         let seat = self.seat(node, group);
         let mut inputs = seat.mailbox.drain(..most_inputs.min(seat.mailbox.len())).collect();
         let mut replica = mem::replace(&mut seat.replica, Replica::new(Stored::default()));
@@ -73,7 +73,9 @@ impl Simulation {
         let (status, boot) = (replica.status(), process.boot);
         let seat = self.seat(node, group);
         (seat.replica, seat.woken, seat.has_had_turn) = (replica, !seat.mailbox.is_empty(), true);
+        let committed = effects.committed.take().expect("they were asked for");
         effects.tasks.iter().for_each(|(_, task)| seat.note_handed(task));
+        seat.note_committed(&committed);
 
         if mem::replace(&mut seat.timer, timer) != timer
             && let Some(at) = timer
@@ -86,14 +88,20 @@ impl Simulation {
         if self.is_ghost(node) {
             return self.soon(node, Step::EndTurn(group, effects));
         }
-        if self.oracle.follow_revival(group, status, &effects.writes, &effects.tasks) {
+        if self.oracle.follow_revival(group, status, &effects.writes, &committed) {
             self.counts.note("recover: groups that lost committed entries");
             self.surveys.clear();
         }
         if status.role == Role::Leader {
             self.oracle.leads(group, status, boot, &effects.writes, unix_micros);
         }
-        self.oracle.handed(status.term, &effects.tasks);
+        self.oracle.handed(group, status.term, &committed);
+        let data = mem::take(&mut self.process(node).data);
+        self.oracle.applied(group, data.applied(group).map(|it| it.replica), &data);
+        self.process(node).data = data;
+        if effects.replies.iter().any(|(_, reply)| reply.refusal().is_none()) {
+            self.oracle.maps.check_may_serve(group, node);
+        }
         self.soon(node, Step::EndTurn(group, effects));
     }
 

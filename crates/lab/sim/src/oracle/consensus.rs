@@ -1,6 +1,6 @@
 //! What Raft promises, checked for one group.
 
-use quillmark_ledger::MemoryData;
+use quillmark_ledger::{Command, MemoryData};
 use quillmark_model::{
     Applied, Body, BootId, Data, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord,
     MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
@@ -362,6 +362,9 @@ fn swap_part<K: Eq + Hash, V>(
     all.extend(std::mem::replace(part, chosen));
 }
 
-pub(super) fn decode(entry: &Entry) -> Membership {
-    postcard::from_bytes(&entry.data).expect("a membership decodes")
+pub(crate) fn decode(entry: &Entry) -> Membership {
+    match Command::decode(entry).expect("an entry decodes").command {
+        Command::Configure(membership) => membership,
+        other => panic!("{other:?} is no membership"),
+    }
 }

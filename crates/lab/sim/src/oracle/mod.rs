@@ -9,6 +9,8 @@ mod maps;
 mod restarts;
 mod revivals;
 
+#[cfg(test)]
+pub(crate) use consensus::decode as membership_in;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
@@ -16,12 +18,12 @@ use clocks::Clocks;
 use consensus::Group;
 use history::History;
 use maps::Maps;
-use quillmark_ledger::{Batch, MemoryData};
+use quillmark_ledger::{Batch, Command, MemoryData};
 use quillmark_model::{
-    Body, BootId, Data, Disk, Entry, EntryKind, Envelope, GroupId, LogRecord, LogSummary,
-    METADATA_GROUP, MapVersion, Membership, NodeId, Position, ReplicaId, Stored, VoteFloor,
+    Body, BootId, Data, Disk, Entry, Envelope, GroupId, LogRecord, LogSummary, METADATA_GROUP,
+    MapVersion, Membership, NodeId, Position, ReplicaId, Stored, VoteFloor,
 };
-use quillmark_replica::{LogWrite, Status, Task};
+use quillmark_replica::{LogWrite, Status};
 use restarts::Restarts;
 use std::collections::BTreeMap;
 
@@ -59,14 +61,13 @@ impl Oracle {
         }
     }
 
-    /// A replica in `term` takes the entries among `tasks` to be committed.
-    pub(crate) fn handed<T>(&mut self, term: u64, tasks: &[(GroupId, Task<T>)]) {
-        for (group, task) in tasks {
-            if let Task::Apply { index, entry, .. } = task
-                && self.group(*group).commit(*index, entry, term)
-                && let Some(batch) = requests_in(*group, entry)
+    /// A replica in `term` takes these entries to be committed.
+    pub(crate) fn handed(&mut self, group: GroupId, term: u64, entries: &[(u64, Entry)]) {
+        for (index, entry) in entries {
+            if self.group(group).commit(*index, entry, term)
+                && let Some(batch) = requests_in(group, entry)
             {
-                self.history.committed(*group, *index, &batch);
+                self.history.committed(group, *index, &batch);
             }
         }
     }
@@ -252,6 +253,11 @@ impl Oracle {
 
 /// The clients' requests in an entry.
 fn requests_in(group: GroupId, entry: &Entry) -> Option<Batch> {
-    (group != METADATA_GROUP && entry.kind == EntryKind::Requests)
-        .then(|| Batch::from_bytes(entry.data.clone()).expect("an entry decodes"))
+    match Command::decode(entry).expect("an entry decodes").command {
+        _ if group == METADATA_GROUP => None,
+        Command::Writes(batch) => Some(batch),
+        Command::Sweep(time) => Some(Batch::new(time, Vec::new())),
+        Command::BeginTerm => Some(Batch::default()),
+        Command::Configure(_) | Command::Adopt(_) => None,
+    }
 }

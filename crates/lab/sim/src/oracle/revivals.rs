@@ -1,18 +1,18 @@
 //! The one exception to Raft's promises: a revived group forgets what no surviving copy holds.
 
 use super::{Oracle, consensus::decode, requests_in};
-use quillmark_model::{EntryKind, GroupId, LogRecord, ReplicaId};
-use quillmark_replica::{LogWrite, Role, Status, Task};
+use quillmark_model::{Entry, EntryKind, GroupId, LogRecord, ReplicaId};
+use quillmark_replica::{LogWrite, Role, Status};
 
 impl Oracle {
-    /// Takes in the entries among `tasks` that a replica commits by its revival, and not by a majority.
+    /// Takes in the `entries` that a replica commits by its revival, and not by a majority.
     /// Returns whether they have displaced any that were committed.
-    pub(crate) fn follow_revival<T>(
+    pub(crate) fn follow_revival(
         &mut self,
         group: GroupId,
         status: Status,
         writes: &[LogWrite],
-        tasks: &[(GroupId, Task<T>)],
+        entries: &[(u64, Entry)],
     ) -> bool {
         let Some(own) = status.id else { return false };
         if let Some(index) = writes.iter().find_map(|it| revival_in(it, own))
@@ -22,8 +22,7 @@ impl Oracle {
         }
         let Some(&revived_at) = self.revivals.get(&(group, own)) else { return false };
         let mut has_displaced = false;
-        for (_, task) in tasks {
-            let Task::Apply { index, entry, .. } = task else { continue };
+        for (index, entry) in entries {
             if *index > revived_at || self.group(group).entry(*index) == Some(entry) {
                 continue;
             }

@@ -166,7 +166,7 @@ impl Simulation {
         self.withhold(group, move |envelope| {
             let Body::Append { entries, .. } = &envelope.body else { return false };
             let changes = entries.iter().filter(|entry| entry.kind == EntryKind::Membership);
-            let mut memberships = changes.map(|entry| postcard::from_bytes(&entry.data).unwrap());
+            let mut memberships = changes.map(crate::oracle::membership_in);
             envelope.to.node() == node && memberships.any(|it| matches(&it))
         });
     }

@@ -1,7 +1,7 @@
 //! What waits inside a process: mail, tasks, the log's jobs and the spool.
 
 use crate::{event_queue::Micros, oracle::AttemptId};
-use quillmark_model::{Excerpt, GroupId, Position, Urgency};
+use quillmark_model::{Entry, Excerpt, GroupId, Position, Urgency};
 use quillmark_replica::{Applier, Input, Replica, Task};
 use quillmark_wiring::{self as wiring, AfterSync, Write};
 use std::collections::VecDeque;
@@ -31,11 +31,14 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
-    pub(crate) fn note_handed(&mut self, task: &Task<Waiter>) {
+    pub(crate) fn note_committed(&mut self, entries: &[(u64, Entry)]) {
+        if let Some((index, entry)) = entries.last().filter(|_| !self.knows_of_damage) {
+            self.entrusted = Position { index: *index, term: entry.term };
+        }
+    }
+
+    pub(crate) fn note_handed(&mut self, task: &Task) {
         match task {
-            Task::Apply { index, entry, .. } if !self.knows_of_damage => {
-                self.entrusted = Position { index: *index, term: entry.term };
-            }
             Task::Condemn => self.knows_of_damage = true,
             Task::Install(_) | Task::Destroy => {
                 (self.entrusted, self.knows_of_damage) = (Position::default(), false);
@@ -48,7 +51,7 @@ impl Seat {
 #[derive(Default)]
 pub(crate) struct ApplierSeat {
     pub(crate) applier: Applier,
-    pub(crate) tasks: VecDeque<Task<Waiter>>,
+    pub(crate) tasks: VecDeque<Task>,
 }
 
 pub(crate) const RECENT_SYNCS: usize = 9;

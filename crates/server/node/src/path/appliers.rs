@@ -1,6 +1,6 @@
 //! The apply pool: a second scheduler, with enough threads to wait on cold reads.
 
-use super::{Waiter, priority::priority_for};
+use super::priority::priority_for;
 use crate::Node;
 use quillmark_model::GroupId;
 use quillmark_replica::{Applier, Task};
@@ -13,7 +13,7 @@ pub(crate) struct ApplyWorker(pub(crate) Arc<Node>);
 
 impl Handler for ApplyWorker {
     type State = Applier;
-    type Message = Task<Waiter>;
+    type Message = Task;
 
     fn start(&mut self, duty: Duty) {
         priority_for(duty).adopt();
@@ -27,7 +27,7 @@ impl Handler for ApplyWorker {
         &mut self,
         group: GroupId,
         applier: &mut Applier,
-        inbox: &mut Inbox<'_, Task<Waiter>>,
+        inbox: &mut Inbox<'_, Task>,
     ) -> Option<Instant> {
         let node = &*self.0;
         node.metrics.applier_turns.add(1);

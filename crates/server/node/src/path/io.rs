@@ -9,9 +9,7 @@ use crate::{
 use arc_swap::Guard;
 use quillmark_coordinator::{Event, Gate, View};
 use quillmark_gateway::Ticket;
-use quillmark_model::{
-    BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, ProtocolVersion, Urgency,
-};
+use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_scheduler::{Haste, Router};
@@ -77,7 +75,7 @@ impl Io for Node {
         deliver(&self.replicas, mail)
     }
 
-    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task<Waiter>>>) {
+    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task>>) {
         deliver(&self.appliers, mail);
     }
 
@@ -113,10 +111,6 @@ impl Io for Node {
         self.wakeup.ring_for_output();
     }
 
-    fn speaks(&self, peer: NodeId, version: ProtocolVersion) -> bool {
-        self.transport.speaks(peer, version)
-    }
-
     fn boot(&self) -> BootId {
         self.boot
     }
@@ -139,7 +133,7 @@ impl Io for Node {
         }
     }
 
-    fn scrub_soon(&self, group: GroupId) {
+    fn prove_soon(&self, group: GroupId) {
         self.scrubber.contradictions.note(group);
     }
 

@@ -9,4 +9,4 @@ pub(crate) type Waiter = quillmark_wiring::Waiter<quillmark_gateway::Ticket>;
 pub(crate) type Mailboxes = Router<Replica<Waiter>, Input<Waiter>>;
 
 /// Every applier's mailbox.
-pub(crate) type Appliers = Router<Applier, Task<Waiter>>;
+pub(crate) type Appliers = Router<Applier, Task>;

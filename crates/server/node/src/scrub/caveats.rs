@@ -116,7 +116,7 @@ pub(crate) fn bring_up(node: &Node, header: &Header, caveats: &[Caveat]) -> Opti
         // The leader could have sent this itself, since its copy has applied that entry.
         let (entries, commit) = (Vec::new(), previous.index);
         let body = Body::Append { previous, entries, commit, settled: 0 };
-        let append = Envelope { group, from, to, term, body };
+        let append = Envelope::new(group, from, to, term, body);
         is_on_its_way |= spool::deliver(node, from.node(), stamp, append);
     }
     is_on_its_way.then_some(own.position.index)

@@ -25,7 +25,7 @@ fn append(lane: Lane, term: u64, size: usize) -> Envelope {
     let entries = vec![Entry { term, kind: EntryKind::Requests, data }];
     let body = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 1, settled: 1 };
     let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-    Envelope { group: lane as u64, from, to, term, body }
+    Envelope { group: lane as u64, from, to, term, body, opinion: None }
 }
 
 fn queue(outbox: &mut Outbox, messages: &[Envelope]) -> u64 {

@@ -128,7 +128,14 @@ pub(crate) fn message(group: u64, number: u64, size: usize) -> Envelope {
     let data = vec![number as u8; size].into();
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data }];
     let body = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 1, settled: 1 };
-    Envelope { group, from: ReplicaId::new(1, 1), to: ReplicaId::new(2, 1), term: number, body }
+    Envelope {
+        group,
+        from: ReplicaId::new(1, 1),
+        to: ReplicaId::new(2, 1),
+        term: number,
+        body,
+        opinion: None,
+    }
 }
 
 /// The hello that opens or accepts a link, spelled out so that a change to the format is noticed.

@@ -4,7 +4,7 @@
 use super::*;
 use crate::wire::hello::Purpose;
 use expect_test::expect_file;
-use quillmark_model::Versions;
+use quillmark_model::{Opinion, Receipt, Versions};
 
 fn every_message() -> Vec<Envelope> {
     let (early, late) = (Position { index: 300, term: 2 }, Position { index: 70_000, term: 3 });
@@ -24,8 +24,13 @@ fn every_message() -> Vec<Envelope> {
         Body::TimeoutNow,
         Body::Doubt,
         Body::NotLeading,
+        Body::AskReceipt,
+        Body::Receipt,
+        Body::Read { number: 13, position: late, is_careful: true, requests: "data".into() },
+        Body::ReadChecksums { number: 14, checksums: vec![Some(15), None] },
     ];
-    bodies.map(|body| Envelope { body, ..append(Lane::Quiet, 3, 0) }).into()
+    let opinion = Some(Opinion { receipt: Receipt { position: late, hash: 16 }, is_agreed: true });
+    bodies.map(|body| Envelope { body, opinion, ..append(Lane::Quiet, 3, 0) }).into()
 }
 
 #[test]

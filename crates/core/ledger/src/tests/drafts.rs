@@ -1,0 +1,185 @@
+//! Drafts, sums, receipts and proofs.
+
+use super::*;
+use crate::{Adoption, Draft, Head, Proof, Stack, Sums, prove, weight_of};
+use proptest::{collection::vec, prelude::*};
+use quillmark_model::{Entry, Receipt};
+
+/// A copy that holds its drafts until it is told to store them.
+struct Copy {
+    data: MemoryData,
+    drafts: Vec<Draft>,
+    cache: Cache,
+}
+
+impl Copy {
+    fn new() -> Copy {
+        let mut old = Group::default();
+        old.apply_entry(Bytes::new());
+        old.data.write(0, &Applied { summary: Bytes::new(), ..old.data.applied(0).unwrap() }, &[]);
+        Copy::of(old)
+    }
+
+    fn of(group: Group) -> Copy {
+        Copy { data: group.data, drafts: Vec::new(), cache: Cache::default() }
+    }
+
+    fn draft(&mut self, command: Command) -> (Option<Receipt>, Vec<Reply>) {
+        let (stored, mut replies) = (self.data.applied(0).unwrap(), Vec::new());
+        let (data, drafts) = (&self.data, &self.drafts[..]);
+        let stack = Stack { data, group: 0, stored: &stored, drafts, is_careful: false };
+        let position = Position { index: stack.head().position.index + 1, term: 1 };
+        let decoded = Command::decode(&command.to_entry(1, None)).unwrap();
+        let desk = stack.open(&mut self.cache);
+        let (draft, findings) = desk.draft(position, &decoded, |_, it| replies.extend(it));
+        self.drafts.push(draft);
+        (findings.receipt, replies)
+    }
+
+    fn store(&mut self) {
+        self.drafts.drain(..).for_each(|it| self.data.write(0, &it.applied, &it.changes));
+    }
+
+    fn write(&mut self, ops: impl Into<Vec<Op>>) -> Option<Receipt> {
+        let (receipt, _) = self.draft(Command::Writes(Batch::new(1, vec![request(ops)])));
+        self.store();
+        receipt
+    }
+
+    fn tamper(&self, key: &str, value: Option<&'static str>) {
+        let change = (crate::entry_key(b"shop", key.as_bytes()), value.map(Bytes::from));
+        self.data.write(0, &self.data.applied(0).unwrap(), &[change]);
+    }
+
+    fn prove(&self) -> Proof {
+        let (contents, mut found) = (self.data.contents(0, CopyId::BOOTSTRAP), Sums::default());
+        contents.iter().for_each(|(key, value)| found.add(key, value));
+        prove(&self.data.applied(0).unwrap(), found)
+    }
+}
+
+fn op() -> impl Strategy<Value = Op> {
+    let key = || (b'a'..b'f').prop_map(|it| vec![it]);
+    prop_oneof![
+        (key(), 0..3u8).prop_map(|(key, value)| Op::put(key, value.to_string())),
+        key().prop_map(Op::delete),
+        key().prop_map(Op::get),
+        key().prop_map(Op::expect_missing),
+        (key(), -2..3i64).prop_map(|(key, delta)| Op::add(key, delta, Some(0))),
+        (key(), key(), 0..4u32).prop_map(|(start, end, limit)| Op::scan(start, end, limit)),
+        (key(), 0..4u32).prop_map(|(end, limit)| Op::scan_reverse("", end, limit)),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn stacked_drafts_work_out_what_stored_ones_do_and_always_add_up(
+        entries in vec((vec((0..40u128, vec(op(), 1..4)), 0..8), any::<(bool, bool)>()), 1..25),
+    ) {
+        let (mut prompt, mut late) = (Copy::new(), Copy::new());
+        for (time, (writes, (is_stored, is_evicted))) in (1..).zip(entries) {
+            let write = |(id, ops)| Request { ops, ..deposit(id, time + id as u64 % 5) };
+            let command = Command::Writes(Batch::new(time, writes.into_iter().map(write).collect()));
+            prop_assert_eq!(prompt.draft(command.clone()), late.draft(command));
+            prompt.store();
+            prop_assert_eq!(prompt.prove(), Proof::Sound);
+            if is_stored {
+                late.store();
+            }
+            if is_evicted {
+                late.cache = Cache::default();
+            }
+        }
+        late.store();
+        prop_assert_eq!(late.prove(), Proof::Sound);
+    }
+}
+
+#[test]
+fn a_record_that_is_changed_lost_or_added_shows_even_once_it_is_written_over() {
+    for (key, value) in [("key", Some("other")), ("key", None), ("new", Some("value"))] {
+        let [mut sound, mut damaged] = [Copy::new(), Copy::new()];
+        assert_eq!(
+            sound.write([Op::put("key", "value")]),
+            damaged.write([Op::put("key", "value")])
+        );
+        damaged.tamper(key, value);
+        let proof = damaged.prove();
+        assert!(matches!(proof, Proof::Damaged(_)));
+        assert_eq!(sound.write([Op::put("far", "1")]), damaged.write([Op::put("far", "1")]));
+        assert_ne!(sound.write([Op::put(key, "1")]), damaged.write([Op::put(key, "1")]));
+        assert_eq!((sound.prove(), damaged.prove()), (Proof::Sound, proof));
+    }
+}
+
+#[test]
+fn receipts_differ_if_only_the_replies_do() {
+    let [sound, damaged] = [None, Some("other")].map(|damage| {
+        let mut copy = Copy::new();
+        copy.write([Op::put("key", "value")]);
+        damage.inspect(|_| copy.tamper("key", damage));
+        copy.write([Op::get("key"), Op::put("far", "1")])
+    });
+    assert_ne!(sound, damaged);
+}
+
+#[test]
+fn no_changed_bit_of_a_head_passes_or_is_built_on() {
+    let mut copy = Copy::new();
+    copy.write([Op::add("balance", 100, None)]);
+    let good = copy.data.applied(0).unwrap();
+    let flipped = (0..good.summary.len() * 8).map(|bit| {
+        let mut summary = good.summary.to_vec();
+        summary[bit / 8] ^= 1 << (bit % 8);
+        Applied { summary: summary.into(), ..good.clone() }
+    });
+    let moved = Applied { position: Position { term: 2, ..good.position }, ..good.clone() };
+    let membership = Membership { epoch: 2, ..good.membership.clone() };
+    for bad in flipped.chain([moved, Applied { membership, ..good.clone() }]) {
+        let mut copy = Copy { data: copy.data.clone(), ..Copy::new() };
+        copy.data.allow_malformed();
+        copy.data.write(0, &bad, &[]);
+        assert_eq!(copy.prove(), Proof::BadHead);
+        copy.draft(Command::BeginTerm);
+        assert!(copy.data.is_unreadable(0));
+    }
+}
+
+#[test]
+fn no_changed_bit_of_an_entry_passes() {
+    let membership = Membership::bootstrap([ReplicaId::new(1, 1)][..].into());
+    let agreed = Some(Receipt { position: Position::BOOTSTRAP, hash: 7 });
+    let writes = Command::Writes(Batch::new(1, vec![deposit(1, 100)]));
+    for command in [writes, Command::Sweep(9), Command::Configure(membership)] {
+        let good = command.to_entry(1, agreed);
+        assert_eq!(Command::decode(&good).unwrap().command, command);
+        assert!(Command::is_intact(&good) && Command::agreed_in(&good) == agreed);
+        for bit in 0..good.data.len() * 8 {
+            let mut data = good.data.to_vec();
+            data[bit / 8] ^= 1 << (bit % 8);
+            let bad = Entry { data: data.into(), ..good.clone() };
+            assert!(!Command::is_intact(&bad) && Command::decode(&bad).is_none(), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn an_older_copy_has_one_surplus_at_every_index_and_adds_up_once_that_is_adopted() {
+    let mut old = Group::default();
+    old.run([Op::put("key", "value"), Op::add("balance", 5, None)]);
+    old.apply(1, (0..20).map(|id| deposit(id, 100)).collect());
+    let mut copy = Copy::of(old);
+    assert_eq!((copy.draft(Command::BeginTerm).0, copy.prove()), (None, Proof::Unadopted(None)));
+    copy.write([Op::delete("key")]);
+    let Proof::Unadopted(Some(adoption)) = copy.prove() else { panic!("{:?}", copy.prove()) };
+    copy.draft(Command::Sweep(200));
+    copy.write([Op::add("balance", 1, None)]);
+    assert_eq!(copy.prove(), Proof::Unadopted(Some(adoption)));
+    for adoption in [adoption, adoption, Adoption { after: 7, ..adoption }] {
+        copy.draft(Command::Adopt(adoption));
+        copy.store();
+        assert_eq!(copy.prove(), Proof::Sound);
+    }
+    let sums = Head::of(&copy.data.applied(0).unwrap()).unwrap().sums;
+    assert_eq!(sums.contents(), weight_of(b"shop", b"balance", b"26"));
+}

@@ -1,0 +1,101 @@
+//! Works out an entry, or some reads, on a copy and its drafts.
+
+use super::{Answer, Answers, DraftOrder, Drafted, Reading, Readout};
+use crate::Budget;
+use prost::Message;
+use quillmark_ledger::{Cache, Command, Draft, Stack};
+use quillmark_model::Position;
+use quillmark_proto::RequestBatch;
+
+/// Whether the caller may wait for the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    Memory,
+    Disk,
+}
+
+/// It would have taken the disk, and nothing has changed.
+pub(super) struct NotInMemory;
+
+/// There is no draft if the entry is malformed, and the copy is then marked as unreadable.
+pub(super) fn draft(
+    stack: Stack<'_>,
+    cache: &mut Cache,
+    order: &DraftOrder,
+    reach: Reach,
+    budget: &Budget,
+) -> Result<Option<(Draft, Drafted)>, NotInMemory> {
+    let &DraftOrder { index, ref entry, generation, is_careful, is_awaited } = order;
+    let Some(decoded) = Command::decode(entry) else {
+        // The copy cannot go on without it, and a snapshot takes the place of both.
+        stack.data.note_malformed(stack.group, "an entry of its log");
+        return Ok(None);
+    };
+    let desk = Stack { is_careful, ..stack }.open(cache);
+    if reach == Reach::Memory && (is_careful || !desk.prefetch(&decoded.command)) {
+        return Err(NotInMemory);
+    }
+    let (position, mut answers) = (Position { index, term: entry.term }, Answers::default());
+    let (draft, findings) = desk.draft(position, &decoded, |request, result| {
+        if is_awaited {
+            answers.push(request, result, budget);
+        }
+    });
+    let (is_sweep, trusted) = match &decoded.command {
+        Command::BeginTerm | Command::Sweep(_) => (true, None),
+        Command::Writes(batch) => (batch.requests.is_empty(), None),
+        Command::Configure(_) => (false, None),
+        Command::Adopt(adoption) => (false, adoption.trusted),
+    };
+    let replica = draft.applied.replica;
+    Ok(Some((draft, Drafted { replica, index, generation, findings, is_sweep, trusted, answers })))
+}
+
+/// On the leader, each read's deadline is judged by `unix_micros` just before it would run. A follower
+/// judges none, since its clock may be wrong.
+pub(super) fn read(
+    stack: Stack<'_>,
+    reading: &Reading,
+    reach: Reach,
+    budget: &Budget,
+    unix_micros: &dyn Fn() -> u64,
+) -> Result<Readout, NotInMemory> {
+    let &Reading { question, position, is_careful, ref requests } = reading;
+    let mut readout = Readout::without_result(question);
+    let count = position.index.checked_sub(stack.stored.position.index);
+    let drafts = count.and_then(|count| stack.drafts.get(..count as usize));
+    let requests = RequestBatch::decode(requests.clone()).ok().map(|batch| batch.requests);
+    let (Some(drafts), Some(requests)) = (drafts, requests) else { return Ok(readout) };
+    let stack = Stack { drafts, is_careful, ..stack };
+    if stack.head().position != position || requests.iter().any(|request| request.writes()) {
+        return Ok(readout);
+    }
+    let mut cache = Cache::default();
+    let desk = stack.open(&mut cache);
+    if reach == Reach::Memory && !desk.prefetch_reads(&requests) {
+        return Err(NotInMemory);
+    }
+    let is_own = question.leader == stack.stored.replica;
+    for request in &requests {
+        let Readout { checksums, answers, .. } = &mut readout;
+        let skipped = match answers.each.last() {
+            Some(Answer::Dropped) => Some(Answer::Dropped),
+            // Those before it may have waited long for the disk.
+            _ => {
+                (is_own && request.deadline_unix_micros <= unix_micros()).then_some(Answer::Expired)
+            }
+        };
+        if let Some(answer) = skipped {
+            checksums.push(None);
+            answers.each.push(answer);
+            continue;
+        }
+        let (reply, checksum) = desk.read(request);
+        checksums.push(Some(checksum));
+        match is_own {
+            true => answers.push(request, Ok(reply), budget),
+            false => answers.bytes += reply.encoded_len(),
+        }
+    }
+    Ok(readout)
+}

@@ -1,0 +1,137 @@
+//! What a replica asks of its applier, and what comes back.
+
+use super::Answers;
+use crate::{SnapshotOrder, consensus::memory_of};
+use bytes::Bytes;
+use quillmark_ledger::Findings;
+use quillmark_model::{Applied, Entry, MapVersion, Position, ReplicaId};
+
+/// Work for an [`Applier`](super::Applier). A group's tasks must run in order.
+pub enum Task {
+    /// Switch to this copy.
+    Install(Box<Applied>),
+    /// Work out the entry after the last draft, and store nothing.
+    Draft(DraftOrder),
+    /// Store the drafts up to `index`, which are committed and agreed on.
+    Store {
+        /// The last of them.
+        index: u64,
+        /// The memory of their entries.
+        bytes: usize,
+    },
+    /// Drop the drafts that were not to be stored.
+    Discard,
+    /// Work out some reads.
+    Read(Box<Reading>),
+    /// Passed on once the store holds everything before it, and names its receiver as a member.
+    SendSnapshot(SnapshotOrder),
+    /// Neither use nor send the current copy any more.
+    Condemn,
+    /// Use it again, unless there is a verdict on it.
+    Resume,
+    /// Give up the current copy.
+    Destroy,
+    /// Passed on once everything before it is done.
+    Enforced(MapVersion),
+}
+
+impl Task {
+    /// Roughly its size in bytes, for the queue that it waits in.
+    pub fn cost(&self) -> usize {
+        match self {
+            Task::Draft(order) => memory_of(&order.entry),
+            Task::Store { bytes, .. } => *bytes,
+            Task::Read(reading) => reading.cost(),
+            _ => 64,
+        }
+    }
+}
+
+/// What comes of a task.
+pub enum Outcome {
+    /// To be returned to the replica as [`Input::Drafted`](crate::Input::Drafted).
+    Drafted(Drafted),
+    /// To be returned as [`Input::Readout`](crate::Input::Readout).
+    Readout(Readout),
+    /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
+    Unreadable(ReplicaId),
+    /// See [`Task::SendSnapshot`].
+    SendSnapshot(SnapshotOrder),
+    /// See [`Task::Enforced`].
+    Enforced(MapVersion),
+}
+
+impl Outcome {
+    /// The size of the replies that it took to work out.
+    pub fn reply_bytes(&self) -> usize {
+        match self {
+            Outcome::Drafted(Drafted { answers, .. })
+            | Outcome::Readout(Readout { answers, .. }) => answers.bytes,
+            _ => 0,
+        }
+    }
+}
+
+/// An entry to draft.
+pub struct DraftOrder {
+    pub(crate) index: u64,
+    pub(crate) entry: Entry,
+    /// Tells its result from those of drafts that have been discarded.
+    pub(crate) generation: u32,
+    pub(crate) is_careful: bool,
+    /// Whether clients wait for its replies here.
+    pub(crate) is_awaited: bool,
+}
+
+/// What came of an entry on this copy.
+pub struct Drafted {
+    pub(crate) replica: ReplicaId,
+    pub(crate) index: u64,
+    pub(crate) generation: u32,
+    pub(crate) findings: Findings,
+    /// Whether it is without requests, and so ends any plan for a sweep.
+    pub(crate) is_sweep: bool,
+    /// See [`Adoption::trusted`](quillmark_ledger::Adoption::trusted).
+    pub(crate) trusted: Option<ReplicaId>,
+    pub(crate) answers: Answers,
+}
+
+/// Names one try at a round of reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Question {
+    pub(crate) leader: ReplicaId,
+    pub(crate) term: u64,
+    pub(crate) number: u64,
+}
+
+/// Reads to work out as of a committed entry.
+#[derive(Clone)]
+pub struct Reading {
+    pub(crate) question: Question,
+    pub(crate) position: Position,
+    pub(crate) is_careful: bool,
+    /// An encoded [`RequestBatch`](quillmark_proto::RequestBatch).
+    pub(crate) requests: Bytes,
+}
+
+impl Reading {
+    /// Looking a key up costs far more than its name does.
+    pub(crate) fn cost(&self) -> usize {
+        64 + self.requests.len() * 4
+    }
+}
+
+/// What came of them on this copy.
+pub struct Readout {
+    pub(crate) question: Question,
+    /// One for each read, or none at all if the copy cannot tell. A read that did not run has `None`.
+    pub(crate) checksums: Vec<Option<u64>>,
+    /// Kept only on the leader that asked.
+    pub(crate) answers: Answers,
+}
+
+impl Readout {
+    pub(crate) fn without_result(question: Question) -> Readout {
+        Readout { question, checksums: Vec::new(), answers: Answers::default() }
+    }
+}

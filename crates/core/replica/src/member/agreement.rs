@@ -1,0 +1,162 @@
+//! Which of a member's drafts a second copy has worked out too, and which are contradicted.
+
+use crate::Drafted;
+use quillmark_model::{Moment, Opinion, Position, Receipt, ReplicaId};
+use smallvec::SmallVec;
+
+/// The entries that have gone to the applier and are not stored yet, and what other copies made of them.
+#[derive(Default)]
+pub(super) struct Agreement {
+    slots: SmallVec<[Slot; 1]>,
+    /// Of entries that are not stored yet.
+    opinions: SmallVec<[(Source, Opinion); 2]>,
+    /// Drafts are careful until this entry is stored.
+    pub(super) careful_through: u64,
+    /// When the drafts are next to be made again, if they are still contradicted.
+    pub(super) redraft: Option<Retry>,
+    /// When a leader is next to ask for receipts.
+    pub(super) ask: Option<Retry>,
+}
+
+pub(super) struct Slot {
+    pub(super) position: Position,
+    /// The memory of its entry.
+    pub(super) bytes: usize,
+    pub(super) is_careful: bool,
+    pub(super) drafted: Option<Drafted>,
+}
+
+/// Who has given an opinion.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    Member(ReplicaId),
+    /// A later entry of the log.
+    Entry,
+    /// This very copy, before it drafted again. Only a member that must go on alone asks itself.
+    EarlierDraft,
+}
+
+/// Another copy has had a different receipt.
+#[derive(Clone, Copy)]
+pub(super) struct Contradiction {
+    pub(super) index: u64,
+    /// Whether two copies have had that one, and this draft was careful.
+    pub(super) is_outvoted: bool,
+}
+
+/// Something that is tried again, less and less often.
+#[derive(Clone, Copy)]
+pub(super) struct Retry {
+    pub(super) at: Moment,
+    pub(super) count: u8,
+}
+
+impl Slot {
+    fn receipt(&self) -> Option<Receipt> {
+        self.drafted.as_ref()?.findings.receipt
+    }
+}
+
+impl Agreement {
+    pub(super) fn is_empty(&self) -> bool {
+        self.slots.is_empty() && self.opinions.is_empty() && self.ask.is_none()
+    }
+
+    /// The last entry that has gone to the applier.
+    pub(super) fn last(&self) -> Option<Position> {
+        self.slots.last().map(|slot| slot.position)
+    }
+
+    /// How many of them it has yet to draft.
+    pub(super) fn outstanding(&self) -> usize {
+        self.slots.len() - self.returned().len()
+    }
+
+    /// The receipt of the last draft.
+    pub(super) fn latest(&self) -> Option<Receipt> {
+        self.returned().iter().rev().find_map(Slot::receipt)
+    }
+
+    pub(super) fn receipt_at(&self, index: u64) -> Option<Receipt> {
+        self.slot(index)?.receipt()
+    }
+
+    /// The last entry up to `committed` by which an operator has trusted `replica`.
+    pub(super) fn trusted_through(&self, replica: ReplicaId, committed: u64) -> Option<u64> {
+        let mut drafts = self.returned().iter().rev().filter_map(|slot| slot.drafted.as_ref());
+        drafts.find(|it| it.trusted == Some(replica) && it.index <= committed).map(|it| it.index)
+    }
+
+    /// Whether two other copies are known to have agreed on the entry at `index`.
+    pub(super) fn is_settled_elsewhere(&self, index: u64) -> bool {
+        self.opinions.iter().any(|(_, it)| it.is_agreed && it.receipt.position.index >= index)
+    }
+
+    pub(super) fn push(&mut self, slot: Slot) {
+        self.slots.push(slot);
+    }
+
+    pub(super) fn fill(&mut self, drafted: Drafted) {
+        if let Some(slot) = self.slots.iter_mut().find(|it| it.position.index == drafted.index) {
+            slot.drafted = Some(drafted);
+        }
+    }
+
+    /// Forgets the drafts, and keeps the opinions.
+    pub(super) fn start_over(&mut self) {
+        self.slots = SmallVec::new();
+    }
+
+    /// Of the entries beyond those with the applier, only a source's latest opinion is kept. The entries
+    /// themselves bring the others.
+    pub(super) fn note(&mut self, source: Source, opinion: Opinion) {
+        let (last, index) = (self.last().map_or(0, |it| it.index), opinion.receipt.position.index);
+        self.opinions.retain(|(other, earlier)| {
+            let at = earlier.receipt.position.index;
+            *other != source || at != index && (at <= last || at > index)
+        });
+        self.opinions.push((source, opinion));
+    }
+
+    /// The last draft that another copy has had too, which covers all before it. Entries of the
+    /// older formats have no receipts, and are taken as they come.
+    pub(super) fn matched(&self) -> u64 {
+        let is_shared = |receipt| self.opinions.iter().any(|(_, it)| it.receipt == receipt);
+        let mut drafts = self.returned().iter().rev().filter_map(|slot| slot.drafted.as_ref());
+        drafts.find(|it| it.findings.receipt.is_none_or(is_shared)).map_or(0, |it| it.index)
+    }
+
+    /// The worst of those that no match has overruled.
+    pub(super) fn contradiction(&self) -> Option<Contradiction> {
+        let matched = self.matched();
+        let others = || self.opinions.iter().filter(|(source, _)| *source != Source::EarlierDraft);
+        let contradictions = others().filter_map(|&(source, Opinion { receipt, is_agreed })| {
+            let Position { index, .. } = receipt.position;
+            let slot = self.slot(index).filter(|it| it.position == receipt.position)?;
+            let is_seconded = || others().any(|(by, it)| *by != source && it.receipt == receipt);
+            let is_outvoted = slot.is_careful && (is_agreed || is_seconded());
+            (index > matched && slot.receipt()? != receipt)
+                .then_some(Contradiction { index, is_outvoted })
+        });
+        contradictions.max_by_key(|it| (it.is_outvoted, it.index))
+    }
+
+    /// Takes out the drafts up to `index`, which are to be stored.
+    pub(super) fn take_through(&mut self, index: u64) -> SmallVec<[Slot; 1]> {
+        self.opinions.retain(|(_, it)| it.receipt.position.index > index);
+        self.ask = None;
+        self.redraft.take_if(|_| index >= self.careful_through);
+        let count = self.slots.iter().take_while(|slot| slot.position.index <= index).count();
+        self.slots.drain(..count).collect()
+    }
+
+    /// Those that have come back, up to the first that has not. One that is run in the replica's turn
+    /// can overtake another that is still in its mailbox.
+    fn returned(&self) -> &[Slot] {
+        &self.slots[..self.slots.iter().take_while(|slot| slot.drafted.is_some()).count()]
+    }
+
+    fn slot(&self, index: u64) -> Option<&Slot> {
+        self.returned().get(index.checked_sub(self.slots.first()?.position.index)? as usize)
+    }
+}

@@ -1,0 +1,226 @@
+//! Nothing is stored or told until a second copy has worked out the same.
+//!
+//! The log holds requests, and a copy that bad memory has changed works out other results than the rest.
+//! So every member drafts each entry as it appends it, and every message carries its sender's latest
+//! receipt. A draft is stored, and its clients are answered, once it is committed and another member has
+//! had the same receipt. Raft's commit, its elections and its membership never wait for that.
+
+use super::{
+    Member,
+    agreement::{Agreement, Retry, Slot, Source},
+};
+use crate::{
+    DraftOrder, Drafted, Outcome, Task, Turn,
+    apply::{Answer, PREPAID_REPLY_BYTES},
+    consensus::memory_of,
+};
+use quillmark_ledger::Command;
+use quillmark_model::{Body, Moment, Opinion, Position, ReplicaId, Urgency};
+use quillmark_proto::{Refusal, refusal::Reason};
+use std::time::Duration;
+
+/// How many entries may wait at the applier. It reads through all its drafts, so they must stay few.
+const OUTSTANDING: usize = 32;
+/// A larger task is never run in the replica's turn, where it would hold up other groups.
+const MAX_SMALL_TASK_COST: usize = 2 << 10;
+/// Nor are tasks that come to more in one turn.
+const MAX_TURN_COST: usize = 8 << 10;
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const DOUBLINGS: u8 = 4;
+
+impl Retry {
+    fn after(earlier: Option<Retry>, now: Moment) -> Retry {
+        let count = earlier.map_or(0, |it| it.count.saturating_add(1));
+        Retry { at: now + FIRST_RETRY * (1 << count.min(DOUBLINGS)), count }
+    }
+}
+
+impl<T> Member<T> {
+    /// Drafts what is new, and stores and answers what is agreed on.
+    pub(super) fn work_out(&mut self, turn: &mut Turn<'_, T>) {
+        let last = self.lasting.agreement.as_ref().and_then(|it| it.last());
+        if last.is_some_and(|position| !self.consensus.holds(position)) {
+            self.start_over(turn);
+        }
+        self.order_drafts(turn);
+        // Before the copy is stored beyond them.
+        self.order_readings(turn);
+        self.store_agreed(turn);
+        self.settle_doubts(turn);
+        self.lasting.agreement.take_if(|it| it.is_empty());
+    }
+
+    /// Runs `task` now if it is small and needs only memory, and otherwise queues it.
+    pub(super) fn run(&mut self, task: Task, turn: &mut Turn<'_, T>) {
+        let cost = task.cost();
+        self.spent += cost;
+        let is_small = cost <= MAX_SMALL_TASK_COST || matches!(task, Task::Store { .. });
+        if !is_small || self.spent > MAX_TURN_COST {
+            return turn.hand_to_applier(task);
+        }
+        for outcome in turn.run_or_hand_over(task) {
+            match outcome {
+                Outcome::Drafted(drafted) => self.take_draft(drafted, turn),
+                Outcome::Readout(readout) => self.take_readout(readout, turn),
+                Outcome::Unreadable(_) => self.condemn(turn),
+                Outcome::SendSnapshot(_) | Outcome::Enforced(_) => unreachable!("these are queued"),
+            }
+        }
+    }
+
+    /// The last entry that has gone to the applier.
+    pub(super) fn ordered(&self) -> u64 {
+        let last = self.lasting.agreement.as_ref().and_then(|it| it.last());
+        last.map_or(self.consensus.agreed(), |position| position.index)
+    }
+
+    /// The last entry that has come back from it.
+    pub(super) fn drafted(&self) -> u64 {
+        self.ordered() - self.lasting.agreement.as_ref().map_or(0, |it| it.outstanding()) as u64
+    }
+
+    /// What goes with this member's messages.
+    pub(crate) fn opinion(&self) -> Option<Opinion> {
+        match self.lasting.agreement.as_ref().and_then(|it| it.latest()) {
+            Some(receipt) => Some(Opinion { receipt, is_agreed: false }),
+            None => self.consensus.receipt().map(|receipt| Opinion { receipt, is_agreed: true }),
+        }
+    }
+
+    pub(super) fn note_opinion(&mut self, source: Source, opinion: Opinion) {
+        if opinion.receipt.position.index > self.consensus.agreed() && !self.lasting.is_condemned {
+            self.agreement().note(source, opinion);
+        }
+    }
+
+    pub(crate) fn take_draft(&mut self, drafted: Drafted, turn: &Turn<'_, T>) {
+        let is_current =
+            (drafted.replica, drafted.generation) == (self.id(), self.lasting.generation);
+        let Some(agreement) = self.lasting.agreement.as_mut().filter(|_| is_current) else {
+            return;
+        };
+        self.owes_receipt |=
+            drafted.findings.receipt.is_some() && !agreement.is_settled_elsewhere(drafted.index);
+        if drafted.answers.bytes > PREPAID_REPLY_BYTES {
+            self.lasting.pace.spend(drafted.answers.bytes, turn);
+        }
+        agreement.fill(drafted);
+    }
+
+    /// Has a leader ask for the receipts that its committed entries lack. Returns when to look again.
+    pub(super) fn ask_for_receipts(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let (id, consensus) = (self.id(), &self.consensus);
+        let others = consensus.membership().members().filter(|&it| it != id && turn.is_present(it));
+        let others: Vec<ReplicaId> = match consensus.agreed() < consensus.handed() {
+            true if consensus.is_leader() => others.collect(),
+            _ => Vec::new(),
+        };
+        let agreement = self.lasting.agreement.as_mut()?;
+        let earlier = agreement.ask.take();
+        if others.is_empty() {
+            return None;
+        }
+        let is_due = earlier.is_some_and(|it| it.at <= turn.now);
+        for &other in others.iter().filter(|_| is_due) {
+            for body in [consensus.notice(other, self.lasting.retention.settled), Body::AskReceipt]
+            {
+                turn.send(id, other, consensus.term(), body, Urgency::Quiet);
+            }
+        }
+        let next = earlier.filter(|_| !is_due).unwrap_or_else(|| Retry::after(earlier, turn.now));
+        Some(agreement.ask.insert(next).at)
+    }
+
+    fn agreement(&mut self) -> &mut Agreement {
+        self.lasting.agreement.get_or_insert_default()
+    }
+
+    fn start_over(&mut self, turn: &mut Turn<'_, T>) {
+        self.lasting.generation = self.lasting.generation.wrapping_add(1);
+        self.agreement().start_over();
+        turn.hand_to_applier(Task::Discard);
+    }
+
+    fn order_drafts(&mut self, turn: &mut Turn<'_, T>) {
+        while !self.lasting.is_condemned
+            && self.ordered() - self.drafted() < OUTSTANDING as u64
+            && let index = self.ordered() + 1
+            && let Some(entry) = self.consensus.entry(index)
+        {
+            let (position, bytes) = (Position { index, term: entry.term }, memory_of(&entry));
+            if let Some(receipt) = Command::agreed_in(&entry) {
+                self.note_opinion(Source::Entry, Opinion { receipt, is_agreed: true });
+            }
+            let is_careful = self.agreement().careful_through > self.consensus.agreed();
+            self.agreement().push(Slot { position, bytes, is_careful, drafted: None });
+            let (generation, is_awaited) =
+                (self.lasting.generation, self.requests.awaits(position));
+            self.run(
+                Task::Draft(DraftOrder { index, entry, generation, is_careful, is_awaited }),
+                turn,
+            );
+        }
+    }
+
+    fn store_agreed(&mut self, turn: &mut Turn<'_, T>) {
+        let Some(agreement) = &mut self.lasting.agreement else { return };
+        let index = agreement.matched().min(self.consensus.handed());
+        if index <= self.consensus.agreed() {
+            return;
+        }
+        let (mut bytes, mut receipt) = (0, None);
+        for slot in agreement.take_through(index) {
+            let drafted = slot.drafted.expect("only a draft that has come back is matched");
+            (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
+            self.plan_sweep(drafted.is_sweep, drafted.findings, turn);
+            self.answer(slot.position, drafted.answers.each, turn);
+        }
+        self.consensus.agree(index, receipt);
+        turn.budget.begin_applying(bytes);
+        self.run(Task::Store { index, bytes }, turn);
+    }
+
+    fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {
+        for (ticket, answer) in self.requests.finish(position).into_iter().zip(answers) {
+            match (ticket, answer) {
+                (None, _) => {}
+                (Some(ticket), Answer::Reply(reply)) => turn.effects.replies.push((ticket, reply)),
+                (Some(ticket), Answer::Oversized(request, by)) => {
+                    self.enqueue(*request, Some(by), ticket, turn)
+                }
+                (Some(ticket), Answer::Dropped | Answer::Expired) => {
+                    let why = "the leader had no memory for the reply";
+                    turn.refuse(ticket, Refusal::new(Reason::OutcomeUnknown, why))
+                }
+            }
+        }
+    }
+
+    /// Drafts again, past the store's caches, if another copy differs or there is no other to ask.
+    fn settle_doubts(&mut self, turn: &mut Turn<'_, T>) {
+        let (id, handed) = (self.id(), self.consensus.handed());
+        let Some(agreement) = &mut self.lasting.agreement else { return };
+        let contradiction = agreement.contradiction();
+        if contradiction.is_some_and(|it| it.is_outvoted) {
+            return self.condemn(turn);
+        }
+        let alone_through = match self.consensus.membership().has_sole_voter() {
+            true => Some(handed),
+            false => agreement.trusted_through(id, handed),
+        };
+        if let Some(receipt) = alone_through.and_then(|index| agreement.receipt_at(index)) {
+            agreement.note(Source::EarlierDraft, Opinion { receipt, is_agreed: false });
+            agreement.careful_through = receipt.position.index;
+        } else if let Some(contradiction) = contradiction
+            && agreement.redraft.is_none_or(|it| it.at <= turn.now)
+        {
+            agreement.careful_through = agreement.careful_through.max(contradiction.index);
+            agreement.redraft = Some(Retry::after(agreement.redraft, turn.now));
+            turn.effects.contradicted.push(turn.group);
+        } else {
+            return;
+        }
+        self.start_over(turn);
+        self.order_drafts(turn);
+    }
+}

@@ -1,0 +1,83 @@
+//! The reads that this copy works out, for its own clients or as a leader's second copy.
+
+use super::Member;
+use crate::{
+    Reading, Readout, Task, Turn,
+    apply::{PREPAID_REPLY_BYTES, Question},
+};
+use quillmark_model::Body;
+use std::mem;
+
+/// Twice as many as a leader has under way.
+const MAX_READINGS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Readings {
+    /// Their entries have yet to arrive, or to go to the applier.
+    waiting: Vec<Reading>,
+    /// With the applier.
+    running: Vec<Question>,
+}
+
+impl Readings {
+    pub(super) fn is_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
+    pub(super) fn push(&mut self, reading: Reading) {
+        self.waiting.push(reading);
+    }
+
+    /// Takes a leader's question. One that is dropped is asked again.
+    pub(super) fn admit<T>(&mut self, reading: Reading, turn: &mut Turn<'_, T>) {
+        self.waiting.retain(|it| it.question != reading.question);
+        if self.waiting.len() >= MAX_READINGS {
+            self.waiting.remove(0);
+        }
+        if self.running.len() < MAX_READINGS
+            && !self.running.contains(&reading.question)
+            && !turn.budget.is_behind_with_applying()
+        {
+            turn.effects.contradicted.extend(reading.is_careful.then_some(turn.group));
+            self.push(reading);
+        }
+    }
+}
+
+impl<T> Member<T> {
+    /// Runs those whose entries have gone to the applier, and declines those that it is too late for.
+    pub(super) fn order_readings(&mut self, turn: &mut Turn<'_, T>) {
+        for reading in mem::take(&mut self.readings.waiting) {
+            let position = reading.position;
+            if self.lasting.is_condemned || position.index < self.consensus.agreed() {
+                self.pass_on(Readout::without_result(reading.question), turn);
+            } else if position.index <= self.ordered() && self.consensus.holds(position) {
+                self.readings.running.push(reading.question);
+                turn.budget.begin_applying(reading.cost());
+                self.run(Task::Read(Box::new(reading)), turn);
+            } else {
+                self.readings.push(reading);
+            }
+        }
+    }
+
+    pub(crate) fn take_readout(&mut self, readout: Readout, turn: &mut Turn<'_, T>) {
+        let running = &mut self.readings.running;
+        if let Some(place) = running.iter().position(|&it| it == readout.question) {
+            running.remove(place);
+            self.pass_on(readout, turn);
+        }
+    }
+
+    fn pass_on(&mut self, readout: Readout, turn: &mut Turn<'_, T>) {
+        let Question { leader, term, number } = readout.question;
+        if leader != self.id() {
+            let body = Body::ReadChecksums { number, checksums: readout.checksums };
+            return turn.send(self.id(), leader, term, body, self.lasting.pace.urgency(turn.now));
+        }
+        if readout.answers.bytes > PREPAID_REPLY_BYTES {
+            self.lasting.pace.spend(readout.answers.bytes, turn);
+        }
+        self.requests.rounds.note_own(readout);
+    }
+}
