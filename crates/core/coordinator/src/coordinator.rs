@@ -187,7 +187,7 @@ impl Coordinator {
         }
         if self.map_store.is_condemned() {
             return vec![
-                "the map in this node's memory is damaged, and no neighbour has replaced it yet"
+                "the map in this node's memory is damaged, and no other node has replaced it yet"
                     .into(),
             ];
         }

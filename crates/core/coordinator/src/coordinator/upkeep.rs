@@ -105,7 +105,7 @@ impl Coordinator {
         }
         let any_ticket = PendingId { boot: self.settings.boot, number: 0 };
         if self.map_store.is_condemned() {
-            return self.map_check.seek((oldest, any_ticket), now, outbox);
+            return self.map_check.seek((oldest, any_ticket), &self.addresses, now, outbox);
         }
         if is_storing || self.unbootstrapped.as_ref().is_some_and(|it| it.is_retreating(now)) {
             return;

@@ -4,6 +4,7 @@
 //! wrong map from the disk, adds up. It shows in the sums that the neighbours send with their heartbeats.
 
 use crate::{
+    joining::addresses::Addresses,
     map::store::MapStore,
     message::{Body, PendingId},
     outbox::Actions,
@@ -17,7 +18,7 @@ const PROOF_INTERVAL: Duration = Duration::from_secs(1);
 const SPANS_PER_PROOF: usize = 16_384;
 /// For how long a heartbeat's sum counts.
 const SUM_LIFE: Duration = Duration::from_secs(1);
-/// How long an answer is awaited before the next neighbour is asked.
+/// How long an answer is awaited before the next node is asked.
 const ASK_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
@@ -26,7 +27,7 @@ pub(crate) struct MapCheck {
     next_group: GroupId,
     heard: BTreeMap<NodeId, Heard>,
     next_question: Moment,
-    asked: NodeId,
+    questions: u64,
     /// The sum that the neighbours have outvoted. A node that shows it cannot help.
     outvoted: Option<Sum>,
 }
@@ -70,10 +71,12 @@ impl MapCheck {
         }
     }
 
-    /// Asks the neighbours in turn for a map that is no older than `oldest`.
+    /// Asks nodes in turn for a map that is no older than `oldest`: the neighbours that have one, or
+    /// else any. A damaged map may name no neighbours.
     pub(crate) fn seek(
         &mut self,
         (oldest, pending_id): (MapVersion, PendingId),
+        addresses: &Addresses,
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -81,11 +84,14 @@ impl MapCheck {
             return;
         }
         let can_help = |it: &Heard| it.version >= oldest && Some(it.sum) != self.outvoted;
-        let helpers = self.recent(now).filter(|(_, it)| can_help(it)).map(|(node, _)| node);
-        if let Some(next) = helpers.min_by_key(|&node| (node <= self.asked, node)) {
-            (self.asked, self.next_question) = (next, now + ASK_INTERVAL);
-            outbox.send(next, Body::FetchWhole(pending_id));
-        }
+        let helpers: Vec<_> =
+            self.recent(now).filter(|(_, it)| can_help(it)).map(|it| it.0).collect();
+        let next = match self.questions.checked_rem(helpers.len() as u64) {
+            Some(turn) => helpers[turn as usize],
+            None => addresses.pick(self.questions),
+        };
+        (self.questions, self.next_question) = (self.questions + 1, now + ASK_INTERVAL);
+        outbox.send(next, Body::FetchWhole(pending_id));
     }
 
     fn recent(&self, now: Moment) -> impl Iterator<Item = (NodeId, &Heard)> {

@@ -173,6 +173,10 @@ impl MapStore {
             return;
         }
         let latest = self.latest.clone().expect("a map is known");
+        // Whom this node watches, and whether it may go on at all, follows from the head once it is stored.
+        if !latest.is_head_sound() {
+            return self.condemn("fails its proof");
+        }
         let edit = |delta: &Arc<Delta>| {
             records::is_piece_sound(delta, &latest).then(|| self.side.edit(delta, &latest))
         };

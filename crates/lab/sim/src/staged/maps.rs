@@ -158,8 +158,8 @@ fn a_removal_under_a_damaged_map_is_confirmed_only_once_it_has_been_carried_out(
 
 #[test]
 fn one_nodes_map_may_be_damaged_again_and_again_among_faults_writes_and_moves() {
-    let seeds = std::env::var("SEEDS").map_or(5 * SEEDS, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    // In the last, the victim's map once came to name no neighbour that could have replaced it.
+    for seed in (0..5 * SEEDS).chain([758]) {
         let mut simulation = Simulation::calm(seed, 3 + seed as NodeId % 5, 6);
         let victim = simulation.any_node();
         simulation.weather(15 * SECOND, |it| {
