@@ -25,6 +25,7 @@ mod logging;
 mod missing_map;
 mod move_groups;
 mod node;
+mod own_addresses;
 mod progress;
 mod put;
 mod restore;

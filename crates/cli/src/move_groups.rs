@@ -38,7 +38,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { groups, from, to, move_id, target }: Arguments) -> Result<()> {
-    let client = target.connect().await?;
+    let client = target.connect_to_nodes().await?;
     let map = client.map();
     let last = groups.iter().map(|range| *range.end()).max().unwrap_or_default();
     ensure!(last < map.groups(), "there is no group {last}: the last is {}", map.groups() - 1);

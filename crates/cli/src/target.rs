@@ -1,6 +1,6 @@
 //! The flags that say which cluster a command talks to.
 
-use crate::{exit, missing_map::explain_missing_map};
+use crate::{exit, missing_map::explain_missing_map, own_addresses};
 use anyhow::{Context, Result, anyhow, ensure};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
@@ -106,9 +106,16 @@ impl Target {
         Err(explanation.unwrap_or_else(|| anyhow!("{error}\n{advice}")))
     }
 
+    /// Connects, for a command that asks particular nodes.
+    pub(crate) async fn connect_to_nodes(&self) -> Result<Client> {
+        let client = self.connect().await?;
+        own_addresses::require_any(&client, &self.seeds()?).await?;
+        Ok(client)
+    }
+
     /// Connects, to read whole groups.
     pub(crate) async fn reader(&self) -> Result<Reader> {
-        Ok(Reader::new(self.connect().await?, self.timeout))
+        Ok(Reader::new(self.connect_to_nodes().await?, self.timeout))
     }
 
     /// The same cluster, for a call that may take as long as `timeout`.

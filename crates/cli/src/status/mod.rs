@@ -23,7 +23,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { json, group, target }: Arguments) -> Result<()> {
-    let client = target.connect().await?;
+    let client = target.connect_to_nodes().await?;
     if let Some(group) = group {
         let report = render(&group::survey(&target, &client, group).await?, json)?;
         println!("{}", report.trim_end());

@@ -49,12 +49,19 @@ impl cluster_server::Cluster for Scripted {
     }
 }
 
-async fn ask(is_sure: bool) -> Output {
+/// Returns its address, which its map gives for every node, unless that is to give `named`.
+pub(crate) fn start_scripted(is_sure: bool, named: Option<String>) -> String {
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = incoming.local_addr().unwrap().to_string();
-    let node = Scripted { address: address.clone(), was_asked: false.into(), is_sure };
+    let node =
+        Scripted { address: named.unwrap_or(address.clone()), was_asked: false.into(), is_sure };
     let node = ClusterServer::new(node);
     tokio::spawn(Server::builder().add_service(node).serve_with_incoming(incoming));
+    address
+}
+
+async fn ask(is_sure: bool) -> Output {
+    let address = start_scripted(is_sure, None);
     let line = format!("move 0-1 --from 1 --to 4 --timeout 30s --address {address}");
     run(&mut quillmark(&line)).await
 }

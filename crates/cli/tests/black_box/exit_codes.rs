@@ -152,6 +152,20 @@ async fn spaces_around_addresses_are_ignored_and_any_other_slip_is_named() {
 }
 
 #[tokio::test]
+async fn a_command_that_a_forwarded_port_cannot_serve_says_so_and_does_not_wait() {
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let own = closed.local_addr().unwrap().to_string();
+    let port = crate::called_off::start_scripted(true, Some(own.clone()));
+    for line in ["status", "export", "accounts", "move 0 --from 1"] {
+        let output = run(quillmark(line).args(["--timeout", "30s", "--address", &port])).await;
+        output.fails_with(&format!(
+            "own addresses, and none of them answers here (cannot reach {own}"
+        ));
+    }
+}
+
+#[tokio::test]
 async fn data_that_looks_like_a_request_for_help_does_not_pass_for_success() {
     let lines = [
         "execute a put memo -h add balance 5",
