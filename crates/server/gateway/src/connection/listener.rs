@@ -8,21 +8,15 @@ use crate::{
     connection::roll_call::RollCall,
     connection::round_trip::{age_of_new, is_empty},
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
-    connection::{EXECUTE_PATH, PIPELINE_PATH, STREAMS_PER_CONNECTION},
+    connection::{EXECUTE_PATH, Failure, PIPELINE_PATH, frames::PREFACE, http1, http2::Http2},
     shared::{Shared, pool::Pool},
 };
-use axum::Router;
+use axum::{Router, extract::Request};
 use futures::task::AtomicWaker;
-use hyper::{Request, body::Incoming, service::service_fn};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    server::conn::auto::Builder,
-};
 use quillmark_telemetry::Counter;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
 use std::{
     convert::Infallible,
-    error::Error,
     future::{pending, poll_fn},
     net,
     os::fd::{AsRawFd, RawFd},
@@ -34,7 +28,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::TcpListener,
     runtime::Handle,
     task::JoinSet,
@@ -44,19 +38,14 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-/// A connection's window, in those of its streams.
-const WINDOWS_PER_CONNECTION: u32 = 4;
 /// One in so many places is kept for newcomers, who must be known before anyone gives way to them.
 const PLACES_PER_NEWCOMER: usize = 16;
-const HTTP1_BUFFER_BYTES: usize = 32 << 10;
-const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// Failing to accept usually means no file descriptors, which retrying at once will not cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
 /// Tells the time, as [`Backend::unix_micros`](crate::Backend::unix_micros) does.
 type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
-type Failure = Box<dyn Error + Send + Sync>;
 
 /// Serves `routes` until `closing`.
 pub(crate) async fn accept(
@@ -211,7 +200,7 @@ impl Server {
         let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
         let stream = caller.roll_call.attend(stream, descriptor, opened, caller.round_trip);
         let (used, backlog) = (AtomicBool::new(false), Backlog::new(memory.clone()));
-        let service = service_fn(|mut request: Request<Incoming>| {
+        let call = |mut request: Request| {
             used.store(true, Relaxed);
             let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
             request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
@@ -230,7 +219,7 @@ impl Server {
                 }
                 routes.oneshot(request).await
             }
-        });
+        };
         // Neither protocol's own timeouts run until the first bytes have told the two apart.
         let never_used = async {
             sleep(self.stall_timeout).await;
@@ -238,17 +227,29 @@ impl Server {
                 pending().await
             }
         };
-        let protocols =
-            protocols(self.stall_timeout, self.shared.stream_window as u32, seat.clone());
-        let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
-        let served = async {
+        let stop = async {
             tokio::select! {
-                ended = connection.as_mut() => return ended,
                 () = self.closing.cancelled() => {}
                 () = never_used => {}
             }
-            connection.as_mut().graceful_shutdown();
-            connection.await
+        };
+        let http2 = Http2 {
+            stream_window: self.shared.stream_window as u32,
+            stall_timeout: self.stall_timeout,
+            seat: seat.clone(),
+            roll_call: caller.roll_call.clone(),
+        };
+        let served = async {
+            let (mut stream, mut stop) =
+                (BufReader::with_capacity(PREFACE.len(), stream), pin!(stop));
+            let is_http2 = tokio::select! {
+                first = stream.fill_buf() => PREFACE.starts_with(first?),
+                () = &mut stop => return Ok(()),
+            };
+            match is_http2 {
+                true => http2.serve(stream, call, stop).await,
+                false => http1::serve(stream, self.stall_timeout, call, stop).await,
+            }
         };
         evicted.run_until_cancelled(served).await.unwrap_or_else(|| {
             self.evicted.add(1);
@@ -264,24 +265,4 @@ async fn keep_waking(handshake: Arc<AtomicWaker>) -> Infallible {
         sleep(LOOK_INTERVAL).await;
         handshake.wake();
     }
-}
-
-fn protocols(stall_timeout: Duration, stream_window: u32, seat: Seat) -> Builder<Seat> {
-    let mut builder = Builder::new(seat);
-    builder
-        .http1()
-        .timer(TokioTimer::new())
-        .header_read_timeout(stall_timeout)
-        .max_buf_size(HTTP1_BUFFER_BYTES);
-    builder
-        .http2()
-        .timer(TokioTimer::new())
-        .initial_stream_window_size(stream_window)
-        .initial_connection_window_size(stream_window * WINDOWS_PER_CONNECTION)
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        // After a pause, every call that timed out meanwhile arrives already cancelled.
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
-        .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(stall_timeout);
-    builder
 }

@@ -6,10 +6,15 @@ pub(crate) mod backlog;
 pub(crate) mod caller;
 pub(crate) mod cross_site;
 mod frames;
+mod http1;
+mod http2;
+mod inflow;
 pub(crate) mod listener;
 pub(crate) mod roll_call;
 pub(crate) mod round_trip;
 pub(crate) mod seat;
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 const STREAMS_PER_CONNECTION: u32 = 1_024;
 pub(crate) const EXECUTE_PATH: &str = "/quillmark.v1.Ledger/Execute";

@@ -37,6 +37,8 @@ const KIND: usize = 3;
 const UNKNOWN_KIND: u8 = 0xff;
 /// Bytes that are read this soon after others cannot have waited long.
 const BRIEF: Duration = Duration::from_millis(10);
+/// After so many frames, the streams' tasks get a turn in which to take them from the server.
+const FRAMES_IN_A_ROW: usize = 1_024;
 
 /// One connection's roll calls. Only one is under way at a time, and calls share it.
 #[derive(Debug, Clone, Default)]
@@ -116,6 +118,7 @@ impl RollCall {
             outgoing: Frames::default(),
             unsent: &[],
             answers: Answers::new(round_trip),
+            frames_in_a_row: 0,
             last_fresh: None,
             alarm: Box::pin(sleep(absence.wait())),
             absence,
@@ -134,6 +137,7 @@ pub(crate) struct Attended<S> {
     /// The rest of a PING.
     unsent: &'static [u8],
     answers: Answers,
+    frames_in_a_row: usize,
     /// When bytes were last read that had only just come.
     last_fresh: Option<Instant>,
     absence: Absence,
@@ -183,6 +187,7 @@ impl<S> Attended<S> {
         self.incoming.pass(bytes, |frame, end| {
             if let Some(stream) = queued_on(frame) {
                 self.answers.note_turn(stream);
+                self.frames_in_a_row += 1;
             } else if frame == ANSWER {
                 self.answers.note_answer(Instant::now());
                 answer_end = Some(end);
@@ -230,6 +235,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
         // The server comes back for more only when it has acted on all that it was given.
         if *self.shared.progress.borrow() != self.answers.progress() {
             self.shared.progress.send_replace(self.answers.progress());
+        }
+        if self.frames_in_a_row >= FRAMES_IN_A_ROW {
+            self.frames_in_a_row = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
         let before = buffer.filled().len();
         if self.absence.is_resting() {

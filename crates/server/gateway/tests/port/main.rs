@@ -10,6 +10,7 @@ mod greed;
 mod harness;
 mod operators;
 mod pipeline;
+mod small_frames;
 mod stood_still;
 mod strangers;
 mod waiting;

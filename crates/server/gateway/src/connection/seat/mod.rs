@@ -97,8 +97,13 @@ impl Seat {
         task: impl Future<Output = ()> + Send + 'static,
     ) -> RemoteHandle<()> {
         let (task, handle) = task.remote_handle();
-        self.clone().follow(task.boxed());
+        self.detach(task);
         handle
+    }
+
+    /// Runs one of the connection's tasks to its end.
+    pub(crate) fn detach(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.clone().follow(task.boxed());
     }
 
     /// A task moves when it is next woken.
@@ -130,12 +135,6 @@ impl Seat {
     fn runtime(&self, is_with_poller: bool) -> &Handle {
         let poller = self.0.poller.as_ref().filter(|_| is_with_poller);
         poller.map_or(&self.0.home, |poller| &poller.runtime)
-    }
-}
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Seat {
-    fn execute(&self, task: F) {
-        self.clone().follow(task.boxed());
     }
 }
 
