@@ -8,7 +8,7 @@ use quillmark_client::Client;
 /// The command would otherwise wait for those nodes, or call them dead.
 pub(crate) async fn require_any(client: &Client, seeds: &[String]) -> Result<()> {
     let map = client.map();
-    let is_own = |seed| map.nodes().iter().any(|node| node.client_address == *seed);
+    let is_own = |seed: &String| map.nodes().iter().any(|node| node.client_address == *seed);
     if seeds.iter().all(is_own) || map.nodes().is_empty() {
         return Ok(());
     }
