@@ -35,7 +35,7 @@ These were chosen as the usual library for the job, and no alternative was measu
 
 | Need | Library |
 |---|---|
-| gRPC and HTTP | tonic, prost, hyper and axum, on tokio. A unary call cost the server 28 µs in a trial, and a request on a busy stream 0.85 µs, which is why the API has `Pipeline`. |
+| gRPC and HTTP | tonic, prost, [h2](61-small-frames.md), hyper and axum, on tokio. A unary call cost the server 28 µs in a trial, and a request on a busy stream 0.85 µs, which is why the API has `Pipeline`. |
 | TLS and certificates | rustls and rcgen |
 | Backups to a directory or to S3 | object_store |
 | Metrics and logs | prometheus and tracing |

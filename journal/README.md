@@ -62,6 +62,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 55. [Deleted entries](55-deleted-entries.md). A credit needs a mark in its payee, since a missing entry proves nothing.
 56. [The roll call](56-roll-call.md). A PING's answer counts once the frames that it overtook have come.
 60. [An honest benchmark of full groups](60-honest-full-groups.md). Aged stores, a sparse wave, a cold start, and four runs that stand for 470 GiB.
+61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.
 
 ## Checks
 
