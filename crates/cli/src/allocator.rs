@@ -1,4 +1,4 @@
-//! The memory allocator, which serves RocksDB too. Its fixed settings are in `.cargo/config.toml`.
+//! The memory allocator, which serves RocksDB too.
 //!
 //! Freed pages go back to the system on background threads, so no request waits for that, and those
 //! threads sleep for good once there is nothing left to give back.
@@ -7,7 +7,7 @@
 //! its limit, pages go back as they are freed.
 
 use std::{
-    ffi::CString,
+    ffi::{CString, c_char},
     fs::File,
     io,
     os::unix::fs::FileExt,
@@ -17,6 +17,18 @@ use std::{
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// The fixed settings, which the allocator finds by this name as it starts.
+///
+/// A turn touches a few cold lines among 240,000 replicas, so it is mostly a wait for the page
+/// tables. Huge pages shorten that, and few arenas keep them full. Large blocks have an arena of
+/// their own, so that freeing them splits no huge page that small ones share.
+#[expect(unsafe_code, reason = "a setting of the build would not reach `cargo install`")]
+#[unsafe(export_name = "malloc_conf")]
+#[used]
+// SAFETY: It points to a string that lasts, and takes the place of a pointer that may be replaced.
+static SETTINGS: &c_char =
+    unsafe { &*c"thp:always,metadata_thp:always,narenas:8,oversize_threshold:1048576".as_ptr() };
 
 /// A node is near its limit within an eighth of it, or within this. So the smallest always is.
 const MIN_MARGIN_BYTES: u64 = 256 << 20;

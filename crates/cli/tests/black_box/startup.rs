@@ -152,3 +152,13 @@ async fn a_new_node_listens_after_few_syncs() {
     let syncs = log().split(" starting").next().unwrap().matches("synced ").count();
     assert!((1..150).contains(&syncs), "{syncs} syncs");
 }
+
+#[tokio::test]
+async fn the_program_carries_its_allocators_settings() {
+    let output = run(quillmark("--version").env("MALLOC_CONF", "stats_print:true")).await;
+    for setting in
+        ["opt.narenas: 8", "opt.oversize_threshold: 1048576", "opt.background_thread: true"]
+    {
+        output.clone().exits_with(0, setting);
+    }
+}
