@@ -95,7 +95,11 @@ impl Command {
         if data.first() != Some(&MARK) {
             let command = match entry.kind {
                 EntryKind::Membership if *data.first()? > MAX_VOTERS => return None,
-                EntryKind::Membership => Command::Configure(postcard::from_bytes(data).ok()?),
+                // One of the present format whose mark is damaged has bytes left over.
+                EntryKind::Membership => match postcard::take_from_bytes(data).ok()? {
+                    (membership, []) => Command::Configure(membership),
+                    _ => return None,
+                },
                 EntryKind::Requests if data.is_empty() => Command::BeginTerm,
                 EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
             };

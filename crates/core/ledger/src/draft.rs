@@ -91,7 +91,11 @@ impl Desk<'_> {
     /// Answers a request that does not write, with a checksum of that answer and of all that it rests on.
     pub fn read(&self, request: &Request) -> (Reply, u64) {
         let reply = self.ledger.read(request);
-        let checksum = chain(self.receipt.map_or(0, |it| it.hash), Ok(&reply));
+        // A request that was damaged on its way to another copy may find there what a bad filter finds here.
+        let mut encoded = SmallVec::<[u8; 128]>::from_elem(0, request.encoded_len());
+        request.encode_raw(&mut &mut encoded[..]);
+        let asked = xxh3_64_with_seed(&encoded, self.receipt.map_or(0, |it| it.hash));
+        let checksum = chain(asked, Ok(&reply));
         (reply, checksum)
     }
 
