@@ -1,10 +1,17 @@
 //! A state store in memory, for tests and simulation.
 
+mod flaws;
+
+pub use flaws::Flaw;
+
+use crate::overlay::{Span, Visit, scan_through};
 use bytes::Bytes;
+use flaws::Flaws;
 use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    hash::{Hash, Hasher},
     ops::Bound,
 };
 
@@ -19,12 +26,24 @@ pub struct MemoryData {
     may_be_malformed: Cell<bool>,
     unreadable: RefCell<BTreeSet<GroupId>>,
     condemned: RefCell<BTreeSet<(GroupId, CopyId)>>,
+    flaws: RefCell<Flaws>,
 }
 
 impl MemoryData {
     /// Everything in a copy.
     pub fn contents(&self, group: GroupId, copy: CopyId) -> Contents {
         self.copies.borrow().get(&(group, copy)).cloned().unwrap_or_default()
+    }
+
+    /// Hashes everything in a copy, past any flaw.
+    pub fn hash_contents(&self, group: GroupId, copy: CopyId, hasher: &mut impl Hasher) {
+        let copies = self.copies.borrow();
+        copies.get(&(group, copy)).into_iter().flatten().for_each(|record| record.hash(hasher));
+    }
+
+    /// Has the group's current copy make `change` of a key, whenever `flaw` says.
+    pub fn add_flaw(&self, group: GroupId, flaw: Flaw, change: Change) {
+        self.flaws.borrow_mut().add(group, flaw, change);
     }
 
     /// Adds a copy that is not yet current, as receiving a snapshot does.
@@ -72,7 +91,8 @@ impl Data for MemoryData {
     }
 
     fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
-        self.copies.borrow().get(&(group, copy))?.get(key).cloned()
+        let wrong = self.flaws.borrow_mut().in_get(group, key);
+        wrong.unwrap_or_else(|| self.copies.borrow().get(&(group, copy))?.get(key).cloned())
     }
 
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
@@ -87,10 +107,14 @@ impl Data for MemoryData {
         end: &[u8],
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
-        if let Some(contents) = self.copies.borrow().get(&(group, copy)) {
-            let range = (Bound::Included(start), Bound::Excluded(end));
-            contents.range::<[u8], _>(range).all(|(key, value)| visit(key, value));
-        }
+        let stored = |visit: Visit<'_>| {
+            if let Some(contents) = self.copies.borrow().get(&(group, copy)) {
+                let range = (Bound::Included(start), Bound::Excluded(end));
+                contents.range::<[u8], _>(range).all(|(key, value)| visit(key, value));
+            }
+        };
+        let wrong = self.flaws.borrow_mut().in_scan(group, start, end).into_iter().collect();
+        scan_through(&wrong, Span::ascending(start, end), stored, visit);
     }
 
     fn is_unreadable(&self, group: GroupId) -> bool {
@@ -116,7 +140,8 @@ impl Data for MemoryData {
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
         let mut copies = self.copies.borrow_mut();
         let contents = copies.entry((group, applied.copy)).or_default();
-        for (key, change) in changes {
+        let wrong = self.flaws.borrow_mut().in_write(group, changes);
+        for (key, change) in changes.iter().chain(&wrong) {
             match change {
                 Some(value) => contents.insert(key.clone(), value.clone()),
                 None => contents.remove(key),
@@ -130,6 +155,7 @@ impl Data for MemoryData {
         if let Some(old) = replaced.filter(|old| old.copy != applied.copy) {
             self.discard(group, old.copy);
             self.unreadable.borrow_mut().remove(&group);
+            self.flaws.borrow_mut().clear(group);
         }
     }
 
@@ -137,6 +163,7 @@ impl Data for MemoryData {
         if let Some(old) = self.current.borrow_mut().remove(&group) {
             self.discard(group, old.copy);
             self.unreadable.borrow_mut().remove(&group);
+            self.flaws.borrow_mut().clear(group);
         }
     }
 }

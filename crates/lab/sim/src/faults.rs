@@ -79,6 +79,7 @@ impl Simulation {
             Fault::Rollback => self.restore_some_backup(node),
             Fault::PartialRollback => self.forget_in_part(node),
             Fault::BadCopy => self.damage_some_copy(),
+            Fault::Damage => self.inflict_damage(node, until),
             Fault::ForgetSync => self.doom(node),
             Fault::Clone => self.clone_somehow(node),
         }

@@ -22,6 +22,7 @@ macro_rules! trace {
 
 mod absences;
 mod accidents;
+mod backups;
 mod clients;
 mod clocks;
 mod counts;
@@ -31,6 +32,7 @@ mod disk;
 mod event_queue;
 mod faults;
 mod health;
+mod heritage;
 mod lulls;
 mod network;
 mod node;
@@ -54,6 +56,6 @@ mod world;
 pub use counts::Counts;
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
-    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
-    SEEDS_WITH_SURRENDERS,
+    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
+    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SURRENDERS,
 };

@@ -75,11 +75,10 @@ impl Simulation {
                 let since = self.event_queue.now();
                 let fresh = Demand { since, writes: Vec::new(), commands: Vec::new() };
                 let demand = open.entry(group).or_insert(fresh);
-                assert!(
-                    self.event_queue.now() - demand.since < timeout,
-                    "group {} has a connected majority, and does not serve",
-                    group as i64
-                );
+                if since - demand.since >= timeout {
+                    self.trace_copies();
+                    panic!("group {} has a connected majority, and does not serve", group as i64);
+                }
                 self.ask_everywhere(group, demand);
             }
             self.run_for(POLL);

@@ -71,7 +71,7 @@ impl Simulation {
         &mut self,
         from: NodeId,
         to: NodeId,
-        packet: Packet,
+        mut packet: Packet,
         wait: Micros,
     ) -> bool {
         let address = self.address_of(to);
@@ -82,6 +82,7 @@ impl Simulation {
             self.network.withheld.push((from, to, packet));
             return false;
         }
+        self.damage_in_transit(from, &mut packet);
         let now = self.event_queue.now();
         let [first, second] = self.network.journeys((from, to), &packet, now, &mut self.rng);
         if let Some(delay) = second {

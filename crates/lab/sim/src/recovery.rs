@@ -8,6 +8,7 @@ use crate::{
     simulation::Simulation,
     world::{Process, Ticket},
 };
+use quillmark_copies::{CopyReport, Standing};
 use quillmark_health::Verdict;
 use quillmark_model::{Data, GroupId, METADATA_GROUP, NodeId, ReplicaId};
 use quillmark_placement::{Change, Map, NodeState};
@@ -37,6 +38,8 @@ impl Simulation {
         trace!(self, "the faults stop");
         self.is_over = true;
         self.set_all_clocks(0);
+        // Only the scrubber finds damage that nothing reads.
+        self.scenario.scrubbing = self.scenario.scrubbing.max(20);
         self.absences.clone().iter().for_each(|absence| self.end_absence(absence));
         self.await_goal("settle without clients", Simulation::is_settled)?;
         for group in 0..self.scenario.groups {
@@ -71,9 +74,9 @@ impl Simulation {
     /// and beside a bad copy it must become as good as new, if the map can still be edited.
     pub(crate) fn recover_the_rest(&mut self, stranded: Stranded) {
         trace!(self, "some groups are stranded");
-        let lost = self.groups_lost_to_bad_copies();
+        let lost = [self.groups_lost_to_bad_copies(), self.groups_without_sound_copy()].concat();
         self.demand_service(SERVICE_TIMEOUT);
-        if stranded == Stranded::BadCopy && !lost.contains(&METADATA_GROUP) {
+        if stranded != Stranded::TwoDisks && !lost.contains(&METADATA_GROUP) {
             for group in self.scenario.all_groups().filter(|it| !lost.contains(it)) {
                 let deadline = self.event_queue.now() + TIMEOUT;
                 while let Err(complaint) = self.is_as_good_as_new(group) {
@@ -112,7 +115,13 @@ impl Simulation {
             if self.event_queue.now() >= deadline && !self.groups_lost_to_bad_copies().is_empty() {
                 return Err(Stranded::BadCopy);
             }
-            assert!(self.event_queue.now() < deadline, "the cluster did not {goal}: {complaint}");
+            if self.event_queue.now() >= deadline && !self.groups_without_sound_copy().is_empty() {
+                return Err(Stranded::NoSoundCopy);
+            }
+            if self.event_queue.now() >= deadline {
+                self.trace_copies();
+                panic!("the cluster did not {goal}: {complaint}");
+            }
             self.help_where_needed()?;
             self.run_for(POLL);
         }
@@ -202,6 +211,15 @@ impl Simulation {
             let last = self.oracle.last_committed(group);
             let expected = map.replica_on(group, node).map(|replica| (replica, last));
             require!(copy == expected, "group {group} is at {copy:?}, not {expected:?}");
+            let is_serving = |it: CopyReport| it.is_adopted && it.standing() == Standing::Serving;
+            let is_mended = |(id, _)| {
+                self.is_sound(group, id) && self.describe_copy(node, group).is_some_and(is_serving)
+            };
+            let is_owed = self.scenario.has_damage();
+            require!(
+                !is_owed || copy.is_none_or(is_mended),
+                "group {group} keeps a bad copy on {node}"
+            );
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ pub(crate) enum Stranded {
     TwoDisks,
     /// A group's last entries are in a bad copy, and every other disk that had them has lost them.
     BadCopy,
+    /// Every copy of a group is damaged, or lacks writes that only damaged ones have.
+    NoSoundCopy,
     /// A disaster has left a group no copy.
     NoCopy,
 }

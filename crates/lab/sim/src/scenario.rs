@@ -6,9 +6,10 @@
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     rng::Rng,
-    world::Fault,
+    world::{Damage, Fault},
 };
 use quillmark_config::{ClusterFile, NodeEntry};
+use quillmark_ledger::Flaw;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_replica::Limits;
 use std::ops::Range;
@@ -34,6 +35,14 @@ pub(crate) struct Scenario {
     pub(crate) has_disaster: bool,
     /// Whether one node often has no room for a snapshot beside the copy that it would replace.
     pub(crate) has_surrenders: bool,
+    /// The kinds of damage, if any.
+    pub(crate) damages: Vec<Damage>,
+    /// The chance in a hundred that damage does not spare a group's last sound copy.
+    pub(crate) ruin: u64,
+    /// The chance in a hundred that the scrubber proves a copy in one round.
+    pub(crate) scrubbing: u64,
+    /// Whether the groups begin with data that has no sums.
+    pub(crate) has_heritage: bool,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -56,8 +65,31 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
+/// In these, copies, caches, results and messages are damaged on any node, and no read reports it.
+pub const SEEDS_WITH_DAMAGE: Range<u64> = 800_000_000..900_000_000;
 
 impl Scenario {
+    pub(crate) fn add_damage(&mut self, rng: &mut Rng) {
+        let share = rng.pick(&[20, 50, 100]);
+        self.damages = Damage::ALL.into_iter().filter(|_| rng.percent(share)).collect();
+        self.damages.push(rng.pick(&Damage::ALL));
+        self.ruin = rng.pick(&[0, 0, 0, 20]);
+        self.scrubbing = rng.pick(&[0, 0, 5, 50]);
+        match rng.within(0..10) {
+            0 => self.add_surrenders(),
+            1 => self.has_heritage = true,
+            2 => {
+                self.add_disaster();
+                // A sole survivor has no second copy to ask, and can only see past its caches.
+                self.damages = [Flaw::Filter, Flaw::Cache].map(Damage::Store).into();
+            }
+            _ => {}
+        }
+        let weight = rng.pick(&[1, 2, 4]) * self.faults.len() / 2;
+        self.faults.extend(vec![Fault::Damage; weight]);
+        self.fault_gap /= 2;
+    }
+
     /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
     pub(crate) fn add_surrenders(&mut self) {
         self.faults.extend([Fault::Crash, Fault::Isolate, Fault::Starve]);
@@ -113,6 +145,10 @@ impl Scenario {
             storms: (0..rng.within(1..5)).map(|_| rng.within(2 * SECOND..12 * SECOND)).collect(),
             has_disaster: false,
             has_surrenders: false,
+            damages: Vec::new(),
+            ruin: 0,
+            has_heritage: false,
+            scrubbing: 0,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),
@@ -130,6 +166,10 @@ impl Scenario {
         self.groups = rng.within(3..20);
         self.zones = rng.pick(&[None, Some(2), Some(3), Some(3)]);
         self.max_absences = rng.pick(&[1, 2, 3, 5]);
+    }
+
+    pub(crate) fn has_damage(&self) -> bool {
+        !self.damages.is_empty()
     }
 
     pub(crate) fn is_large(&self) -> bool {

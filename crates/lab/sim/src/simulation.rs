@@ -7,12 +7,12 @@ use crate::{
     rescue::Stranded,
     rng::Rng,
     scenario::{
-        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
-        SEEDS_WITH_SURRENDERS, Scenario,
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
+        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SURRENDERS, Scenario,
     },
     world::{
-        Absence, Accidents, Call, Clients, Disaster, Event, Machine, Network, Process, Rescue,
-        Surveys, Twin,
+        Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Process,
+        Rescue, Surveys, Twin,
     },
 };
 use quillmark_model::NodeId;
@@ -39,6 +39,7 @@ pub(crate) struct Simulation {
     pub(crate) twin: Option<Twin>,
     pub(crate) rescue: Rescue,
     pub(crate) disaster: Disaster,
+    pub(crate) damages: Damages,
     /// The operator's commands that were accepted, by token.
     pub(crate) accepted: BTreeSet<u64>,
     /// When the latest storm ends.
@@ -65,6 +66,14 @@ impl Simulation {
         if SEEDS_WITH_SURRENDERS.contains(&seed) {
             scenario.add_surrenders();
         }
+        if SEEDS_WITH_DAMAGE.contains(&seed) {
+            scenario.add_damage(&mut rng);
+        }
+        let mut oracle = Oracle::default();
+        oracle.history.has_scans = scenario.has_damage();
+        if scenario.has_heritage {
+            oracle.bequeath(scenario.groups);
+        }
         Simulation {
             scenario,
             tracing,
@@ -74,7 +83,7 @@ impl Simulation {
             machines: Vec::new(),
             clients: Clients::default(),
             calls: Vec::new(),
-            oracle: Oracle::default(),
+            oracle,
             surveys: Surveys::new(),
             counts: Counts::default(),
             accidents: Accidents::new(),
@@ -82,6 +91,7 @@ impl Simulation {
             twin: None,
             rescue: Rescue::default(),
             disaster: Disaster::default(),
+            damages: Damages::default(),
             accepted: BTreeSet::new(),
             storm_until: 0,
             is_over: false,
@@ -108,6 +118,7 @@ impl Simulation {
             self.counts.note(match stranded {
                 Stranded::TwoDisks => "seeds: ended with two disks of a group at fault",
                 Stranded::BadCopy => "seeds: ended with entries in a bad copy alone",
+                Stranded::NoSoundCopy => "seeds: ended with no sound copy that has the writes",
                 Stranded::NoCopy => "seeds: ended with a group that has no copy left",
             });
             if stranded != Stranded::NoCopy {

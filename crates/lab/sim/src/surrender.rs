@@ -1,9 +1,9 @@
 //! A full node that deletes a copy which lags, to make room for the snapshot that replaces it.
 //!
-//! The real node decides this outside the core, in `scrub/condemn.rs`. Its rule is repeated here, so
-//! change both. Room itself is not simulated: chance says that a snapshot does not fit.
+//! The rule is the node's own. Room itself is not simulated: chance says that a snapshot does not fit.
 
 use crate::{scenario::VICTIM, simulation::Simulation};
+use quillmark_copies::spare::may_surrender;
 use quillmark_model::{Applied, Data, GroupId, NodeId, ReplicaId, VoteFloor};
 use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots::{Header, condemn};
@@ -17,34 +17,23 @@ impl Simulation {
             return false;
         }
         let Some(own) = self.sound_copy(header.to, group) else { return false };
-        if !self.can_do_without(group, &own, header.applied.position.index) {
+        let committed = header.applied.position.index;
+        if self.rule_on(node, group, |own, others| may_surrender(own, committed, others))
+            != Some(true)
+        {
             return false;
         }
         trace!(self, "node {node} surrenders its copy of group {}", group as i64);
         self.counts.note("copies: surrendered");
         self.check_is_spare(group, &own);
         self.process(node).data.condemn(group, own.copy);
+        self.oracle.copies.note_damage(group, &own);
         self.process(node).data.damage(group);
         self.machine(node).disk.flushed = self.process(node).data.clone();
         self.wire(node, |io| condemn(io, group, own.replica));
         // The group has two copies just then.
         self.tempt_fate(header.applied.replica.node());
         true
-    }
-
-    /// Two other voters must have sound copies that have come as far, and an entry must have been
-    /// `committed` without this replica.
-    fn can_do_without(&self, group: GroupId, own: &Applied, committed: u64) -> bool {
-        let log = self.replica(VICTIM, group).and_then(|it| it.summary());
-        let view = self.view_of(own.replica);
-        let members = view.and_then(|view| view.map().assignment(group));
-        let others = members.into_iter().flat_map(|it| it.replicas());
-        let others = others.filter(|it| it.node() != VICTIM && self.reaches(VICTIM, it.node()));
-        let is_as_good = |it: &Applied| {
-            it.membership.votes(it.replica) && it.position.index >= own.position.index
-        };
-        log.is_some_and(|log| committed > log.last.index)
-            && others.filter_map(|it| self.sound_copy(it, group)).filter(is_as_good).count() >= 2
     }
 
     /// Unless the group has had its one fault already, two other disks must hold all that the copy was given.

@@ -131,9 +131,11 @@ impl Simulation {
             present.iter().any(|(present, _)| *present == id)
                 && !members.iter().any(is_out_of_reach)
         };
+        let logs: Vec<_> = present.iter().map(|(id, log)| (*id, log.last)).collect();
         !memberships.is_empty()
             && memberships.iter().all(|it| it.has_quorum(counts))
-            && !self.is_left_in_bad_copy(group, present.iter().map(|(id, log)| (*id, log.last)))
+            && !self.is_left_in_bad_copy(group, logs.iter().copied())
+            && !self.lacks_sound_copy(group, &logs)
     }
 
     pub(crate) fn awaits_absent_member(

@@ -28,7 +28,10 @@ impl Host<'_> {
 }
 
 impl Simulation {
-    pub(super) fn hand_to_applier(&mut self, node: NodeId, group: GroupId, task: Task) {
+    pub(super) fn hand_to_applier(&mut self, node: NodeId, group: GroupId, mut task: Task) {
+        if let Task::Install(applied) = &mut task {
+            self.inherit(node, group, applied);
+        }
         let tasks = &mut self.process(node).appliers.entry(group).or_default().tasks;
         tasks.push_back(task);
         if tasks.len() == 1 {

@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_coordinator::{Action, CommandError, Committed, Event, StopReason, View, Word};
-use quillmark_model::{GroupId, NodeId, ReplicaId, World};
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
 use quillmark_wiring::control::{ControlIo, carry_out};
 use std::{collections::BTreeMap, sync::Arc};
@@ -53,10 +53,7 @@ impl ControlIo for &Host<'_> {
     fn drop_set_aside(&mut self) {}
 
     fn condemn_metadata(&mut self) {
-        panic!(
-            "node {} finds damage in the metadata group's records, where none was done",
-            self.node
-        );
+        self.simulation().prove_soon(self.node, METADATA_GROUP);
     }
 }
 
@@ -99,8 +96,10 @@ impl Simulation {
     }
 
     fn carry_out(&mut self, node: NodeId, action: Action) {
-        if let Action::Metadata { token, .. } = action {
+        if let Action::Metadata { token, ref request } = action {
             self.open_ticket(node, Ticket::Coordinator(token));
+            let boot = self.process(node).boot;
+            self.oracle.copies.questions.insert((boot, token), request.clone());
         }
         match self.wire(node, |io| carry_out(io, &mut &*io, action)) {
             None => {}

@@ -107,8 +107,13 @@ impl Io for Host<'_> {
     }
 
     fn tell(&self, event: Event) {
-        if let Event::MetadataReply { token, .. } = event {
-            self.simulation().close_ticket(self.node, Ticket::Coordinator(token));
+        if let Event::MetadataReply { token, ref reply } = event {
+            let (boot, mut simulation) = (self.boot(), self.simulation());
+            simulation.close_ticket(self.node, Ticket::Coordinator(token));
+            let request = simulation.oracle.copies.questions.remove(&(boot, token));
+            if !simulation.is_ghost(self.node) {
+                simulation.oracle.check_metadata_reply(&request.expect("it was asked"), reply);
+            }
         }
         self.simulation().tell(self.node, event);
     }
@@ -147,9 +152,8 @@ impl Io for Host<'_> {
         }
     }
 
-    /// No copy here is ever changed unnoticed.
     fn prove_soon(&self, group: GroupId) {
-        panic!("a write has had different outcomes on two copies of group {group}");
+        self.simulation().prove_soon(self.node, group);
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

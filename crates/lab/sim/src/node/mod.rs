@@ -3,9 +3,11 @@
 //! The steps call the same wiring as the real node does. `io` is how it reaches back.
 
 mod appliers;
+mod care;
 mod control;
 mod io;
 mod log;
+mod reports;
 mod snapshots;
 mod spool;
 mod workers;
@@ -64,6 +66,9 @@ impl Simulation {
             started => started.expect("a node starts on its own disk"),
         };
         let (data, unloaded) = disk.recover(self.scenario.all_groups());
+        if self.scenario.has_damage() {
+            data.allow_malformed();
+        }
         machine.latest_boot = machine.latest_boot.max(Some(boot));
         machine.process = Some(Process {
             boot,
@@ -77,6 +82,7 @@ impl Simulation {
             view: None,
             budget: Rc::new(Budget::new(self.scenario.limits)),
             data,
+            care: BTreeMap::new(),
             unloaded,
             loading: Vec::new(),
             replicas: BTreeMap::new(),
@@ -89,6 +95,9 @@ impl Simulation {
         });
         trace!(self, "node {node} starts");
         self.later(node, SECOND, Step::Flush);
+        if self.scenario.has_damage() {
+            self.later(node, SECOND, Step::Scrub);
+        }
         self.carry_out_actions(node);
     }
 
@@ -133,6 +142,9 @@ impl Simulation {
             Step::SendSnapshot(group, order) => self.send_snapshot(node, group, order),
             Step::StageSnapshot(transfer) => self.stage_snapshot(node, *transfer),
             Step::EndSnapshot(group, to) => self.end_snapshot(node, group, to),
+            Step::Scrub => self.scrub(node),
+            Step::Prove(group) => self.prove_own_copy(node, group),
+            Step::Care(group, copy, step) => self.take_step_of_care(node, group, copy, step),
             Step::Leave(deadline) => self.leave(node, deadline),
         }
     }

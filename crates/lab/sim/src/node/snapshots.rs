@@ -5,6 +5,7 @@ use crate::{
     simulation::Simulation,
     world::{Event, Packet, Step, Transfer},
 };
+use quillmark_copies::Tally;
 use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId};
 use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
@@ -18,7 +19,7 @@ impl Simulation {
         } else if let Some(applied) = self.process(node).data.applied(group)
             && self.may_send(node, group, order, &applied)
         {
-            let contents = self.process(node).data.contents(group, applied.copy);
+            let (_, contents) = self.read_copy(node, group).expect("it has a copy");
             trace!(
                 self,
                 "node {node} sends group {} {order:?} {:?}", group as i64, applied.position
@@ -46,6 +47,8 @@ impl Simulation {
         let verdict = self.wire(node, |io| check_sender(io, &data, group, order, applied));
         self.process(node).data = data;
         verdict.is_ok()
+            && !self.care_of(node, group, applied.copy).has_failed
+            && !self.awaits_adoption(node, group, applied, order.to)
     }
 
     pub(super) fn end_snapshot(&mut self, node: NodeId, group: GroupId, to: ReplicaId) {
@@ -72,6 +75,15 @@ impl Simulation {
             return;
         }
         let (group, position) = (header.group, header.applied.position);
+        if !Tally::from_iter(&contents).is_fit(&header.applied) {
+            trace!(self, "node {node} refuses a snapshot of group {}", group as i64);
+            self.counts.note("replicas: snapshots refused");
+            let sender = header.applied.replica.node();
+            if self.running(sender).is_some() {
+                self.prove_soon(sender, group);
+            }
+            return;
+        }
         trace!(self, "node {node} stages group {} for {:?} {position:?}", group as i64, header.to);
         self.counts.note("replicas: snapshots received");
         let copy = CopyId(self.rng.any());

@@ -1,9 +1,9 @@
 //! What a group's one account should hold, worked out without the ledger.
 
 use bytes::Bytes;
-use quillmark_proto::{Aborted, Done, Op, OpResult, Reply, aborted::Reason, reply::Outcome};
+use quillmark_proto::{Aborted, Done, Entry, Op, OpResult, Reply, aborted::Reason, reply::Outcome};
 
-pub(super) const NAME: &str = "account";
+pub(crate) const NAME: &str = "account";
 const BALANCE: &str = "balance";
 const RECEIPT: &str = "receipt";
 
@@ -18,6 +18,10 @@ pub(super) fn deposit_ops(amount: i64, receipt: Bytes) -> [Op; 2] {
 
 pub(super) fn read_ops() -> [Op; 2] {
     [Op::get(BALANCE), Op::get(RECEIPT)]
+}
+
+pub(super) fn scan_ops() -> [Op; 2] {
+    [Op::get(BALANCE), Op::scan("", "", 0)]
 }
 
 impl Account {
@@ -42,6 +46,18 @@ impl Account {
         let Some(place) = version.checked_sub(1) else { return Some(done([None, None], 0)) };
         let (balance, receipt) = self.0.get(place as usize)?;
         Some(done([Some(text(*balance)), Some(receipt.clone())], version))
+    }
+
+    /// The same for a scan.
+    pub(super) fn scan(&self, version: u64) -> Option<Reply> {
+        let mut reply = self.read(version)?;
+        if let Some(Outcome::Done(Done { results })) = &mut reply.outcome {
+            let found = [(BALANCE, results[0].value.clone()), (RECEIPT, results[1].value.take())];
+            let entry =
+                |(key, value): (&'static str, _)| Some(Entry { key: key.into(), value: value? });
+            results[1].entries = found.into_iter().filter_map(entry).collect();
+        }
+        Some(reply)
     }
 }
 

@@ -1,15 +1,12 @@
 //! What Raft promises, checked for one group.
 
-use quillmark_ledger::{Command, MemoryData};
+use quillmark_ledger::Command;
 use quillmark_model::{
-    Applied, Body, BootId, Data, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord,
-    MapVersion, Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
+    Body, BootId, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord, MapVersion,
+    Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
 };
-use rustc_hash::{FxHashMap, FxHasher};
-use std::{
-    hash::{Hash, Hasher},
-    mem,
-};
+use rustc_hash::FxHashMap;
+use std::{hash::Hash, mem};
 
 pub(super) struct Group {
     id: GroupId,
@@ -29,8 +26,6 @@ pub(super) struct Group {
     newest_voter: MapVersion,
     /// The newest voter in any log from which a restarted replica was answered.
     pub(super) newest_told: MapVersion,
-    /// A digest of the first copy seen at each index.
-    states: FxHashMap<u64, u64>,
     durable: FxHashMap<ReplicaId, Durable>,
     twin: Twin,
     /// What twins had synced that were deleted since. Their acknowledgements may still be on the way.
@@ -80,7 +75,6 @@ impl Group {
             newest_voter: 1,
             newest_told: 1,
             memberships: vec![(Position::BOOTSTRAP.index, Membership::bootstrap(voters))],
-            states: FxHashMap::default(),
             durable: FxHashMap::default(),
             twin: Twin::default(),
             deleted_twins: Vec::new(),
@@ -94,6 +88,10 @@ impl Group {
     pub(super) fn committed_position(&self) -> Position {
         let term = self.committed.last().map_or(Position::BOOTSTRAP.term, |entry| entry.term);
         Position { index: self.last_committed(), term }
+    }
+
+    pub(super) fn first_membership(&self) -> &Membership {
+        &self.memberships[0].1
     }
 
     /// The last one that was committed.
@@ -314,37 +312,12 @@ impl Group {
         assert!(holder.is_none(), "group {} lost entry {index}, which {holder:?} held", self.id);
         self.committed.truncate((index - Position::BOOTSTRAP.index - 1) as usize);
         self.memberships.retain(|&(since, _)| since < index);
-        self.states.retain(|&at, _| at < index);
     }
 
     /// The group was revived in `term`. Only destroyed disks can have led in it, or in a later one.
     pub(super) fn begin_anew(&mut self, term: u64) {
         self.leaders.retain(|&led, _| led < term);
         self.proposed.clear();
-    }
-
-    /// Checks a copy against the log and against other copies. Returns whether it is the first.
-    pub(super) fn reaches(&mut self, applied: &Applied, data: &MemoryData) -> bool {
-        let (group, Position { index, term }) = (self.id, applied.position);
-        let membership = self.memberships.iter().rfind(|(since, _)| *since <= index);
-        assert!(
-            (applied.position == Position::BOOTSTRAP
-                || self.entry(index).is_some_and(|entry| entry.term == term))
-                && membership.is_some_and(|(_, membership)| *membership == applied.membership),
-            "group {group} has a copy that its log never led to: {applied:?}"
-        );
-        let mut hasher = FxHasher::default();
-        applied.summary.hash(&mut hasher);
-        data.scan(group, applied.copy, &[], &[u8::MAX; 16], &mut |key, value| {
-            (key, value).hash(&mut hasher);
-            true
-        });
-        let earlier = self.states.insert(index, hasher.finish());
-        assert!(
-            earlier.is_none_or(|digest| digest == hasher.finish()),
-            "the copies of group {group} differ at {index}"
-        );
-        earlier.is_none()
     }
 
     pub(super) fn entry(&self, index: u64) -> Option<&Entry> {

@@ -6,9 +6,10 @@
 use super::{
     account::{self, Account},
     expiry::Expiry,
+    reference,
 };
 use bytes::Bytes;
-use quillmark_ledger::{Batch, Ledger, MemoryData};
+use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{Applied, GroupId};
 use quillmark_proto::{Op, Reply, Request, refusal::Reason, reply::Outcome};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,8 @@ pub(crate) struct Deposit {
 
 #[derive(Default)]
 pub(crate) struct History {
+    /// Whether every other read is a scan, which sees keys that should not be there.
+    pub(crate) has_scans: bool,
     operations: Vec<Record>,
     attempts: Vec<Attempt>,
     groups: BTreeMap<GroupId, Group>,
@@ -84,6 +87,13 @@ impl History {
         self.operations.len() - 1
     }
 
+    /// The group has had this deposit before its log begins.
+    pub(super) fn begin_with(&mut self, group: GroupId, amount: i64, receipt: Bytes) {
+        let state = self.groups.entry(group).or_default();
+        state.newest_told = state.account.deposit(amount, receipt).version;
+        state.versions.insert(0, state.newest_told);
+    }
+
     pub(crate) fn operation(&self, id: OperationId) -> Operation {
         self.operations[id].operation
     }
@@ -96,6 +106,10 @@ impl History {
         self.operations[id].complete
     }
 
+    fn is_scan(&self, read: OperationId) -> bool {
+        self.has_scans && read % 2 == 1
+    }
+
     pub(super) fn repeats(&self) -> u64 {
         self.repeats
     }
@@ -106,7 +120,8 @@ impl History {
         self.operations[id].floor.get_or_insert(self.groups.entry(group).or_default().newest_told);
         let attempt = self.attempts.len();
         self.attempts.push(Attempt { operation: id, ..Attempt::default() });
-        let ops = deposit.map_or_else(account::read_ops, |deposit| {
+        let read_ops = if self.is_scan(id) { account::scan_ops } else { account::read_ops };
+        let ops = deposit.map_or_else(read_ops, |deposit| {
             account::deposit_ops(deposit.amount, receipt(id, deposit))
         });
         let mut request = Request { deadline_unix_micros: deadline, ..request(ops, attempt) };
@@ -169,6 +184,7 @@ impl History {
     }
 
     pub(crate) fn answered(&mut self, id: AttemptId, reply: &Reply) {
+        let is_scan = self.is_scan(self.operation_of(id));
         let attempt = &mut self.attempts[id];
         if let Some(refusal) = reply.refusal() {
             attempt.refused = refusal.reason() != Reason::OutcomeUnknown;
@@ -179,6 +195,7 @@ impl History {
         let state = self.groups.entry(record.operation.group).or_default();
         let writes = record.operation.deposit.is_some();
         let expected = match attempt.fate {
+            _ if !writes && is_scan => state.account.scan(reply.version),
             _ if !writes => state.account.read(reply.version),
             Some(Fate::Ran | Fate::Repeated) => record.outcome.clone(),
             Some(Fate::TooLate) | None => None,
@@ -202,9 +219,7 @@ impl History {
     pub(super) fn check_copy(&mut self, group: GroupId, applied: &Applied, data: &MemoryData) {
         let (state, index) = (self.groups.entry(group).or_default(), applied.position.index);
         let version = state.versions.range(..=index).next_back().map_or(0, |(_, &it)| it);
-        let mut cache = quillmark_ledger::Cache::default();
-        let ledger = Ledger::open(data, group, applied.copy, &applied.summary, &mut cache);
-        let found = ledger.read(&request(account::read_ops(), 0));
+        let found = reference::read(group, data, &request(account::read_ops(), 0));
         assert!(
             state.account.read(version).as_ref() == Some(&found),
             "group {group} has wrong contents at {index}: version {}, where {version} is due",
@@ -237,7 +252,7 @@ fn receipt(id: OperationId, deposit: Deposit) -> Bytes {
 }
 
 /// The tag tells the copies of a request apart in the log, and changes no outcome.
-fn request(ops: [Op; 2], attempt: AttemptId) -> Request {
+pub(super) fn request(ops: [Op; 2], attempt: AttemptId) -> Request {
     let (tag, account) = (attempt as u64, account::NAME.into());
     Request { tag, account, ops: ops.into(), ..Request::default() }
 }

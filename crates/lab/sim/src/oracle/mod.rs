@@ -3,19 +3,25 @@
 mod account;
 mod clocks;
 mod consensus;
+mod copies;
 mod expiry;
+mod heritage;
 mod history;
 mod maps;
+mod reference;
 mod restarts;
 mod revivals;
 
+pub(crate) use account::NAME as ACCOUNT;
 #[cfg(test)]
 pub(crate) use consensus::decode as membership_in;
+pub(crate) use heritage::Heritage;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
 use clocks::Clocks;
 use consensus::Group;
+use copies::Copies;
 use history::History;
 use maps::Maps;
 use quillmark_ledger::{Batch, Command, MemoryData};
@@ -30,6 +36,7 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(crate) struct Oracle {
     pub(crate) clocks: Clocks,
+    pub(crate) copies: Copies,
     pub(crate) history: History,
     pub(crate) maps: Maps,
     pub(crate) restarts: Restarts,
@@ -78,12 +85,7 @@ impl Oracle {
         if let Some(replica) = before.filter(|_| before != after) {
             self.group(group).check_is_removed(replica);
         }
-        if let Some(applied) = data.applied(group).filter(|_| !data.is_unreadable(group))
-            && self.group(group).reaches(&applied, data)
-            && group != METADATA_GROUP
-        {
-            self.history.check_copy(group, &applied, data);
-        }
+        data.applied(group).iter().for_each(|applied| self.check_copy(group, applied, data));
     }
 
     /// A record is given to the log.
@@ -230,6 +232,10 @@ impl Oracle {
 
     pub(crate) fn last_committed(&self, group: GroupId) -> u64 {
         self.groups[&group].last_committed()
+    }
+
+    pub(crate) fn committed_position(&self, group: GroupId) -> Position {
+        self.groups.get(&group).map_or(Position::BOOTSTRAP, Group::committed_position)
     }
 
     pub(crate) fn commit_indexes(&self) -> impl Iterator<Item = (GroupId, u64)> {

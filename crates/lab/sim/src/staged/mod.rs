@@ -3,6 +3,7 @@
 //! `TRACE=1 cargo test -p quillmark-sim NAME` prints all that happens.
 
 mod clocks;
+mod damage;
 mod detours;
 mod empty_voters;
 mod entries;

@@ -2,7 +2,7 @@
 
 use super::{Absence, Fault, Packet, Transfer, Waiter};
 use crate::{disk::Disk, event_queue::Micros, oracle::OperationId};
-use quillmark_model::{BootId, GroupId, NodeId, ReplicaId};
+use quillmark_model::{BootId, CopyId, GroupId, NodeId, ReplicaId};
 use quillmark_proto::{DiskName, ReviveRequest};
 use quillmark_replica::{Delivery, Effects, EntriesOrder, SnapshotOrder};
 
@@ -47,6 +47,9 @@ pub(crate) enum Step {
     SendSnapshot(GroupId, SnapshotOrder),
     StageSnapshot(Box<Transfer>),
     EndSnapshot(GroupId, ReplicaId),
+    Scrub,
+    Prove(GroupId),
+    Care(GroupId, CopyId, quillmark_copies::care::Step),
     /// After SIGTERM: exit if nothing is led here any more, or if this time has come.
     Leave(Micros),
 }

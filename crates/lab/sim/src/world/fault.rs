@@ -32,6 +32,8 @@ pub(crate) enum Fault {
     /// A rollback of the very next sync, which no peer may have heard of.
     ForgetSync,
     BadCopy,
+    /// One of the scenario's kinds of damage, which no read reports.
+    Damage,
     /// A second process, on a copy of the disk.
     Clone,
 }
@@ -94,7 +96,7 @@ impl Fault {
             Fault::CutLinks => "faults: partial partition",
             Fault::CutOneWay => "faults: one-way partition",
             Fault::ResetLink => "faults: connection reset",
-            Fault::BadCopy => "faults: attempt on a copy",
+            Fault::BadCopy | Fault::Damage => "faults: attempt on a copy",
             Fault::Starve => "faults: starvation",
             Fault::BadWeather => "faults: loss, delay and duplication",
             Fault::SlowDisk => "faults: slow disk",

@@ -8,7 +8,7 @@ use crate::{
 use quillmark_config::ClusterFile;
 use quillmark_coordinator::{Coordinator, Gate, View, Word};
 use quillmark_ledger::MemoryData;
-use quillmark_model::{self as model, BootId, GroupId, NodeId, Stamp, Stored};
+use quillmark_model::{self as model, BootId, CopyId, GroupId, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
@@ -52,6 +52,7 @@ pub(crate) struct Process {
     pub(crate) view: Option<Arc<View>>,
     pub(crate) budget: Rc<Budget>,
     pub(crate) data: MemoryData,
+    pub(crate) care: BTreeMap<(GroupId, CopyId), Care>,
     pub(crate) unloaded: BTreeMap<GroupId, Stored>,
     /// The groups that were owed a first turn when the first view came.
     pub(crate) loading: Vec<GroupId>,
@@ -64,6 +65,15 @@ pub(crate) struct Process {
     /// What has yet to be answered, and since when.
     pub(crate) unanswered: BTreeMap<Ticket, Micros>,
     pub(crate) leaving: bool,
+}
+
+/// What a process knows of a copy that may be damaged.
+#[derive(Default)]
+pub(crate) struct Care {
+    /// Its last proof.
+    pub(crate) has_failed: bool,
+    pub(crate) stopped_at: Option<Micros>,
+    pub(crate) resumed_at: Option<Micros>,
 }
 
 /// The one of the two that is paused.

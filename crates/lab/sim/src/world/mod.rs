@@ -2,6 +2,7 @@
 
 mod absence;
 mod callers;
+mod damage;
 mod disaster;
 mod event;
 mod fault;
@@ -11,11 +12,12 @@ mod queues;
 
 pub(crate) use absence::Absence;
 pub(crate) use callers::{Call, Clients, Rescue};
+pub(crate) use damage::{Cargo, Damage, Damages};
 pub(crate) use disaster::Disaster;
 pub(crate) use event::{Event, Step};
 pub(crate) use fault::Fault;
-pub(crate) use machine::{EPOCH, Machine, Process, Twin};
-pub(crate) use network::{Network, Packet, Transfer, Weather};
+pub(crate) use machine::{Care, EPOCH, Machine, Process, Twin};
+pub(crate) use network::{Contents, Network, Packet, Transfer, Weather};
 pub(crate) use queues::{ApplierSeat, Job, Log, RECENT_SYNCS, Seat, Spool, Ticket, Waiter};
 
 use crate::event_queue::Micros;

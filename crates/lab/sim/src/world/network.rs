@@ -25,8 +25,11 @@ pub(crate) enum Packet {
 #[derive(Clone)]
 pub(crate) struct Transfer {
     pub(crate) header: Header,
-    pub(crate) contents: BTreeMap<Vec<u8>, Bytes>,
+    pub(crate) contents: Contents,
 }
+
+/// All the records of a copy.
+pub(crate) type Contents = BTreeMap<Vec<u8>, Bytes>;
 
 /// Chances in a hundred, for each packet.
 #[derive(Debug, Default, Clone, Copy)]

@@ -14,6 +14,7 @@ impl Simulation {
         trace!(self, "node {VICTIM} has a bad copy of group {}", group as i64);
         if self.rng.percent(50) {
             self.counts.note("copies: made unreadable");
+            self.oracle.copies.note_damage(group, &applied);
             self.process(VICTIM).data.damage(group);
         }
         if self.rng.percent(50) && self.view_of(applied.replica).is_some() {

@@ -1,0 +1,79 @@
+//! Damage to what a node sends, done before any checksum of the link is made.
+
+use crate::{
+    simulation::Simulation,
+    world::{Cargo, Contents, Damage, Packet, Transfer},
+};
+use quillmark_copies::adoption::is_adopted;
+use quillmark_model::{Applied, Body, Envelope, GroupId, NodeId, Opinion};
+
+impl Simulation {
+    pub(crate) fn damage_in_transit(&mut self, from: NodeId, packet: &mut Packet) {
+        match packet {
+            Packet::Message(_, envelope) | Packet::Spooled(_, envelope) => {
+                self.damage_message(from, envelope);
+            }
+            Packet::Snapshot(transfer)
+                if is_adopted(&transfer.header.applied) && self.strikes(from, Cargo::Snapshot) =>
+            {
+                let Transfer { header, contents } = &mut **transfer;
+                self.damage_reading(from, header.group, &mut header.applied, contents);
+            }
+            _ => {}
+        }
+    }
+
+    fn damage_message(&mut self, from: NodeId, envelope: &mut Envelope) {
+        if let Body::Append { entries, .. } = &mut envelope.body
+            && !entries.is_empty()
+            && self.strikes(from, Cargo::Entry)
+        {
+            let place = self.rng.within(0..entries.len() as u64) as usize;
+            entries[place].data = self.garbled(&entries[place].data);
+        }
+        if let Some(Opinion { receipt, is_agreed }) = &mut envelope.opinion
+            && self.strikes(from, Cargo::Receipt)
+        {
+            match self.rng.within(0..6) {
+                0 => *is_agreed = !*is_agreed,
+                1 => receipt.position.index ^= 1 << self.rng.within(0..8),
+                _ => receipt.hash ^= 1 << self.rng.within(0..64),
+            }
+        }
+        match &mut envelope.body {
+            Body::Read { requests, .. } if self.strikes(from, Cargo::Receipt) => {
+                *requests = self.garbled(requests)
+            }
+            Body::ReadChecksums { checksums, .. } if self.strikes(from, Cargo::Receipt) => {
+                checksums.iter_mut().flatten().for_each(|it| *it ^= 1 << self.rng.within(0..64));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn damage_reading(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        applied: &mut Applied,
+        contents: &mut Contents,
+    ) {
+        if self.rng.percent(30) {
+            return self.garble_head(applied);
+        }
+        match self.draw_change(node, group, contents) {
+            (key, Some(value)) => contents.insert(key, value),
+            (key, None) => contents.remove(&key),
+        };
+    }
+
+    pub(crate) fn strikes(&mut self, from: NodeId, cargo: Cargo) -> bool {
+        let until = self.damages.in_transit.get(&(from, cargo));
+        let strikes = until.is_some_and(|&it| it > self.event_queue.now()) && self.rng.percent(40);
+        if strikes {
+            trace!(self, "  {cargo:?} is damaged on its way");
+            self.counts.note(Damage::Transit(cargo).name());
+        }
+        strikes
+    }
+}

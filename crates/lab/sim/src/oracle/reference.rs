@@ -1,0 +1,89 @@
+//! A group's committed log, run on a copy that is never damaged.
+
+use super::Heritage;
+use quillmark_ledger::{Cache, Command, Ledger, MemoryData, Stack};
+use quillmark_model::{
+    Applied, Change, CopyId, Data, Entry, GroupId, METADATA_GROUP, Membership, Position, ReplicaId,
+};
+use quillmark_proto::{Reply, Request};
+use rustc_hash::FxHasher;
+use std::hash::Hasher;
+
+pub(super) struct Reference {
+    group: GroupId,
+    pub(super) data: MemoryData,
+    pub(super) applied: Applied,
+    cache: Cache,
+    /// The head at each index from the bootstrap's on, with a digest of the contents.
+    states: Vec<(Applied, u64)>,
+    /// For the metadata group, whose answers nothing else can tell: each state, and each write's reply.
+    past: Vec<MemoryData>,
+    replies: Vec<(Request, Reply)>,
+}
+
+impl Reference {
+    pub(super) fn new(
+        group: GroupId,
+        membership: Membership,
+        heritage: Option<&Heritage>,
+    ) -> Reference {
+        let (replica, copy, position) = (ReplicaId(0), CopyId::BOOTSTRAP, Position::BOOTSTRAP);
+        let (summary, contents) =
+            heritage.cloned().map(|it| (it.summary, it.contents)).unwrap_or_default();
+        let applied = Applied { replica, copy, position, membership, summary };
+        let (data, cache, states, past, replies) = Default::default();
+        let mut reference = Reference { group, data, applied, cache, states, past, replies };
+        reference.data.stage(group, copy, contents);
+        reference.store(&[]);
+        reference
+    }
+
+    pub(super) fn apply(&mut self, entry: &Entry) {
+        let (data, group, stored) = (&self.data, self.group, &self.applied);
+        let position = Position { index: stored.position.index + 1, term: entry.term };
+        let command = Command::decode(entry).expect("a committed entry decodes");
+        let desk =
+            Stack { data, group, stored, drafts: &[], is_careful: false }.open(&mut self.cache);
+        let (draft, _) = desk.draft(position, &command, |request, reply| {
+            let kept = reply.ok().filter(|_| group == METADATA_GROUP);
+            self.replies.extend(kept.map(|reply| (request.clone(), reply)));
+        });
+        self.applied = draft.applied;
+        self.store(&draft.changes);
+    }
+
+    fn store(&mut self, changes: &[Change]) {
+        self.data.write(self.group, &self.applied, changes);
+        self.states.push((self.applied.clone(), digest(self.group, &self.applied, &self.data)));
+        self.past.extend((self.group == METADATA_GROUP).then(|| self.data.clone()));
+    }
+
+    /// Whether a copy is what the log up to its position leaves, head and all.
+    pub(super) fn matches(&self, applied: &Applied, data: &MemoryData) -> bool {
+        let place = applied.position.index.checked_sub(Position::BOOTSTRAP.index);
+        place.and_then(|it| self.states.get(it as usize)).is_some_and(|(right, contents)| {
+            Applied { replica: right.replica, copy: right.copy, ..applied.clone() } == *right
+                && digest(self.group, applied, data) == *contents
+        })
+    }
+
+    /// Whether the metadata group could ever have given this answer.
+    pub(super) fn could_answer(&self, request: &Request, reply: &Reply) -> bool {
+        if request.writes() {
+            return self.replies.iter().any(|it| it.0.ops == request.ops && it.1 == *reply);
+        }
+        self.past.iter().rev().any(|data| read(self.group, data, request) == *reply)
+    }
+}
+
+pub(super) fn read(group: GroupId, data: &MemoryData, request: &Request) -> Reply {
+    let (applied, mut cache) = (data.applied(group).expect("it was stored"), Cache::default());
+    Ledger::open(data, group, applied.copy, &applied.summary, &mut cache).read(request)
+}
+
+/// A full hash, so that the ledger's own sums do not judge themselves.
+fn digest(group: GroupId, applied: &Applied, data: &MemoryData) -> u64 {
+    let mut hasher = FxHasher::default();
+    data.hash_contents(group, applied.copy, &mut hasher);
+    hasher.finish()
+}
