@@ -88,6 +88,15 @@ pub fn receipt_of(applied: &Applied) -> Result<Option<Receipt>, BadHead> {
     is_good.then_some(Some(Receipt { position: *position, hash })).ok_or(BadHead)
 }
 
+/// What the receipt of a bad head may have been: the one that it ends with, or the one that the rest of
+/// it calls for. One of them is right unless both parts are damaged. `None` if the head is good.
+pub fn salvage_receipt(applied: &Applied) -> Option<[Receipt; 2]> {
+    let Applied { position, membership, summary, .. } = applied;
+    let (signed, stored) = summary.split_last_chunk().filter(|_| Head::of(applied).is_none())?;
+    let hashes = [u64::from_le_bytes(*stored), hash(*position, membership, signed)];
+    Some(hashes.map(|hash| Receipt { position: *position, hash }))
+}
+
 /// Fills in the end of an encoded summary.
 pub(crate) fn sign(
     position: Position,

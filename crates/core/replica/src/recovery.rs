@@ -75,6 +75,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
             (tail.hard_state, tail.entries)
         }
     };
+    let salvaged = quillmark_ledger::salvage_receipt(&applied);
     let mut consensus = Dormant::new(applied, hard_state, entries);
 
     // Nobody can campaign for the bootstrap term, so its leader is known. It may lead only in the
@@ -90,6 +91,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
     }
     let other_first_leader = first_leader.filter(|&(leader, _)| leader != consensus.id());
     let mut parked = Parked::new(consensus, other_first_leader);
+    parked.keep_salvaged(salvaged);
     if is_condemned {
         parked.condemn(turn);
     }

@@ -81,7 +81,8 @@ impl<T> Member<T> {
 
     /// What goes with this member's messages.
     pub(crate) fn opinion(&self) -> Option<Opinion> {
-        match self.lasting.agreement.as_ref().and_then(|it| it.latest()) {
+        let salvaged = || self.lasting.salvaged.as_ref().map(|guesses| guesses[0]);
+        match self.lasting.agreement.as_ref().and_then(|it| it.latest()).or_else(salvaged) {
             Some(receipt) => Some(Opinion { receipt, is_agreed: false }),
             None => self.consensus.receipt().map(|receipt| Opinion { receipt, is_agreed: true }),
         }

@@ -37,7 +37,7 @@ use pace::Pace;
 use quillmark_ledger::Adoption;
 use quillmark_model::{
     Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
-    ReplicaId, Urgency,
+    Receipt, ReplicaId, Urgency,
 };
 use readings::Readings;
 use requests::Requests;
@@ -89,6 +89,8 @@ struct Lasting {
     agreement: Option<Box<Agreement>>,
     /// Rises whenever drafts are discarded.
     generation: u32,
+    /// Two guesses at the receipt of a head that was bad at the start. They are offered in turn.
+    salvaged: Option<Box<[Receipt; 2]>>,
     /// Whether its copy is damaged, and waits to be replaced.
     is_condemned: bool,
 }

@@ -29,6 +29,7 @@ impl<T> Member<T> {
         match &envelope.body {
             Body::Doubt => return self.answer_doubt(from, term, turn),
             Body::AskReceipt => {
+                self.lasting.salvaged.iter_mut().for_each(|guesses| guesses.reverse());
                 return turn.send(self.id(), from, term, Body::Receipt, Urgency::Quiet);
             }
             Body::Receipt if envelope.opinion.is_some_and(|it| !it.is_agreed) => {
@@ -212,7 +213,7 @@ impl<T> Member<T> {
         }
         let later = (position.index + 1..).map_while(|index| self.consensus.entry(index));
         let kept = if reaches { later.collect() } else { Vec::new() };
-        self.lasting.is_condemned = false;
+        (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
         self.lasting.forget_drafts();
         self.requests.abandon(snapshot.from.node(), turn);
         self.consensus =

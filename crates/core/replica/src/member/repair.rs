@@ -6,7 +6,7 @@
 
 use super::{Lasting, Member, Parked};
 use crate::{Task, Turn, writes::Writes};
-use quillmark_model::{Body, Envelope, Moment, Position, Urgency};
+use quillmark_model::{Body, Envelope, Moment, Position, Receipt, Urgency};
 use std::{mem, time::Duration};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,6 +26,12 @@ impl Lasting {
 }
 
 impl Parked {
+    /// Its leader may have stored less, and can send no snapshot that has come as far until it hears this
+    /// copy's receipt. A wrong guess matches no draft, and so does no harm.
+    pub(crate) fn keep_salvaged(&mut self, receipts: Option<[Receipt; 2]>) {
+        self.lasting.salvaged = receipts.map(Box::new);
+    }
+
     pub(crate) fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
         self.lasting.condemn(turn);
     }

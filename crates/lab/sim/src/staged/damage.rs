@@ -92,3 +92,32 @@ fn copies_that_have_all_been_stopped_resume() {
         simulation.recover_unaided();
     }
 }
+
+#[test]
+fn a_follower_that_has_stored_more_than_its_leader_and_then_finds_its_head_bad_is_replaced() {
+    for (seed, from_end) in (0..SEEDS).zip([1, 9, 30, 5].into_iter().cycle()) {
+        let mut simulation = Simulation::vulnerable(seed, |_| {});
+        let [leader, follower, absent] = simulation.nodes_of(0)[..] else { unreachable!() };
+        simulation.withhold(0, move |it| it.to.node() == absent);
+        simulation.starve(0, absent);
+        let index_on = |it: &Simulation, node| it.describe_copy(node, 0).unwrap().index;
+        let (before, flushed) =
+            (index_on(&simulation, leader), simulation.process(leader).data.clone());
+        assert!(simulation.takes_write(0, 0, SECOND));
+        simulation.await_state("the follower has stored it", |it| index_on(it, follower) > before);
+        let data = simulation.process(follower).data.clone();
+        let mut applied = data.applied(0).unwrap();
+        let mut summary = applied.summary.to_vec();
+        summary[applied.summary.len() - from_end] ^= 1;
+        applied.summary = summary.into();
+        simulation.oracle.copies.note_damage(0, &applied);
+        data.write(0, &applied, &[]);
+        for (node, flushed) in [(follower, data), (leader, flushed)] {
+            simulation.machine(node).disk.flushed = flushed;
+            simulation.crash(node);
+        }
+        simulation.run_for(SECOND);
+        assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT));
+        simulation.recover_unaided();
+    }
+}
