@@ -20,6 +20,7 @@ mod changes;
 mod client_ports;
 mod clocks;
 mod commands;
+mod counts;
 mod custody;
 mod degraded;
 mod descriptors;

@@ -31,6 +31,7 @@ mod disasters;
 mod disk;
 mod event_queue;
 mod faults;
+mod founding;
 mod health;
 mod heritage;
 mod lulls;
@@ -54,6 +55,7 @@ mod waits;
 mod world;
 
 pub use counts::Counts;
+pub use founding::{Founder, found};
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,

@@ -150,7 +150,7 @@ impl Simulation {
     }
 
     /// The node's monotonic clock, and its wall clock.
-    fn clocks(&mut self, node: NodeId) -> (Moment, u64) {
+    pub(crate) fn clocks(&mut self, node: NodeId) -> (Moment, u64) {
         let now = self.event_queue.now();
         let error = self.machine(node).clock_error;
         self.oracle.clocks.note(node, error);

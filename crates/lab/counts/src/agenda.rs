@@ -1,0 +1,46 @@
+//! What is to happen, and when, in virtual time.
+
+use quillmark_model::{Envelope, GroupId, NodeId, Stamp};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+};
+
+/// A length of time, or a time since the cluster was founded.
+pub(crate) type Micros = u64;
+
+/// Something for a node to do.
+pub(crate) enum Step {
+    /// It is skipped if the group has had its turn for another reason.
+    Turn(GroupId),
+    Apply(GroupId),
+    EndSync,
+    Receive(NodeId, Stamp, Vec<Envelope>),
+}
+
+#[derive(Default)]
+pub(crate) struct Agenda {
+    now: Cell<Micros>,
+    /// By time, and then in the order of their adding.
+    steps: RefCell<BTreeMap<(Micros, u64), (NodeId, Step)>>,
+    added: Cell<u64>,
+}
+
+impl Agenda {
+    pub(crate) fn now(&self) -> Micros {
+        self.now.get()
+    }
+
+    pub(crate) fn add(&self, at: Micros, node: NodeId, step: Step) {
+        let number = self.added.replace(self.added.get() + 1);
+        self.steps.borrow_mut().insert((at, number), (node, step));
+    }
+
+    /// Moves the time on to the next step, or else to `end`.
+    pub(crate) fn next_before(&self, end: Micros) -> Option<(NodeId, Step)> {
+        let mut steps = self.steps.borrow_mut();
+        let next = steps.first_entry().filter(|it| it.key().0 < end);
+        self.now.set(next.as_ref().map_or(end, |it| it.key().0));
+        next.map(|it| it.remove())
+    }
+}

@@ -1,0 +1,41 @@
+//! What a calm posting may cost in the core, over its three replicas.
+//!
+//! A change that lowers a count lowers its ceiling too, so that no later one can eat the gain.
+
+use quillmark_counts::{Cluster, Counts, GROUPS};
+
+const CEILINGS: [(&str, f64); 9] = [
+    ("turns", 7.0),
+    ("pieces of mail", 10.0),
+    ("turns in the apply pool", 0.0),
+    ("rebuilds", 3.0),
+    ("messages", 6.0),
+    ("log writes", 3.0),
+    ("store reads", 6.0),
+    ("allocations", 130.0),
+    ("bytes allocated", 26_500.0),
+];
+/// A count that falls below this part of its ceiling needs a lower one.
+const LEAST_SHARE: f64 = 0.8;
+
+fn measure() -> Vec<(&'static str, f64)> {
+    let mut cluster = Cluster::new(|work| allocation_counter::opt_out(work));
+    let mut counts = Counts::default();
+    let allocated = allocation_counter::measure(|| counts = cluster.post(4 * GROUPS));
+    let memory =
+        [("allocations", allocated.count_total), ("bytes allocated", allocated.bytes_total)];
+    let memory = memory.map(|(name, total)| (name, total as f64 / counts.postings as f64));
+    [&counts.for_each_posting()[..], &memory].concat()
+}
+
+#[test]
+fn a_calm_posting_stays_just_under_its_ceilings() {
+    let measured = measure();
+    println!("{measured:.2?}");
+    assert_eq!(measured.len(), CEILINGS.len());
+    for ((name, count), (bounded, ceiling)) in measured.into_iter().zip(CEILINGS) {
+        assert_eq!(name, bounded);
+        assert!(count <= ceiling, "{count:.2} {name}, for a ceiling of {ceiling}");
+        assert!(count >= ceiling * LEAST_SHARE, "only {count:.2} {name}: lower the ceiling");
+    }
+}

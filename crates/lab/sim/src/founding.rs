@@ -1,0 +1,35 @@
+//! A cluster that has just been founded, for those who drive the wiring by themselves.
+
+use crate::{event_queue::SECOND, simulation::Simulation};
+use quillmark_coordinator::{Gate, View};
+use quillmark_model::{BootId, Moment, NodeId};
+use std::sync::Arc;
+
+/// What a node's coordinator has given the rest of that node, and the time at which it stopped.
+#[allow(missing_docs)]
+pub struct Founder {
+    pub view: Arc<View>,
+    pub gate: Arc<Gate>,
+    pub boot: BootId,
+    pub now: Moment,
+    pub unix_micros: u64,
+}
+
+/// Nodes that have met each other, and that have written to none of their groups.
+pub fn found(nodes: NodeId, groups: u64) -> Vec<Founder> {
+    let mut simulation = Simulation::new(0, false);
+    let scenario = &mut simulation.scenario;
+    (scenario.initial_nodes, scenario.groups, scenario.zones) = (nodes, groups, None);
+    (scenario.scheduling, scenario.sync, scenario.ambushes) = (100, 500, 0);
+    (0..nodes).for_each(|_| simulation.add_machine());
+    simulation.init();
+    simulation.run_for(10 * SECOND);
+    let founder = |node| {
+        let (now, unix_micros) = simulation.clocks(node);
+        let process = simulation.process(node);
+        let view =
+            process.view.clone().filter(|view| view.ready()).expect("nothing kept it waiting");
+        Founder { view, gate: process.gate.clone(), boot: process.boot, now, unix_micros }
+    };
+    (1..=nodes).map(founder).collect()
+}
