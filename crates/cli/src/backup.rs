@@ -4,7 +4,7 @@ use crate::{output, progress::Progress, target::Target};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use quillmark_backup::{Backup, Counts, Mode, Repository, Saved, Tally, Verified, back_up};
-use quillmark_proto::DisputedGroup;
+use quillmark_proto::UnprovedGroup;
 use std::time::Duration;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,11 +29,6 @@ pub(crate) struct Arguments {
     /// Finish the latest backup, which was interrupted, instead of beginning a new one
     #[arg(long, group = "mode")]
     resume: bool,
-    // Gains tests a backup such as earlier releases made, whose series must go on. Off because a
-    // changed group then rests on one copy: journal/bugs/253-backup-rests-on-one-copy.md.
-    /// For tests: read one copy of each changed group, and compare it with no other
-    #[arg(long, group = "mode", hide = true)]
-    uncompared: bool,
     /// Only read a backup and check all of it. This needs no cluster
     #[arg(long, group = "mode")]
     verify: bool,
@@ -48,18 +43,18 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { location, full, resume, uncompared, verify, id, list, target } = arguments;
+    let Arguments { location, full, resume, verify, id, list, target } = arguments;
     if list {
         return list_backups(&Repository::open(&location).await?).await;
     }
     if verify {
         let backup = Backup::open(&Repository::open(&location).await?, id.as_deref()).await?;
-        let (name, disputed) = (describe(&backup), backup.disputed.clone());
+        let (name, unproved) = (describe(&backup), backup.unproved.clone());
         let (_, done) = check(backup).await?;
         ensure!(
-            disputed.is_empty(),
+            unproved.is_empty(),
             "backup {name} is as it was written, but {}. Keep the backups before it",
-            dispute(&disputed)
+            flaw(&unproved)
         );
         println!("Backup {name} is intact: {done}.");
         return Ok(());
@@ -67,12 +62,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let mode = match (full, resume) {
         (true, _) => Mode::Full,
         (_, true) => Mode::Resume,
-        _ if uncompared => Mode::Uncompared,
         _ => Mode::Incremental,
     };
     let (reader, tally) = (target.reader().await?, Tally::default());
     let repository = Repository::create(&location).await?;
-    let (Saved { id, disputed, uncompared }, done) =
+    let (Saved { id, unproved }, done) =
         follow("Backing up", &tally, back_up(&reader, &repository, mode, &tally)).await?;
     for (node, reason) in reader.relayed() {
         eprintln!(
@@ -80,15 +74,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         );
     }
     ensure!(
-        disputed.is_empty(),
+        unproved.is_empty(),
         "backup {id} is stored, but {}. Keep the backups before it. Back up again once every node \
-         is up, and if the copies still differ, settle that with `cluster keep-copy`",
-        dispute(&disputed)
+         is up, and if that does not help, run `cluster mend`",
+        flaw(&unproved)
     );
     let unchanged = tally.counts().unchanged_groups;
-    if let Some(doubt) = doubt(&uncompared) {
-        eprintln!("Warning: {doubt}. Keep the backups before it, and back up again.");
-    }
     println!("Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged.");
     Ok(())
 }
@@ -96,9 +87,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
 async fn list_backups(repository: &Repository) -> Result<()> {
     for id in repository.backups().await? {
         match Backup::open(repository, Some(&id)).await {
-            Ok(backup) if backup.disputed.is_empty() => output::line(describe(&backup))?,
+            Ok(backup) if backup.unproved.is_empty() => output::line(describe(&backup))?,
             Ok(backup) => {
-                output::line(format_args!("{}: {}", describe(&backup), dispute(&backup.disputed)))?
+                output::line(format_args!("{}: {}", describe(&backup), flaw(&backup.unproved)))?
             }
             Err(_) => output::line(format_args!("{id} (partial or damaged)"))?,
         }
@@ -113,19 +104,19 @@ pub(crate) fn describe(backup: &Backup) -> String {
     format!("{} (begun {began:.0}{doubt})", backup.id)
 }
 
-/// What is to be said of a backup in which these groups are uncompared.
+/// What is to be said of a backup of format 1 in which these groups are uncompared.
 fn doubt(groups: &[u64]) -> Option<String> {
     let groups = (!groups.is_empty()).then(|| name_groups(groups))?;
     Some(format!("it rests on one copy of {groups}, as no other could be compared"))
 }
 
 /// What is wrong with a backup that has these groups.
-pub(crate) fn dispute(groups: &[DisputedGroup]) -> String {
+pub(crate) fn flaw(groups: &[UnprovedGroup]) -> String {
     let groups = name_groups(&Vec::from_iter(groups.iter().map(|it| it.group)));
-    format!("it may hold wrong values in {groups}, whose copies differed")
+    format!("it may hold wrong values in {groups}, whose copies differed or could not be proved")
 }
 
-fn name_groups(groups: &[u64]) -> String {
+pub(crate) fn name_groups(groups: &[u64]) -> String {
     let named = &groups[..groups.len().min(MAX_NAMED_GROUPS)];
     let more = match groups.len() - named.len() {
         0 => String::new(),

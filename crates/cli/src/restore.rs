@@ -1,6 +1,6 @@
 //! `quillmark restore`
 
-use crate::backup::{check, describe, dispute, follow};
+use crate::backup::{check, describe, flaw, follow};
 use crate::target::Target;
 use anyhow::{Context, Result, ensure};
 use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
@@ -31,26 +31,26 @@ pub(crate) struct Arguments {
     #[arg(long)]
     no_wait: bool,
     // Gains the latest writes of every other group; there is nothing to measure. Off because values in
-    // the disputed groups may be wrong. Turn it on if no sound backup is recent enough, and check the
-    // accounts that it names: journal/bugs/224-backup-of-a-disputed-group.md.
-    /// Restore a backup that has disputed groups, and name the accounts whose values may be wrong
-    #[arg(long)]
-    accept_disputed: bool,
+    // the unproved groups may be wrong. Turn it on if no sound backup is recent enough, and check the
+    // accounts that it names: journal/51-proved-backups.md.
+    /// Restore a backup that has unproved groups, and name the accounts whose values may be wrong
+    #[arg(long, alias = "accept-disputed")]
+    accept_unproved: bool,
     #[command(flatten)]
     target: Target,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { location, id, take_over, no_wait, accept_disputed, target } = arguments;
+    let Arguments { location, id, take_over, no_wait, accept_unproved, target } = arguments;
     let backup = Backup::open(&Repository::open(&location).await?, id.as_deref()).await?;
     ensure!(
-        accept_disputed || backup.disputed.is_empty(),
-        "backup {} was not restored, since {}. Name another with --id, or add --accept-disputed \
+        accept_unproved || backup.unproved.is_empty(),
+        "backup {} was not restored, since {}. Name another with --id, or add --accept-unproved \
          and check the accounts that it then names",
         backup.id,
-        dispute(&backup.disputed)
+        flaw(&backup.unproved)
     );
-    for account in backup.disputed_accounts().await.context("nothing was written")? {
+    for account in backup.unproved_accounts().await.context("nothing was written")? {
         eprintln!("Check `{}`, whose values may be wrong.", account.escape_ascii());
     }
     let (name, reader, tally) = (describe(&backup), target.reader().await?, Tally::default());

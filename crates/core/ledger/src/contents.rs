@@ -29,6 +29,7 @@ pub fn is_well_formed(key: &[u8], value: &[u8]) -> bool {
 }
 
 /// A place in a copy that does not change. Accounts come by hash, and their keys ascending.
+#[derive(Clone)]
 pub struct Cursor {
     next: Option<Vec<u8>>,
     has_met_damage: bool,

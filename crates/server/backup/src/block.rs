@@ -1,13 +1,17 @@
 //! Records of accounts, keys and values, compressed a block at a time.
 
-use crate::FORMAT;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use prost::encoding::{decode_varint, encode_varint};
+use quillmark_ledger::weight_of;
 use quillmark_proto::Block;
+use xxhash_rust::xxh3::xxh3_64;
 
+const FORMAT: u8 = 1;
+/// The format, and the size of the records.
+const HEADER_BYTES: usize = 5;
 /// A block ends once its records pass this size.
-const BLOCK_BYTES: usize = 128 << 10;
+pub(crate) const BLOCK_BYTES: usize = 128 << 10;
 /// Well above that and the largest record together.
 const MAX_BLOCK_BYTES: usize = 16 << 20;
 
@@ -45,18 +49,30 @@ impl BlockBuilder {
         (self.records > 0).then(|| {
             let size = (self.bytes.len() as u32).to_le_bytes();
             let data = [&[FORMAT][..], &size, &lz4_flex::block::compress(&self.bytes)].concat();
-            Block { data: data.into(), records: self.records }
+            Block { checksum: xxh3_64(&data), data: data.into(), records: self.records }
         })
     }
 }
 
-pub(crate) fn decode(block: &[u8]) -> Result<Vec<Record>> {
-    let Some((&[FORMAT, a, b, c, d], compressed)) = block.split_first_chunk() else {
+/// What they add to their group's sums.
+pub(crate) fn sum(records: &[Record]) -> u64 {
+    let weights = records.iter().map(|it| weight_of(&it.account, &it.key, &it.value));
+    weights.fold(0, u64::wrapping_add)
+}
+
+/// The size of a block's records, as [`BlockBuilder::bytes`] gave it.
+pub(crate) fn size(block: &[u8]) -> Result<usize> {
+    let Some(&[FORMAT, a, b, c, d]) = block.first_chunk::<HEADER_BYTES>() else {
         bail!("a block has the unknown format {:?}", block.first())
     };
     let size = u32::from_le_bytes([a, b, c, d]) as usize;
     ensure!(size <= MAX_BLOCK_BYTES, "a block claims to hold {size} bytes");
-    let mut rest = Bytes::from(lz4_flex::block::decompress(compressed, size)?);
+    Ok(size)
+}
+
+pub(crate) fn decode(block: &[u8]) -> Result<Vec<Record>> {
+    let size = size(block)?;
+    let mut rest = Bytes::from(lz4_flex::block::decompress(&block[HEADER_BYTES..], size)?);
     let mut records = Vec::new();
     while !rest.is_empty() {
         let mut field = || {

@@ -4,11 +4,14 @@
 //! It is an account, with one key that names the backup, one more for each slice that is in, and
 //! two for its [`Claim`](crate::claim::Claim). It is deleted at the end.
 
-use crate::{Reader, list_accounts};
+use crate::{
+    Reader,
+    listing::{PAGE_TIME, page},
+};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use quillmark_client::{Op, Page};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Instant};
 
 pub(crate) const ACCOUNT: &str = quillmark_proto::limits::RESTORE_ACCOUNT;
 /// Another version might divide a backup into other writes.
@@ -71,13 +74,13 @@ pub(crate) async fn read_keys(reader: &Reader) -> Result<BTreeMap<Bytes, Bytes>>
     Ok(keys)
 }
 
-/// Any account but the bookmark.
+/// Any account but the bookmark. A group that cannot be proved must not keep the others from a backup.
 pub(crate) async fn other_account(reader: &Reader) -> Result<Option<Bytes>> {
     let mut next = Some(0);
     while let Some(first_hash) = next {
-        let accounts;
-        (accounts, next) = list_accounts(reader, first_hash, 1).await?;
-        if let Some(account) = accounts.into_iter().find(|account| account != ACCOUNT) {
+        let names = page(reader, first_hash, 1, Instant::now() + PAGE_TIME).await?;
+        next = names.horizon;
+        if let Some((_, account)) = names.found.into_iter().find(|it| it.1 != ACCOUNT) {
             return Ok(Some(account));
         }
     }

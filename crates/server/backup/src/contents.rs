@@ -4,13 +4,13 @@ use crate::{
     Reader,
     block::{self, Record},
     bookmark::ACCOUNT,
+    unadopted::next_confirmed,
     walk::{Step, Walk},
 };
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use quillmark_proto::{ReadGroupsRequest, piece::Kind};
+use quillmark_proto::ReadGroupsRequest;
 use std::{mem, ops::Range};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const GROUPS_PER_WALK: u64 = 256;
 const WALKS_AT_ONCE: usize = 8;
@@ -19,7 +19,7 @@ const WALKS_AT_ONCE: usize = 8;
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Contents {
     pub(crate) keys: u64,
-    checksum: u64,
+    pub(crate) sum: u64,
 }
 
 impl Contents {
@@ -31,15 +31,12 @@ impl Contents {
         reads.try_fold(Contents::default(), async |sum, more| Ok(sum.and(more))).await
     }
 
-    pub(crate) fn add(&mut self, Record { account, key, value }: &Record) {
-        let fields = [account, key, value].into_iter();
-        let checksum = fields.fold(0, |seed, field| xxh3_64_with_seed(field, seed));
-        *self = self.and(Contents { keys: 1, checksum });
+    pub(crate) fn of(records: &[Record]) -> Contents {
+        Contents { keys: records.len() as u64, sum: block::sum(records) }
     }
 
     pub(crate) fn and(self, other: Contents) -> Contents {
-        let checksum = self.checksum.wrapping_add(other.checksum);
-        Contents { keys: self.keys + other.keys, checksum }
+        Contents { keys: self.keys + other.keys, sum: self.sum.wrapping_add(other.sum) }
     }
 }
 
@@ -47,14 +44,16 @@ async fn of_groups(reader: &Reader, groups: Range<u64>) -> Result<Contents> {
     let groups = reader.barriers(groups).await?;
     let mut walk = Walk::new(reader, ReadGroupsRequest { groups, ..<_>::default() }, None);
     let (mut ended, mut under_way) = (Contents::default(), Contents::default());
-    while let Some(step) = walk.next().await? {
+    while let Some(step) = next_confirmed(&mut walk).await? {
         match step {
-            Step::Piece(_, Kind::Block(block)) => {
-                let records = block::decode(&block.data)?;
-                records.iter().filter(|it| it.account != ACCOUNT).for_each(|it| under_way.add(it));
+            Step::Block(block) => {
+                let mut records = block::decode(&block.data)?;
+                records.retain(|it| it.account != ACCOUNT);
+                under_way = under_way.and(Contents::of(&records));
             }
-            Step::Piece(..) => ended = ended.and(mem::take(&mut under_way)),
-            Step::Restart(_) => under_way = Contents::default(),
+            Step::End(_) => ended = ended.and(mem::take(&mut under_way)),
+            Step::Abandoned(group) => bail!("no copy of group {group} could be proved"),
+            _ => under_way = Contents::default(),
         }
     }
     Ok(ended)

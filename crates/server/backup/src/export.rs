@@ -3,56 +3,70 @@
 use crate::{
     Reader,
     block::{self, Record},
-    walk::{Step, Walk},
+    copies::refuted,
+    unadopted::{is_confirmed, next_confirmed},
+    walk::{Ended, Step, Walk},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::StreamExt;
-use quillmark_proto::{ReadGroupsRequest, piece::Kind};
+use quillmark_proto::{Block, ReadGroupsRequest, piece::Kind};
 use std::{
     io::{self, Write},
     time::Instant,
 };
 
 const GROUPS_AT_ONCE: u64 = 1024;
-/// A group is held back until it ends, so that it can start again, unless it is larger than this.
-const MAX_HELD_BYTES: usize = 64 << 20;
+/// A group is held back until it is proved. Beyond this size, its node proves the rest before it sends more.
+const MAX_HELD_BYTES: u64 = 64 << 20;
 
 /// Writes accounts by hash and their keys ascending, so equal contents give equal output in any
 /// cluster. Each group is as of one moment, after this call began.
-pub async fn export(reader: &Reader, output: &mut impl Write) -> Result<()> {
+///
+/// Returns the groups that are left out, since no copy of them could be proved.
+pub async fn export(reader: &Reader, output: &mut impl Write) -> Result<Vec<u64>> {
+    let mut unproved = Vec::new();
     for start in (0..reader.groups()).step_by(GROUPS_AT_ONCE as usize) {
         let groups = reader.barriers(start..(start + GROUPS_AT_ONCE).min(reader.groups())).await?;
-        let mut walk = Walk::new(reader, ReadGroupsRequest { groups, ..<_>::default() }, None);
-        let (mut held, mut is_partly_written) = (Vec::new(), false);
-        while let Some(step) = walk.next().await? {
+        let looks_ahead_after = Some(MAX_HELD_BYTES);
+        let request = ReadGroupsRequest { groups, looks_ahead_after, ..<_>::default() };
+        let (mut walk, mut held, mut bytes) = (Walk::new(reader, request, None), Vec::new(), 0);
+        while let Some(step) = next_confirmed(&mut walk).await? {
             match step {
-                Step::Piece(_, Kind::Block(records)) => {
-                    for record in block::decode(&records.data)? {
-                        write_line(&record, &mut held)?;
+                Step::Block(block) => {
+                    bytes += block::size(&block.data)? as u64;
+                    held.push(block);
+                    if bytes > MAX_HELD_BYTES {
+                        held.drain(..).try_for_each(|block| write_block(&block, output))?;
                     }
-                    if held.len() < MAX_HELD_BYTES {
-                        continue;
-                    }
-                    output.write_all(&held)?;
-                    is_partly_written = true;
+                    continue;
                 }
-                Step::Piece(..) => {
-                    output.write_all(&held)?;
-                    is_partly_written = false;
-                }
+                Step::End(_) => held.iter().try_for_each(|block| write_block(block, output))?,
                 Step::Restart(group) => {
-                    ensure!(!is_partly_written, "group {group} broke off midway; export again");
+                    ensure!(
+                        bytes <= MAX_HELD_BYTES,
+                        "group {group} broke off midway; export again"
+                    );
                 }
+                Step::Unproved(group, _) => ensure!(
+                    bytes <= MAX_HELD_BYTES,
+                    "what was printed of group {group} could not be proved, and may be wrong"
+                ),
+                Step::Abandoned(group) => unproved.push(group),
+                Step::Extent(_) | Step::Unchanged(..) => bail!("a node skipped some records"),
             }
-            held.clear();
+            (held, bytes) = (Vec::new(), 0);
         }
     }
-    Ok(output.flush()?)
+    output.flush()?;
+    Ok(unproved)
 }
 
-/// The same for one node's copy of one group, once that has every write acknowledged before this call.
-/// If `shelved` is not 0, it names a shelved copy instead, which lacks the later writes. The oldest is 1.
+/// Writes one node's copy of one group, once that has every write acknowledged before this call.
+/// It writes even a copy that cannot be proved, and then fails.
+///
+/// If `shelved` is not 0, it names a shelved copy instead. The oldest is 1. That lacks the later writes,
+/// and is kept since it may differ from the others, so it is compared with none.
 pub async fn export_copy(
     reader: &Reader,
     group: u64,
@@ -61,30 +75,42 @@ pub async fn export_copy(
     output: &mut impl Write,
 ) -> Result<()> {
     ensure!(group < reader.groups(), "there is no group {group}");
-    let (mut groups, began) = (vec![reader.barrier(group).await?], Instant::now());
+    let (mut wanted, began) = (reader.barrier(group).await?, Instant::now());
     if shelved > 0 {
-        groups[0].min_version = 0;
+        wanted.min_version = 0;
     }
-    let mut has_begun = false;
-    loop {
-        let request =
-            ReadGroupsRequest { groups: groups.clone(), shelved, compares: true, ..<_>::default() };
-        let mut pieces = reader.open(node, request).await;
-        let failure = loop {
-            match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {
-                Some(Ok(Some(Kind::Block(records)))) => {
-                    let (records, mut lines) = (block::decode(&records.data)?, Vec::new());
-                    records.iter().try_for_each(|record| write_line(record, &mut lines))?;
-                    output.write_all(&lines)?;
-                    has_begun = true;
-                }
-                Some(Ok(_)) => return Ok(output.flush()?),
-                Some(Err(status)) => break status.message().to_owned(),
-                None => break "it broke off".to_owned(),
+    let request =
+        ReadGroupsRequest { groups: vec![wanted], shelved, inspects: true, ..<_>::default() };
+    let (mut pieces, mut has_begun) = (reader.open(node, request.clone()).await, false);
+    let last = loop {
+        let failure = match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {
+            Some(Ok(Some(Kind::Block(block)))) => {
+                write_block(&block, output)?;
+                has_begun = true;
+                continue;
             }
+            Some(Ok(last)) => break last,
+            Some(Err(status)) => status.message().to_owned(),
+            None => "it broke off".to_owned(),
         };
         ensure!(!has_begun && reader.pause_to_retry(began).await, "node {node}: {failure}");
-    }
+        pieces = reader.open(node, request.clone()).await;
+    };
+    output.flush()?;
+    let Some(Kind::End(revision)) = last else {
+        bail!("node {node}: {}", refuted(group).message())
+    };
+    ensure!(
+        shelved > 0 || is_confirmed(reader, &Ended { wanted, node, revision }).await?,
+        "node {node}: its copy of group {group} has no sums yet, and no other copy confirms it"
+    );
+    Ok(())
+}
+
+fn write_block(block: &Block, output: &mut impl Write) -> Result<()> {
+    let mut lines = Vec::new();
+    block::decode(&block.data)?.iter().try_for_each(|record| write_line(record, &mut lines))?;
+    Ok(output.write_all(&lines)?)
 }
 
 /// A field that is not UTF-8 goes in base64, and `_base64` is added to its name.

@@ -1,14 +1,15 @@
 //! Reading whole groups: listing, export, backup and restore.
 //!
 //! A group is read in two steps. First comes a *barrier*: an ordinary read, whose reply gives the
-//! group's version. Then any replica whose copy has got as far in the log as its leader's sends it,
-//! frozen at one moment (`progress`). So the copy holds every write acknowledged before the barrier, and
-//! the caller need not know who leads the group or whether it is moving. `evidence` says which
-//! reading a backup believes.
+//! group's version. Then any replica whose copy has reached that version sends it, frozen at one
+//! moment, and proves it on the way (`copies`). So the copy holds every write acknowledged before the
+//! barrier, and the caller need not know who leads the group or whether it is moving. A copy that
+//! fails its proof is passed over for another (`walk`).
 //!
 //! ```text
-//! listing, export, save -> walk -> reader (barriers) -> any replica's server -> pack -> repository
-//! save -> readings -> walk, digests, evidence
+//! listing, export, slice -> unadopted -> walk -> reader (barriers) -> any replica's server
+//! server -> copies -> pack -> repository
+//! save -> slice
 //! save -> series -> repository
 //! save, restore -> succession -> repository
 //! bookmark <- claim <- restore <- verify <- repository
@@ -23,8 +24,6 @@ mod claim;
 mod clocks;
 mod contents;
 mod copies;
-mod digests;
-mod evidence;
 mod export;
 mod freezer;
 mod listing;
@@ -33,17 +32,17 @@ mod location;
 mod names;
 mod pack;
 mod patience;
-mod progress;
 mod reader;
-mod readings;
 mod repository;
 mod restore;
 mod save;
 mod series;
 mod server;
+mod slice;
 mod succession;
 mod tally;
 mod throttle;
+mod unadopted;
 mod verify;
 mod walk;
 
@@ -51,7 +50,6 @@ pub use bookmark::Bookmark;
 pub use export::{export, export_copy};
 pub use freezer::Room;
 pub use listing::{list_accounts, list_accounts_until};
-pub use progress::Leader;
 pub use reader::Reader;
 pub use repository::Repository;
 pub use restore::{Restored, restore};
@@ -59,8 +57,5 @@ pub use save::{Mode, Saved, back_up};
 pub use server::{Server, Source};
 pub use tally::{Counts, Tally};
 pub use verify::{Backup, Verified};
-
-/// The version of the format, which begins every block and follows the magic of every other file.
-const FORMAT: u8 = 1;
 
 type Pieces = futures::stream::BoxStream<'static, Result<quillmark_proto::Piece, tonic::Status>>;

@@ -1,20 +1,29 @@
 //! The names of all accounts, a page at a time.
+//!
+//! Proving a copy would read every key, so two copies give just their names. They are not as of one
+//! moment, so a name that only one has shows no damage. An ordinary read then decides, and that has
+//! been checked by a second copy itself. Only a group that has no second copy to ask is proved.
 
 use crate::{
     Reader, block,
+    unadopted::next_confirmed,
     walk::{Step, Walk},
 };
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use quillmark_proto::{ReadGroupsRequest, account_hash, piece::Kind};
+use futures::{StreamExt, TryStreamExt, stream};
+use quillmark_client::{Error, Op, Page};
+use quillmark_proto::{ReadGroupsRequest, WantedGroup, account_hash};
 use std::{
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::{Duration, Instant},
 };
 
 const GROUPS_AT_ONCE: u64 = 512;
+const READS_AT_ONCE: usize = 16;
 /// A page ends after about this long, even if it has found nothing.
-const PAGE_TIME: Duration = Duration::from_millis(500);
+pub(crate) const PAGE_TIME: Duration = Duration::from_millis(500);
 
 /// Up to `limit` accounts from `first_hash` on, and the hash that the next page starts at.
 /// Accounts of equal hash share a page, even beyond the limit.
@@ -33,31 +42,64 @@ pub async fn list_accounts_until(
     limit: usize,
     end: Instant,
 ) -> Result<(Vec<Bytes>, Option<u64>)> {
-    let mut accounts = Vec::<Bytes>::new();
-    let mut next = reader.group_at(first_hash);
-    for batch in batches(next..reader.groups(), end) {
-        next = batch.end;
-        let groups = reader.barriers(batch).await?;
-        let request = ReadGroupsRequest { groups, first_hash, names_only: true, ..<_>::default() };
-        let (mut walk, mut settled) = (Walk::new(reader, request, None), accounts.len());
-        while let Some(step) = walk.next().await? {
-            match step {
-                Step::Piece(_, Kind::Block(names)) => {
-                    for block::Record { account, .. } in block::decode(&names.data)? {
-                        let hash = account_hash(&account);
-                        let is_new = accounts.last().is_some_and(|last| account_hash(last) < hash);
-                        if accounts.len() >= limit && is_new {
-                            return Ok((accounts, Some(hash)));
-                        }
-                        accounts.push(account);
-                    }
-                }
-                Step::Piece(..) => settled = accounts.len(),
-                Step::Restart(_) => accounts.truncate(settled),
-            }
+    let Names { found, horizon, abandoned, .. } = page(reader, first_hash, limit, end).await?;
+    if let Some(group) = abandoned.first() {
+        bail!("no copy of group {group} could be proved, so its accounts are not known");
+    }
+    Ok((found.into_iter().map(|(_, name)| name).collect(), horizon))
+}
+
+/// The accounts in a range of hashes.
+#[derive(Default)]
+pub(crate) struct Names {
+    /// With their hashes.
+    pub(crate) found: BTreeSet<(u64, Bytes)>,
+    /// Where the range ends, unless it goes on to the end of its groups.
+    pub(crate) horizon: Option<u64>,
+    /// The groups whose names may be missing.
+    abandoned: Vec<u64>,
+    /// By group, the node that gave them.
+    sources: BTreeMap<u64, u32>,
+}
+
+impl Names {
+    fn end_at(&mut self, horizon: Option<u64>) {
+        self.horizon = self.horizon.into_iter().chain(horizon).min();
+        if let Some(horizon) = self.horizon {
+            self.found.split_off(&(horizon, Bytes::new()));
         }
     }
-    Ok((accounts, reader.first_hash(next)))
+
+    fn keep_first(&mut self, limit: usize) {
+        if self.found.len() > limit {
+            let last = self.found.iter().nth(limit - 1).map(|it| it.0);
+            let mut later = self.found.iter().skip(limit).map(|it| it.0);
+            self.end_at(later.find(|&hash| Some(hash) > last));
+        }
+    }
+}
+
+pub(crate) async fn page(
+    reader: &Reader,
+    first_hash: u64,
+    limit: usize,
+    end: Instant,
+) -> Result<Names> {
+    let (mut page, mut next) = (Names::default(), reader.group_at(first_hash));
+    for batch in batches(next..reader.groups(), end) {
+        next = batch.end;
+        let lister =
+            Lister { reader, first_hash, limit: limit.saturating_sub(page.found.len()).max(1) };
+        let mut more = lister.compare(&reader.barriers(batch).await?).await?;
+        page.found.append(&mut more.found);
+        page.abandoned.append(&mut more.abandoned);
+        page.end_at(more.horizon);
+        page.keep_first(limit);
+        if page.horizon.is_some() {
+            return Ok(page);
+        }
+    }
+    Ok(Names { horizon: reader.first_hash(next), ..page })
 }
 
 /// Until the page's time is up, but at least one. Without it the next page would start at the
@@ -67,6 +109,95 @@ fn batches(groups: Range<u64>, until: Instant) -> impl Iterator<Item = Range<u64
     let starts = groups.step_by(GROUPS_AT_ONCE as usize);
     let starts = starts.take_while(move |&start| start == first || Instant::now() < until);
     starts.map(move |start| start..(start + GROUPS_AT_ONCE).min(end))
+}
+
+struct Lister<'a> {
+    reader: &'a Reader,
+    first_hash: u64,
+    limit: usize,
+}
+
+impl Lister<'_> {
+    async fn compare(&self, groups: &[WantedGroup]) -> Result<Names> {
+        let mut first = self.gather(self.walk(groups, |_| true, false), false).await?;
+        let others = self.walk(groups, |it| first.sources.contains_key(it), false);
+        let mut second = self.gather(others.besides(first.sources.clone()).hasty(), false).await?;
+        let lone = self.walk(groups, |it| second.abandoned.contains(it), true);
+        let mut proved = self.gather(lone, true).await?;
+        second.found.append(&mut proved.found);
+        first.abandoned.append(&mut proved.abandoned);
+        first.end_at(second.horizon);
+        first.end_at(proved.horizon);
+        second.end_at(first.horizon);
+
+        let odd = Vec::from_iter(first.found.symmetric_difference(&second.found).cloned());
+        let reads = stream::iter(odd).map(|it| self.look_up(it)).buffered(READS_AT_ONCE);
+        for (account, exists) in reads.try_collect::<Vec<_>>().await? {
+            _ = if exists { first.found.insert(account) } else { first.found.remove(&account) };
+        }
+        Ok(first)
+    }
+
+    fn walk(
+        &self,
+        groups: &[WantedGroup],
+        wants: impl Fn(&u64) -> bool,
+        proves_names: bool,
+    ) -> Walk<'_> {
+        let groups = groups.iter().copied().filter(|it| wants(&it.group)).collect();
+        let (first_hash, names_only) = (self.first_hash, true);
+        let request =
+            ReadGroupsRequest { groups, first_hash, names_only, proves_names, ..<_>::default() };
+        Walk::new(self.reader, request, None)
+    }
+
+    /// Stops at the limit, or if it `proves`, at the end of the group in which that is reached.
+    async fn gather(&self, mut walk: Walk<'_>, proves: bool) -> Result<Names> {
+        let (mut all, mut under_way) = (Names::default(), Names::default());
+        while all.horizon.is_none()
+            && let Some(step) = next_confirmed(&mut walk).await?
+        {
+            let source = match step {
+                Step::Block(block) => {
+                    let (group, node) = walk.source().expect("it is under way");
+                    let names = block::decode(&block.data)?.into_iter();
+                    let names = names.map(|it| (account_hash(&it.account), it.account));
+                    // A damaged name may have any hash, and must not move the horizon past a group.
+                    under_way.found.extend(names.filter(|it| self.reader.group_at(it.0) == group));
+                    under_way.keep_first(self.limit.saturating_sub(all.found.len()).max(1));
+                    (under_way.horizon.is_some() && !proves).then_some((group, node))
+                }
+                Step::End(ended) => Some((ended.wanted.group, ended.node)),
+                step => {
+                    if let Step::Abandoned(group) = step {
+                        all.abandoned.push(group);
+                    }
+                    under_way = Names::default();
+                    None
+                }
+            };
+            if let Some((group, node)) = source {
+                all.sources.insert(group, node);
+                all.found.extend(std::mem::take(&mut under_way.found));
+                all.end_at(under_way.horizon.take());
+                all.keep_first(self.limit);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether the account holds a key.
+    async fn look_up(&self, account: (u64, Bytes)) -> Result<((u64, Bytes), bool)> {
+        let exists = match self.reader.execute(account.1.clone(), &[Op::scan("", "", 1)]).await {
+            // No account can have that name.
+            Err(Error::Invalid(_)) => false,
+            read => {
+                let results = read.context("cannot tell whether an account exists")?.results;
+                results.into_iter().any(|it| !Page::from(it).entries.is_empty())
+            }
+        };
+        Ok((account, exists))
+    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use std::{
     fs::{self, DirBuilder, File, Permissions},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Seek, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown},
     path::Path,
     thread,
@@ -64,21 +64,29 @@ pub(crate) fn write_new(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     }
 }
 
-/// Makes a new file durable, with its name and that of its folder.
+/// Makes a new file durable, with its name and that of its folder. Returns what the disk then gives back.
 ///
 /// Nothing refers to a part before it is whole, so it needs no temporary name.
-pub(crate) fn write_gently(path: &Path, blocks: &[Bytes]) -> io::Result<()> {
+pub(crate) fn write_gently(path: &Path, blocks: &[Bytes]) -> io::Result<Bytes> {
     let folder = path.parent().expect("a part is in a backup's folder");
     // Never the backup's own folder: without that, this is not the directory that has its plan.
     make_folder(folder)?;
-    let mut file = make_file(path)?;
-    for request in blocks.concat().chunks(REQUEST_BYTES) {
+    let (mut file, mut bytes) = (make_file(path)?, blocks.concat());
+    for request in bytes.chunks(REQUEST_BYTES) {
         file.write_all(request)?;
         evict(&file);
         thread::sleep(PAUSE);
     }
     file.sync_all()?;
-    sync_two(folder)
+    sync_two(folder)?;
+    evict(&file);
+    // Reading ahead would make the requests larger.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    file.rewind()?;
+    bytes.chunks_mut(REQUEST_BYTES).try_for_each(|request| file.read_exact(request))?;
+    evict(&file);
+    Ok(bytes.into())
 }
 
 fn make_folder(path: &Path) -> io::Result<()> {
@@ -89,7 +97,7 @@ fn make_folder(path: &Path) -> io::Result<()> {
 }
 
 fn make_file(path: &Path) -> io::Result<File> {
-    let file = File::options().write(true).create_new(true).mode(FILE_MODE).open(path);
+    let file = File::options().read(true).write(true).create_new(true).mode(FILE_MODE).open(path);
     file.inspect(|_| inherit_group(path))
 }
 

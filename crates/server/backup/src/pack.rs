@@ -1,4 +1,4 @@
-//! Gathers blocks into parts, and stores them.
+//! Gathers blocks into parts, stores them, and reads them back.
 //!
 //! A node does this with its own blocks if it can reach the repository, and the command otherwise.
 
@@ -7,10 +7,9 @@ use futures::{StreamExt, stream};
 use quillmark_proto::{Block, Extent, Piece, piece::Kind};
 use std::mem;
 use tonic::Status;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A part ends once it passes this size.
-const PART_BYTES: u64 = 8 << 20;
+pub(crate) const PART_BYTES: u64 = 8 << 20;
 
 /// Replaces each block by its extent, and passes nothing on before the blocks up to it are durable.
 /// With `patience`, it fails if a part takes too long.
@@ -50,18 +49,19 @@ async fn store(
     backup: &str,
     patience: Option<&Patience>,
 ) -> anyhow::Result<()> {
-    let (part, mut blocks, mut offset) = (new_part_name(backup), Vec::new(), 0);
+    let (part, mut blocks, mut extents, mut offset) = (new_part_name(backup), vec![], vec![], 0);
     for piece in pieces.iter_mut().flatten() {
         let Some(Kind::Block(block)) = &mut piece.kind else { continue };
-        let Block { data, records } = mem::take(block);
-        let (part, length, checksum) = (part.clone(), data.len() as u64, xxh3_64(&data));
-        piece.kind =
-            Some(Kind::Extent(Extent { part, part_bytes, offset, length, checksum, records }));
+        let Block { data, records, checksum } = mem::take(block);
+        let (part, length) = (part.clone(), data.len() as u64);
+        let extent = Extent { part, part_bytes, offset, length, checksum, records };
+        piece.kind = Some(Kind::Extent(extent.clone()));
+        extents.push(extent);
         offset += length;
         blocks.push(data);
     }
     let repository = repository.clone();
-    let put = async move { repository.put_part(&part, blocks).await };
+    let put = async move { repository.put_part(&extents, blocks).await };
     match patience {
         Some(patience) => patience.wait_for(put).await,
         None => put.await,

@@ -1,16 +1,17 @@
 //! A client that reads whole groups: their barriers, and which node to ask for each.
 
-use crate::{Pieces, digests::Links};
+use crate::Pieces;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use parking_lot::Mutex;
 use quillmark_client::{Client, Committed, Error, Op};
-use quillmark_proto::{ReadGroupsRequest, WantedGroup, group_of};
+use quillmark_proto::{Piece, ReadGroupsRequest, WantedGroup, group_of, piece::Kind};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 use tonic::Status;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Barriers are ordinary reads, and compete with clients. So few are sent at a time.
 const BARRIERS_IN_FLIGHT: usize = 32;
@@ -29,15 +30,17 @@ pub struct Reader {
     failures: Mutex<BTreeMap<u32, Instant>>,
     /// The nodes that cannot store their own blocks, and why.
     pub(crate) relayed: Mutex<BTreeMap<u32, String>>,
-    pub(crate) links: Links,
+    /// The nodes that were waited for until the time was up, in place of a copy that could not be
+    /// proved. For any other such group they are asked only once.
+    pub(crate) awaited_in_vain: Mutex<BTreeSet<u32>>,
 }
 
 impl Reader {
     /// `timeout` bounds the wait for each answer. With millions of groups, this takes a second.
     pub fn new(client: Client, timeout: Duration) -> Reader {
         let probes = probes(client.map().groups());
-        let (failures, relayed, links) = Default::default();
-        Reader { client, timeout, probes, failures, relayed, links }
+        let (failures, relayed, awaited_in_vain) = Default::default();
+        Reader { client, timeout, probes, failures, relayed, awaited_in_vain }
     }
 
     /// The nodes that could not write to the repository, so that their share came by way of this
@@ -53,6 +56,12 @@ impl Reader {
     /// The lowest hash in `group`, or `None` past the last group.
     pub(crate) fn first_hash(&self, group: u64) -> Option<u64> {
         (u128::from(group) << 64).div_ceil(self.groups().into()).try_into().ok()
+    }
+
+    /// The group's first and last.
+    pub(crate) fn hashes_of(&self, group: u64) -> (u64, u64) {
+        let first = self.first_hash(group).expect("the group exists");
+        (first, self.first_hash(group + 1).map_or(u64::MAX, |it| it - 1))
     }
 
     pub(crate) fn group_at(&self, hash: u64) -> u64 {
@@ -73,7 +82,7 @@ impl Reader {
         let account = self.probes[group as usize].to_le_bytes();
         let read = self.execute(account.to_vec().into(), &[Op::get("barrier")]).await;
         let min_version = read.with_context(|| format!("group {group} does not answer"))?.version;
-        Ok(WantedGroup { group, min_version, known: None })
+        Ok(WantedGroup { group, min_version, known_sum: None })
     }
 
     /// Sends a request until it is done. It must do no harm if it runs twice.
@@ -102,24 +111,18 @@ impl Reader {
         self.failures.lock().insert(node, Instant::now());
     }
 
-    /// The preferred leader, which is the likeliest to be up to date, unless it has failed lately or is
-    /// `avoided`. Of those, the later ones are avoided more.
-    pub(crate) fn node_for(&self, group: u64, avoided: &[u32]) -> u32 {
+    /// The preferred leader, which is the likeliest to be up to date, unless it has failed lately.
+    /// `None` if all the group's nodes are `excluded`.
+    pub(crate) fn node_for(&self, group: u64, excluded: &[u32]) -> Option<u32> {
         let (map, failures) = (self.client.map(), self.failures.lock());
         let avoidance = avoidance(self.timeout);
         let failed_at = |node: &u32| failures.get(node).filter(|at| at.elapsed() < avoidance);
-        let rank = |node: &u32| (failed_at(node), avoided.iter().rposition(|it| it == node));
-        map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
+        let nodes = map.nodes_of(group).iter().copied();
+        nodes.filter(|node| !excluded.contains(node)).min_by_key(failed_at)
     }
 
-    /// The same, whatever has failed lately.
-    pub(crate) fn least_avoided(&self, group: u64, avoided: &[u32]) -> u32 {
-        let rank = |node: &u32| avoided.iter().rposition(|it| it == node);
-        let map = self.client.map();
-        map.nodes_of(group).iter().copied().min_by_key(rank).expect("a group has a node")
-    }
-
-    /// Starts a call. Its stream has no heartbeats, and fails if the node falls silent.
+    /// Starts a call. Its stream has no heartbeats, and fails if the node falls silent, or a block
+    /// is no longer the one that was proved.
     pub(crate) async fn open(&self, node: u32, request: ReadGroupsRequest) -> Pieces {
         let (timeout, silent) = (self.timeout, || Status::deadline_exceeded("it does not answer"));
         let call = async {
@@ -138,7 +141,13 @@ impl Reader {
             let piece = tokio::time::timeout(timeout, pieces.message()).await;
             Ok(piece.map_err(|_| silent())??.map(|piece| (piece, pieces)))
         });
-        timed.try_filter(|piece| ready(piece.kind.is_some())).boxed()
+        let check = async |piece: Piece| match &piece.kind {
+            Some(Kind::Block(block)) if xxh3_64(&block.data) != block.checksum => {
+                Err(Status::data_loss("a block was damaged on its way"))
+            }
+            kind => Ok(kind.is_some().then_some(piece)),
+        };
+        timed.try_filter_map(check).boxed()
     }
 }
 

@@ -1,7 +1,6 @@
 //! The directory or bucket that holds a series of backups, and the files in it.
 
 use crate::{
-    FORMAT,
     bucket::{self, Intake, SHARED_SETTINGS, Settings},
     local,
     location::Location,
@@ -13,12 +12,31 @@ use object_store::{
     Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path,
 };
 use prost::Message;
-use quillmark_proto::{BackupDestination, Extent};
+use quillmark_proto::{BackupDestination, BackupIndex, BackupManifest, BackupPlan, Extent};
 use std::{env, fs, io, path::PathBuf, sync::Arc};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8] = b"QMBK";
+
+/// A message that is a file of a backup.
+pub(crate) trait Stored: Message + Default {
+    /// The version in which it is written. Those before it are read too.
+    const FORMAT: u8;
+}
+
+/// If earlier releases could not read it, they would add to a series that is not their cluster's.
+impl Stored for BackupPlan {
+    const FORMAT: u8 = 1;
+}
+
+impl Stored for BackupIndex {
+    const FORMAT: u8 = 2;
+}
+
+impl Stored for BackupManifest {
+    const FORMAT: u8 = 2;
+}
 
 /// A directory, or a prefix in an S3 bucket. Clones share connections.
 #[derive(Clone)]
@@ -126,25 +144,27 @@ impl Repository {
         self.on_disk("", close).await
     }
 
-    pub(crate) async fn put_part(&self, name: &str, blocks: Vec<Bytes>) -> Result<()> {
-        let written = match self.is_directory() {
-            true => self.on_disk(name, move |path| local::write_gently(path, &blocks)).await,
-            false => {
-                let written = self.store.put(&name.into(), blocks.into_iter().collect()).await;
-                written.map(drop).map_err(Into::into)
+    /// Writes the part that `extents` describe, reads it back, and checks it.
+    pub(crate) async fn put_part(&self, extents: &[Extent], blocks: Vec<Bytes>) -> Result<()> {
+        let name = extents[0].part.as_str();
+        let write = async {
+            if self.is_directory() {
+                return self.on_disk(name, move |path| local::write_gently(path, &blocks)).await;
             }
+            self.store.put(&name.into(), blocks.into_iter().collect()).await?;
+            Ok(self.store.get(&name.into()).await?.bytes().await?)
         };
-        written.with_context(|| format!("cannot write {}", self.path_of(name)))
+        let found = write.await.with_context(|| format!("cannot write {}", self.path_of(name)))?;
+        extents.iter().try_for_each(|it| {
+            let block = found.get(it.offset as usize..(it.offset + it.length) as usize);
+            self.check_block(it, block.unwrap_or_default())
+        })
     }
 
     /// Stores a message with a checksum, unless the file exists, so that no command changes what
     /// another relies on. Returns the checksum of whichever was first.
-    pub(crate) async fn write_once<M: Message + Default>(
-        &self,
-        name: &str,
-        message: &M,
-    ) -> Result<u64> {
-        let mut bytes = [MAGIC, &[FORMAT], &message.encode_to_vec()].concat();
+    pub(crate) async fn write_once<M: Stored>(&self, name: &str, message: &M) -> Result<u64> {
+        let mut bytes = [MAGIC, &[M::FORMAT], &message.encode_to_vec()].concat();
         let checksum = xxh3_64(&bytes);
         bytes.extend(checksum.to_le_bytes());
         if self.put_new(name, bytes).await? {
@@ -207,7 +227,7 @@ impl Repository {
     }
 
     /// Reads a message and its checksum, or `None` if there is no such file.
-    pub(crate) async fn read<M: Message + Default>(&self, name: &str) -> Result<Option<(M, u64)>> {
+    pub(crate) async fn read<M: Stored>(&self, name: &str) -> Result<Option<(M, u64)>> {
         let unreadable = || format!("cannot read {}", self.path_of(name));
         let file = match self.store.get(&name.into()).await {
             Err(Error::NotFound { .. }) => return Ok(None),
@@ -222,7 +242,8 @@ impl Repository {
         let intact = sealed.filter(|&(body, checksum)| xxh3_64(body) == checksum);
         let (body, checksum) =
             intact.with_context(|| self.damage(name, "its checksum is wrong"))?;
-        let Some([FORMAT, message @ ..]) = body.strip_prefix(MAGIC) else {
+        let versioned = body.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
+        let Some((_, message)) = versioned.filter(|it| (1..=M::FORMAT).contains(it.0)) else {
             bail!("{} is in a format that this version cannot read", self.path_of(name))
         };
         let message =
@@ -249,13 +270,23 @@ impl Repository {
         let ranges: Vec<_> = extents.iter().map(|it| it.offset..it.offset + it.length).collect();
         let blocks = self.store.get_ranges(&part.into(), &ranges).await;
         let blocks = blocks.with_context(|| format!("cannot read {}", self.path_of(part)))?;
-        for (block, Extent { checksum, offset, .. }) in blocks.iter().zip(extents) {
-            ensure!(
-                xxh3_64(block) == *checksum,
-                self.damage(part, &format!("the block at byte {offset} has the wrong checksum"))
-            );
-        }
+        blocks
+            .iter()
+            .zip(extents)
+            .try_for_each(|(block, extent)| self.check_block(extent, block))?;
         Ok(blocks)
+    }
+
+    fn check_block(
+        &self,
+        Extent { part, offset, checksum, .. }: &Extent,
+        block: &[u8],
+    ) -> Result<()> {
+        ensure!(
+            xxh3_64(block) == *checksum,
+            self.damage(part, &format!("the block at byte {offset} has the wrong checksum"))
+        );
+        Ok(())
     }
 
     pub(crate) fn path_of(&self, name: &str) -> String {

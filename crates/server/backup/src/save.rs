@@ -3,16 +3,16 @@
 use crate::{
     Reader, Repository, Tally, bookmark,
     names::{index_name, manifest_name, plan_name},
-    readings::{Earlier, Reading, Readings},
+    repository::Stored,
     series::Place,
+    slice::{self, sum_of},
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use prost::Message;
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, DisputedGroup, HashRange,
+    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, HashRange, UnprovedGroup,
     unix_micros,
 };
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -31,8 +31,6 @@ const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum Mode {
     /// Begin a new backup, which refers to earlier ones for the groups that have not changed.
     Incremental,
-    /// The same, but leave it to the next backup to compare what has changed, as earlier releases did.
-    Uncompared,
     /// Begin a new backup, which refers to no other.
     Full,
     /// Finish the latest backup. It holds what was acknowledged before it first began.
@@ -43,10 +41,8 @@ pub enum Mode {
 pub struct Saved {
     /// Its name within its repository.
     pub id: String,
-    /// The groups whose copies differ, so that it may hold wrong values for them.
-    pub disputed: Vec<DisputedGroup>,
-    /// The groups for which it rests on one copy, since no other could be compared with that.
-    pub uncompared: Vec<u64>,
+    /// The groups of which no copy could be proved, so that it may hold wrong values for them.
+    pub unproved: Vec<UnprovedGroup>,
 }
 
 /// Backs up the cluster, and returns once all of it is durable.
@@ -75,10 +71,10 @@ pub async fn back_up(
     bookmark::ensure_no_restore(reader).await?;
     ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
-    let BackupManifest { disputed, uncompared, .. } =
+    let BackupManifest { unproved, .. } =
         finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
     ensure_not_overtaken(repository, &place.id, &cluster).await?;
-    Ok(Saved { id: place.id.clone(), disputed, uncompared })
+    Ok(Saved { id: place.id.clone(), unproved })
 }
 
 fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> BackupPlan {
@@ -121,7 +117,7 @@ impl Saver<'_> {
     /// Keeps every node busy with the slices that begin on it. Returns the indexes' checksums.
     async fn save_all(&self, slices: &[u64]) -> Result<Vec<u64>> {
         let starts: Vec<u64> = slices.iter().map(|&hash| self.reader.group_at(hash)).collect();
-        let mut shares = BTreeMap::<u32, Vec<Range<u64>>>::new();
+        let mut shares = BTreeMap::<Option<u32>, Vec<Range<u64>>>::new();
         for (&start, &end) in starts.iter().zip(starts[1..].iter().chain([&self.reader.groups()])) {
             shares.entry(self.reader.node_for(start, &[])).or_default().push(start..end);
         }
@@ -137,45 +133,39 @@ impl Saver<'_> {
     }
 
     /// Writes the manifest, if all that it vouches for is still there. A backup takes hours, in which
-    /// a mount may go away, or folders be deleted. It names the doubtful groups, whichever command found them.
+    /// a mount may go away, or folders be deleted. It names the unproved groups, whichever command found them.
     async fn finish(&self, index_checksums: Vec<u64>) -> Result<BackupManifest> {
         let Saver { repository, place: Place { id, plan, plan_checksum, .. }, .. } = *self;
         let check = async |(&first_hash, &checksum)| {
             let index: BackupIndex = self.read_back(&index_name(id, first_hash), checksum).await?;
+            ensure_sums(&index)?;
             let extents = index.ranges.iter().flat_map(|range| &range.extents);
             for (part, extent) in extents.map(|it| (&it.part, it)).collect::<BTreeMap<_, _>>() {
                 ensure!(self.place.may_refer_to(extent), "{part} is from before a full backup");
                 repository.check_part(extent).await?;
             }
-            let disputed = index.ranges.iter().filter(|range| !range.suspects.is_empty());
-            let name = |&HashRange { first, last, .. }| DisputedGroup {
+            let unproved = index.ranges.iter().filter(|range| range.is_unproved);
+            let name = |&HashRange { first, last, .. }| UnprovedGroup {
                 group: self.reader.group_at(first),
                 first,
                 last,
             };
-            let uncompared = index.ranges.iter().filter(|range| range.is_uncompared);
-            let uncompared = uncompared.map(|range| self.reader.group_at(range.first));
-            Ok((Vec::from_iter(disputed.map(name)), Vec::from_iter(uncompared)))
+            Ok(Vec::from_iter(unproved.map(name)))
         };
         let slices = stream::iter(plan.slices.iter().zip(&index_checksums));
-        let found: Vec<_> =
-            slices.map(check).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
-        let (disputed, uncompared): (Vec<_>, Vec<_>) = found.into_iter().unzip();
-        let (mut disputed, mut uncompared) = (disputed.concat(), uncompared.concat());
-        disputed.sort_by_key(|it| it.first);
-        uncompared.sort_unstable();
+        let unproved = slices.map(check).buffered(CHECKS_AT_ONCE).try_concat().await?;
         repository.sync(&format!("{id}/index")).await?;
-        let manifest =
-            BackupManifest { plan_checksum: *plan_checksum, index_checksums, disputed, uncompared };
+        let (plan_checksum, uncompared) = (*plan_checksum, Vec::new());
+        let manifest = BackupManifest { plan_checksum, index_checksums, unproved, uncompared };
         let checksum = repository.write_once(&manifest_name(id), &manifest).await?;
         repository.sync(id).await?;
         let written: BackupManifest = self.read_back(&manifest_name(id), checksum).await?;
         ensure!(written == manifest, "another command has given it another manifest");
-        self.read_back::<BackupPlan>(&plan_name(id), *plan_checksum).await?;
+        self.read_back::<BackupPlan>(&plan_name(id), plan_checksum).await?;
         Ok(manifest)
     }
 
-    async fn read_back<M: Message + Default>(&self, name: &str, checksum: u64) -> Result<M> {
+    async fn read_back<M: Stored>(&self, name: &str, checksum: u64) -> Result<M> {
         let (found, path) = (self.repository.read(name).await?, self.repository.path_of(name));
         let (message, found) = found.with_context(|| format!("{path} is missing"))?;
         ensure!(found == checksum, "{path} has been replaced");
@@ -184,38 +174,16 @@ impl Saver<'_> {
 
     async fn save_slice(&self, groups: Range<u64>) -> Result<u64> {
         let Saver { reader, repository, tally, .. } = *self;
-        let (first_hash, _) = self.hashes_of(groups.start);
+        let (first_hash, _) = reader.hashes_of(groups.start);
         let name = index_name(&self.place.id, first_hash);
         if self.mode == Mode::Resume
-            && let Some((_, checksum)) = repository.read::<BackupIndex>(&name).await?
+            && let Some((index, checksum)) = repository.read(&name).await?
         {
-            return Ok(checksum);
+            return ensure_sums(&index).map(|()| checksum);
         }
-        let mut earlier = self.earlier(first_hash).await;
-        let mut readings = Readings::new(reader, repository, &self.place.id);
-        for wanted in reader.barriers(groups).await? {
-            readings.want(wanted, earlier.remove(&self.hashes_of(wanted.group)));
-        }
-        let mut ranges = Vec::new();
-        for (group, reading) in readings.take(self.mode != Mode::Uncompared).await? {
-            let Reading { revision, extents, is_reused, suspects, distrusted, is_uncompared } =
-                reading;
-            if is_reused {
-                tally.update(|counts| counts.unchanged_groups += 1);
-            } else {
-                extents.iter().for_each(|extent| tally.add_extent(extent));
-            }
-            let (first, last) = self.hashes_of(group);
-            ranges.push(HashRange {
-                first,
-                last,
-                revision: Some(revision),
-                extents,
-                suspects,
-                distrusted,
-                is_uncompared,
-            });
-        }
+        let earlier = self.earlier(first_hash).await;
+        let ranges =
+            slice::store(reader, repository, &self.place.id, groups, earlier, tally).await?;
         ensure!(
             !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),
             "the cluster was empty when this backup began, so a restore may be filling it. Back up again"
@@ -223,18 +191,13 @@ impl Saver<'_> {
         repository.write_once(&name, &BackupIndex { ranges }).await
     }
 
-    /// The group's first and last.
-    fn hashes_of(&self, group: u64) -> (u64, u64) {
-        let first = self.reader.first_hash(group).expect("the group exists");
-        (first, self.reader.first_hash(group + 1).map_or(u64::MAX, |it| it - 1))
-    }
-
-    /// What the latest earlier index of a slice holds. What has lost a part, or may soon, is not reusable.
-    async fn earlier(&self, first_hash: u64) -> BTreeMap<(u64, u64), Earlier> {
-        for base in &self.place.bases {
+    /// What the latest earlier index of a slice holds that was proved, and has lost no part, nor may soon.
+    async fn earlier(&self, first_hash: u64) -> BTreeMap<(u64, u64), HashRange> {
+        for base in self.place.bases.iter().filter(|base| self.place.may_build_on(base)) {
             let index = self.repository.read(&index_name(base, first_hash)).await;
-            let Ok(Some((BackupIndex { ranges }, _))) = index else { continue };
-            let (is_base, mut is_usable) = (self.place.may_build_on(base), BTreeMap::new());
+            let Ok(Some((BackupIndex { mut ranges }, _))) = index else { continue };
+            ranges.retain(|range| sum_of(range).is_some() && !range.is_unproved);
+            let mut is_usable = BTreeMap::new();
             for extent in ranges.iter().flat_map(|range| &range.extents) {
                 if !is_usable.contains_key(&extent.part) {
                     let is_sound = self.place.may_refer_to(extent)
@@ -242,12 +205,17 @@ impl Saver<'_> {
                     is_usable.insert(extent.part.clone(), is_sound);
                 }
             }
-            let earlier = ranges.into_iter().map(|range| {
-                let is_reusable = is_base && range.extents.iter().all(|it| is_usable[&it.part]);
-                ((range.first, range.last), Earlier { range, is_reusable })
-            });
-            return earlier.collect();
+            ranges.retain(|range| range.extents.iter().all(|it| is_usable[&it.part]));
+            return ranges.into_iter().map(|range| ((range.first, range.last), range)).collect();
         }
         BTreeMap::new()
     }
+}
+
+fn ensure_sums(index: &BackupIndex) -> Result<()> {
+    ensure!(
+        index.ranges.iter().all(|range| sum_of(range).is_some()),
+        "an earlier version wrote some of this backup, and proved none of that. Begin a new one"
+    );
+    Ok(())
 }

@@ -18,7 +18,7 @@ pub(crate) struct Place {
     pub(crate) id: String,
     pub(crate) plan: BackupPlan,
     pub(crate) plan_checksum: u64,
-    /// The backups whose indexes may save work or serve for comparison, newest first.
+    /// The backups whose indexes may save work, newest first.
     pub(crate) bases: Vec<String>,
     /// The latest full backup, which may be this one. Empty if there is none.
     floor: String,

@@ -1,7 +1,7 @@
 //! The node's side: sending its copies, and listing accounts for a caller.
 
 use crate::{
-    Leader, Pieces, Reader, Repository,
+    Pieces, Reader, Repository,
     bucket::Intake,
     copies::{Call, absent, send_group},
     freezer::{Freezer, Room, Turns},
@@ -13,6 +13,7 @@ use crate::{
 use anyhow::{Context, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Clock, Options};
+use quillmark_model::Applied;
 use quillmark_proto::{
     BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest, Piece,
     ReadGroupsRequest, WantedGroup,
@@ -55,11 +56,14 @@ pub trait Source: Send + Sync + 'static {
         None
     }
 
-    /// The group's leader, if when asked now it counts this node's replica among its members.
-    fn confirm_membership(&self, group: u64) -> impl Future<Output = Option<Leader>> + Send;
+    /// Whether the group's leader, when asked now, counts this node's replica among its members.
+    fn is_member(&self, group: u64) -> impl Future<Output = bool> + Send;
 
-    /// The index of the last entry that the node's copy has applied. May block.
-    fn applied(&self, group: u64) -> Option<u64>;
+    /// The head of the node's copy. May block.
+    fn applied(&self, group: u64) -> Option<Applied>;
+
+    /// Hears that a reading of the node's copy has failed its proof.
+    fn prove_soon(&self, group: u64);
 
     /// Whether `copy` may leave the node now, which a removed or condemned one may not. May block.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;
@@ -69,14 +73,8 @@ pub trait Source: Send + Sync + 'static {
         0
     }
 
-    /// Differs for each copy of a group that this node has had.
-    fn id(copy: &Self::Copy) -> u64;
-
-    /// The index of the last entry that `copy` has applied.
-    fn index(copy: &Self::Copy) -> u64;
-
-    /// The ledger's summary.
-    fn summary(copy: &Self::Copy) -> &[u8];
+    /// The head of `copy`.
+    fn head(copy: &Self::Copy) -> &Applied;
 
     /// A [`Scanner`](quillmark_ledger::Scanner) of `copy`. May block.
     fn scan(
@@ -109,8 +107,6 @@ pub trait Source: Send + Sync + 'static {
 /// Answers the calls, on a runtime whose threads may block.
 pub struct Server {
     runtime: Handle,
-    /// A random number.
-    process: u64,
     patience: Patience,
     turns: Turns,
     packers: Arc<Semaphore>,
@@ -138,11 +134,10 @@ impl Server {
     pub fn new(runtime: Handle) -> Server {
         let [packers, listings] =
             [MAX_PACKERS, MAX_LISTINGS].map(|count| Arc::new(Semaphore::new(count)));
-        let (process, patience) = (rand::random(), Patience::new());
+
         Server {
             runtime,
-            process,
-            patience,
+            patience: Patience::new(),
             turns: Turns::new(),
             packers,
             listings,
@@ -157,23 +152,30 @@ impl Server {
         request: ReadGroupsRequest,
         room: Room,
     ) -> Result<Pieces, Status> {
-        let ReadGroupsRequest { groups, first_hash, names_only, destination, shelved, compares } =
-            request;
+        let ReadGroupsRequest {
+            groups,
+            destination,
+            shelved,
+            first_hash,
+            names_only,
+            proves_names,
+            looks_ahead_after,
+            inspects,
+        } = request;
         let freezer = Freezer { turns: self.turns.clone(), room, shelved };
-        let call = Call { process: self.process, first_hash, names_only, compares };
+        let call = Call { first_hash, names_only, proves_names, looks_ahead_after, inspects };
         let asker = source.clone();
         let confirm = move |wanted: WantedGroup| {
             let source = asker.clone();
-            let confirmed = async move { (wanted, source.confirm_membership(wanted.group).await) };
+            let confirmed = async move { (wanted, source.is_member(wanted.group).await) };
             // It goes on while earlier groups are sent, and ends with the call.
             let (task, outcome) = confirmed.remote_handle();
             tokio::spawn(task);
             outcome
         };
         let groups = stream::iter(groups).map(confirm).buffered(CONFIRMATIONS_AHEAD);
-        let groups = groups.then(move |(it, leader)| {
-            let sent =
-                leader.map(|leader| send_group(source.clone(), freezer.clone(), it, leader, call));
+        let groups = groups.then(move |(it, is_member)| {
+            let sent = is_member.then(|| send_group(source.clone(), freezer.clone(), it, call));
             async move { sent.ok_or_else(|| absent(it.group))?.await }
         });
         let mut pieces = groups.try_flatten().boxed();

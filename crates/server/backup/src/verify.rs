@@ -6,12 +6,13 @@ use crate::{
     bookmark::ACCOUNT,
     contents::Contents,
     names::{index_name, manifest_name, plan_name},
+    slice::sum_of,
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, DisputedGroup, Extent, account_hash,
+    BackupIndex, BackupManifest, BackupPlan, Extent, HashRange, UnprovedGroup, account_hash,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,9 +24,9 @@ pub struct Backup {
     pub id: String,
     /// It holds every write that was acknowledged before this.
     pub began_unix_micros: u64,
-    /// The groups whose copies differed, so that it may hold wrong values for them.
-    pub disputed: Vec<DisputedGroup>,
-    /// The groups for which it rests on one copy, since no other could be compared with that.
+    /// The groups for which it may hold wrong values: no copy could be proved, or in format 1, they differed.
+    pub unproved: Vec<UnprovedGroup>,
+    /// In format 1, the groups for which it rests on one copy, since no other could be compared with that.
     pub uncompared: Vec<u64>,
     pub(crate) repository: Repository,
     /// Whether the command that made it saw to it that no restore was filling the cluster.
@@ -72,7 +73,7 @@ impl Backup {
         Ok(Backup {
             id,
             began_unix_micros,
-            disputed: manifest.disputed,
+            unproved: manifest.unproved,
             uncompared: manifest.uncompared,
             repository,
             is_whole,
@@ -84,7 +85,6 @@ impl Backup {
     pub async fn verify(self, tally: &Tally) -> Result<Verified> {
         tally.update(|counts| counts.slices = self.slices.len() as u64);
         let read = async |slice| {
-            let mut contents = Contents::default();
             let take = async |records: Vec<Record>| {
                 ensure!(
                     records.iter().all(|record| record.account != ACCOUNT),
@@ -92,11 +92,9 @@ impl Backup {
                      holds only part of the ledger. Name an earlier one with --id",
                     self.id
                 );
-                records.iter().for_each(|record| contents.add(record));
                 Ok(())
             };
-            let resendable_until = self.read_slice(slice, tally, take).await?;
-            anyhow::Ok((contents, resendable_until))
+            self.read_slice(slice, tally, take).await
         };
         let reads = stream::iter(self.slices.clone()).map(read).buffer_unordered(SLICES_AT_ONCE);
         let sum = async |a: (Contents, u64), b: (Contents, u64)| Ok((a.0.and(b.0), a.1.max(b.1)));
@@ -104,19 +102,19 @@ impl Backup {
         Ok(Verified { contents, resendable_until_unix_micros, backup: self })
     }
 
-    /// The accounts that it holds in its disputed groups.
-    pub async fn disputed_accounts(&self) -> Result<BTreeSet<Bytes>> {
+    /// The accounts that it holds in its unproved groups.
+    pub async fn unproved_accounts(&self) -> Result<BTreeSet<Bytes>> {
         let (mut accounts, tally) = (BTreeSet::new(), Tally::default());
         let slice_of = |hash| self.slices.iter().rev().find(|slice| slice.0 <= hash);
-        let is_disputed = |hash| {
-            let next = self.disputed.get(self.disputed.partition_point(|it| it.last < hash));
+        let is_unproved = |hash| {
+            let next = self.unproved.get(self.unproved.partition_point(|it| it.last < hash));
             next.is_some_and(|it| it.first <= hash)
         };
-        for &slice in BTreeSet::from_iter(self.disputed.iter().filter_map(|it| slice_of(it.first)))
+        for &slice in BTreeSet::from_iter(self.unproved.iter().filter_map(|it| slice_of(it.first)))
         {
             let take = async |records: Vec<Record>| {
                 let names = records.iter().map(|record| &record.account);
-                let names = names.filter(|name| is_disputed(account_hash(name)));
+                let names = names.filter(|name| is_unproved(account_hash(name)));
                 accounts.extend(names.map(|name| Bytes::copy_from_slice(name)));
                 Ok(())
             };
@@ -125,30 +123,34 @@ impl Backup {
         Ok(accounts)
     }
 
-    /// Checks each block of a slice, and passes its records to `take`. Returns the latest time at
-    /// which a write in it could be resent.
+    /// Checks each block of a slice, and passes its records to `take`. Then it proves each group.
+    /// Returns what it has passed, and the latest time at which a write in the slice could be resent.
     pub(crate) async fn read_slice(
         &self,
         (first_hash, checksum): (u64, u64),
         tally: &Tally,
         mut take: impl AsyncFnMut(Vec<Record>) -> Result<()>,
-    ) -> Result<u64> {
+    ) -> Result<(Contents, u64)> {
         let (repository, name) = (&self.repository, index_name(&self.id, first_hash));
         let index = repository.read::<BackupIndex>(&name).await?;
         let (index, found) =
             index.with_context(|| format!("{} is missing", repository.path_of(&name)))?;
         ensure!(found == checksum, repository.damage(&name, "it is not the one in the manifest"));
         let mut parts = BTreeMap::<&str, (Vec<&Extent>, Vec<_>)>::new();
-        for range in &index.ranges {
+        for (place, range) in index.ranges.iter().enumerate() {
             for extent in &range.extents {
-                let (extents, hashes) = parts.entry(&extent.part).or_default();
+                let (extents, places) = parts.entry(&extent.part).or_default();
                 extents.push(extent);
-                hashes.push(range.first..=range.last);
+                places.push(place);
             }
         }
-        for (part, (extents, hashes)) in parts {
+        let (mut sums, mut passed) = (vec![0u64; index.ranges.len()], Contents::default());
+        for (part, (extents, places)) in parts {
             let blocks = repository.blocks(&extents).await?;
-            for ((block, extent), hashes) in blocks.iter().zip(extents).zip(hashes) {
+            for ((block, extent), place) in blocks.iter().zip(extents).zip(places) {
+                let HashRange { first, last, is_unproved, .. } = index.ranges[place];
+                // Damage to a name changes its hash.
+                let hashes = if is_unproved { 0..=u64::MAX } else { first..=last };
                 let wrong = || repository.damage(part, "a block is not as its index describes it");
                 let mut records = block::decode(block).with_context(wrong)?;
                 let belongs = |record: &Record| hashes.contains(&account_hash(&record.account));
@@ -156,14 +158,25 @@ impl Backup {
                     records.len() == extent.records as usize && records.iter().all(belongs),
                     wrong()
                 );
+                let mut contents = Contents::of(&records);
+                sums[place] = sums[place].wrapping_add(contents.sum);
                 // A restore that claims a live cluster too late has a bookmark there for a moment.
                 records.retain(|record| !self.is_whole || record.account != ACCOUNT);
+                if records.len() as u64 != contents.keys {
+                    contents = Contents::of(&records);
+                }
+                passed = passed.and(contents);
                 take(records).await?;
                 tally.add_extent(extent);
             }
         }
+        let mut proofs = index.ranges.iter().zip(sums);
+        ensure!(
+            proofs.all(|(range, found)| sum_of(range).is_none_or(|sum| sum == found)),
+            repository.damage(&name, "the blocks that it names do not add up to its sums")
+        );
         tally.update(|counts| counts.slices_done += 1);
         let revisions = index.ranges.iter().filter_map(|range| range.revision);
-        Ok(revisions.map(|it| it.resendable_until_unix_micros).max().unwrap_or(0))
+        Ok((passed, revisions.map(|it| it.resendable_until_unix_micros).max().unwrap_or(0)))
     }
 }

@@ -1,9 +1,9 @@
-//! Reading a run of groups in order, from whichever replicas can serve them.
+//! Reading a run of groups in order, each from a replica that can serve it and passes its proof.
 
 use crate::{Pieces, Reader, Repository, pack::pack};
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::join_all};
-use quillmark_proto::{ReadGroupsRequest, WantedGroup, piece::Kind};
+use quillmark_proto::{Block, Extent, ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
@@ -15,26 +15,39 @@ use tonic::{Code, Status};
 /// block in the middle of every copy would be tried for ever.
 const MAX_SETBACKS: u32 = 8;
 
-/// What comes next in a walk.
+/// What comes next in a walk. Blocks and extents may be wrong until their group has ended.
 pub(crate) enum Step {
-    /// A piece of this group.
-    Piece(u64, Kind),
+    Block(Block),
+    Extent(Extent),
+    End(Ended),
+    /// The group still has the sum that was known.
+    Unchanged(u64, Revision),
     /// The group under way starts again, perhaps as of a later moment. Its pieces so far are void.
     Restart(u64),
+    /// The same, since they were of a copy that could not be proved. That is not asked again.
+    Unproved(u64, Revision),
+    /// No copy of the group is left that may be asked and answers. The walk goes on with the next.
+    Abandoned(u64),
+}
+
+/// A group that has been read to its end.
+pub(crate) struct Ended {
+    pub(crate) wanted: WantedGroup,
+    pub(crate) node: u32,
+    pub(crate) revision: Revision,
 }
 
 pub(crate) struct Walk<'a> {
-    reader: &'a Reader,
+    pub(crate) reader: &'a Reader,
     /// What each call asks for, but for its groups.
     request: ReadGroupsRequest,
     /// Where blocks go, if the request has a destination.
     repository: Option<Repository>,
-    /// The groups that have not ended, each with the node that was asked for it.
-    groups: VecDeque<(WantedGroup, u32)>,
-    /// By group, the nodes to ask only if no other answers.
-    avoided: BTreeMap<u64, Vec<u32>>,
-    /// By group, the node whose copy has differed from an earlier reading.
-    dissenters: BTreeMap<u64, u32>,
+    /// The groups that have not ended, each with the node that was asked for it, if any could be.
+    groups: VecDeque<(WantedGroup, Option<u32>)>,
+    /// By group, the nodes that are not to be asked. Only a group that is in here can be abandoned.
+    excluded: BTreeMap<u64, Vec<u32>>,
+    is_hasty: bool,
     calls: BTreeMap<u32, Pieces>,
     /// The parts that have been found in the repository.
     parts: BTreeSet<String>,
@@ -69,15 +82,15 @@ impl<'a> Walk<'a> {
         mut request: ReadGroupsRequest,
         repository: Option<Repository>,
     ) -> Walk<'a> {
-        let groups = mem::take(&mut request.groups).into_iter().map(|group| (group, 0)).collect();
-        let (avoided, dissenters, calls, parts, direct, trouble) = Default::default();
+        let groups = mem::take(&mut request.groups).into_iter().map(|it| (it, None)).collect();
+        let (excluded, is_hasty, calls, parts, direct, trouble) = Default::default();
         Walk {
             reader,
             request,
             repository,
             groups,
-            avoided,
-            dissenters,
+            excluded,
+            is_hasty,
             calls,
             parts,
             direct,
@@ -85,25 +98,31 @@ impl<'a> Walk<'a> {
         }
     }
 
-    pub(crate) fn avoiding(self, avoided: BTreeMap<u64, Vec<u32>>) -> Walk<'a> {
-        Walk { avoided, ..self }
+    /// Reads each of these groups from any node but the one beside it.
+    pub(crate) fn besides(self, nodes: impl IntoIterator<Item = (u64, u32)>) -> Walk<'a> {
+        let excluded = nodes.into_iter().map(|(group, node)| (group, vec![node])).collect();
+        Walk { excluded, ..self }
     }
 
-    /// Asks a third node for each group, given those that have been read, of which the last differs.
-    /// The choice decides what is stored, so only a failure to send that very group counts against a node.
-    pub(crate) fn settling(self, avoided: BTreeMap<u64, Vec<u32>>) -> Walk<'a> {
-        let dissenters = avoided.iter().filter_map(|(&group, it)| Some((group, *it.last()?)));
-        Walk { dissenters: dissenters.collect(), avoided, ..self }
+    /// Asks a node for no more of those groups once it has failed.
+    pub(crate) fn hasty(self) -> Walk<'a> {
+        Walk { is_hasty: true, ..self }
+    }
+
+    /// The group under way, and the node that sends it.
+    pub(crate) fn source(&self) -> Option<(u64, u32)> {
+        self.groups.front().and_then(|&(wanted, node)| Some((wanted.group, node?)))
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<Step>> {
         if self.calls.is_empty() {
             self.call_nodes().await;
         }
-        let Some(&(WantedGroup { group, .. }, node)) = self.groups.front() else { return Ok(None) };
+        let Some(&(wanted, node)) = self.groups.front() else { return Ok(None) };
+        let Some(node) = node else { return Ok(Some(self.end(Step::Abandoned(wanted.group)))) };
         let began = Instant::now();
         let piece = self.calls.get_mut(&node).expect("every group's node was called").next().await;
-        // A node that kept the call alive for so long was at work, if only on comparing its copy.
+        // A node that kept the call alive for so long was at work, if only on proving its copy.
         self.trouble.has_advanced |= began.elapsed() > 2 * self.reader.timeout;
         let mut kind = piece.transpose().map(|piece| piece?.kind);
         // What a node has written to may not be the repository, as when its mount has gone.
@@ -115,33 +134,51 @@ impl<'a> Walk<'a> {
                 Err(error) => kind = Err(Status::failed_precondition(format!("{error:#}"))),
             }
         }
-        match kind {
-            Ok(Some(mut kind)) => {
-                self.trouble.has_advanced = true;
-                if let Kind::End(revision) | Kind::Unchanged(revision) = &mut kind {
-                    revision.node = node;
-                    self.groups.pop_front();
-                    self.trouble = Trouble::default();
-                }
-                Ok(Some(Step::Piece(group, kind)))
+        let kind = match kind.and_then(|it| it.ok_or_else(|| Status::unavailable("it hung up"))) {
+            Ok(kind) => kind,
+            Err(status) => {
+                self.recover(wanted.group, node, status).await?;
+                return Ok(Some(Step::Restart(wanted.group)));
             }
-            failure => {
-                let status = failure.err().unwrap_or_else(|| Status::unavailable("it hung up"));
-                self.recover(group, node, status).await?;
-                Ok(Some(Step::Restart(group)))
+        };
+        self.trouble.has_advanced = true;
+        Ok(Some(match kind {
+            Kind::Block(block) => Step::Block(block),
+            Kind::Extent(extent) => Step::Extent(extent),
+            Kind::End(revision) => self.end(Step::End(Ended { wanted, node, revision })),
+            Kind::Unchanged(revision) => self.end(Step::Unchanged(wanted.group, revision)),
+            Kind::Refuted(revision) => {
+                self.groups.pop_front();
+                self.reject(Ended { wanted, node, revision })
             }
-        }
+        }))
+    }
+
+    /// Has the group that has just ended read again, from another node.
+    pub(crate) fn reject(&mut self, Ended { wanted, node, revision }: Ended) -> Step {
+        // A node with one bad copy may have many, and each costs every call.
+        self.reader.note_failure(node);
+        self.excluded.entry(wanted.group).or_default().push(node);
+        self.groups.push_front((wanted, None));
+        self.calls.clear();
+        self.trouble = Trouble::default();
+        Step::Unproved(wanted.group, revision)
+    }
+
+    fn end(&mut self, step: Step) -> Step {
+        self.groups.pop_front();
+        self.trouble = Trouble::default();
+        step
     }
 
     async fn call_nodes(&mut self) {
         let mut shares = BTreeMap::<u32, Vec<WantedGroup>>::new();
         for (wanted, node) in &mut self.groups {
-            let avoided = self.avoided.get(&wanted.group).map_or(&[][..], Vec::as_slice);
-            *node = match self.dissenters.contains_key(&wanted.group) {
-                true => self.reader.least_avoided(wanted.group, avoided),
-                false => self.reader.node_for(wanted.group, avoided),
-            };
-            shares.entry(*node).or_default().push(*wanted);
+            let excluded = self.excluded.get(&wanted.group).map_or(&[][..], Vec::as_slice);
+            *node = self.reader.node_for(wanted.group, excluded);
+            if let Some(node) = node {
+                shares.entry(*node).or_default().push(*wanted);
+            }
         }
         let is_direct = |node: &u32| !self.reader.relayed.lock().contains_key(node);
         self.direct = shares.keys().copied().filter(is_direct).collect();
@@ -161,38 +198,35 @@ impl<'a> Walk<'a> {
     /// Ends every call, so that the rest is shared out anew.
     async fn recover(&mut self, group: u64, node: u32, status: Status) -> Result<()> {
         self.calls.clear();
-        let reason = status.message();
-        match status.code() {
-            Code::PermissionDenied | Code::Unimplemented => bail!("node {node} refused: {reason}"),
-            Code::FailedPrecondition => {
-                // Finding that out is progress, and happens once for each node.
-                if self.direct.contains(&node) {
-                    self.trouble.since = None;
-                }
-                self.reader.relayed.lock().entry(node).or_insert_with(|| reason.into());
+        let (reason, is_nodes_fault) =
+            (status.message(), status.code() != Code::FailedPrecondition);
+        if let Code::PermissionDenied | Code::Unimplemented = status.code() {
+            bail!("node {node} refused: {reason}");
+        } else if is_nodes_fault {
+            self.reader.note_failure(node);
+        } else {
+            // Finding that out is progress, and happens once for each node.
+            if self.direct.contains(&node) {
+                self.trouble.since = None;
             }
-            _ => {
-                self.reader.note_failure(node);
-                self.pass_turn(group, node);
-            }
+            self.reader.relayed.lock().entry(node).or_insert_with(|| reason.into());
         }
-        if !self.reader.pause_to_retry(self.trouble.note_failure()).await {
+        if self.is_hasty {
+            self.excluded.values_mut().for_each(|nodes| nodes.push(node));
+            return Ok(());
+        }
+        let has_time = self.reader.pause_to_retry(self.trouble.note_failure()).await;
+        if let Some(excluded) = self.excluded.get_mut(&group).filter(|_| is_nodes_fault) {
+            let mut awaited_in_vain = self.reader.awaited_in_vain.lock();
+            awaited_in_vain.extend((!has_time).then_some(node));
+            excluded.extend(awaited_in_vain.get(&node));
+        } else if !has_time {
             bail!(
                 "no replica could send group {group}; the last one tried was on node {node}: {reason}"
             );
         }
         // If the group has moved, this is redirected, and that has the client fetch the map.
         self.reader.barrier(group).await.map(drop)
-    }
-
-    /// In a dispute the other nodes take turns, and the dissenter joins them only once they have failed
-    /// for a whole timeout.
-    fn pass_turn(&mut self, group: u64, failed: u32) {
-        let Some(&dissenter) = self.dissenters.get(&group) else { return };
-        let is_early = self.trouble.since.is_none_or(|since| since.elapsed() < self.reader.timeout);
-        let avoided = self.avoided.entry(group).or_default();
-        avoided.push(failed);
-        avoided.extend(is_early.then_some(dissenter));
     }
 }
 

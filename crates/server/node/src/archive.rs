@@ -1,8 +1,8 @@
 //! The node as backups, exports and listings see it.
 
 use crate::Node;
-use quillmark_backup::{Leader, Source};
-use quillmark_model::Data;
+use quillmark_backup::Source;
+use quillmark_model::{Applied, Data};
 use quillmark_proto::Credentials;
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
@@ -21,12 +21,16 @@ impl Source for Node {
             .then(|| self.state.snapshot_shelved(group, shelved.applied.copy))?
     }
 
-    async fn confirm_membership(&self, group: u64) -> Option<Leader> {
+    async fn is_member(&self, group: u64) -> bool {
         crate::membership::confirm(self, group).await
     }
 
-    fn applied(&self, group: u64) -> Option<u64> {
-        self.state.applied(group).map(|it| it.position.index)
+    fn applied(&self, group: u64) -> Option<Applied> {
+        self.state.applied(group)
+    }
+
+    fn prove_soon(&self, group: u64) {
+        quillmark_wiring::Io::scrub_soon(self, group);
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
@@ -41,16 +45,8 @@ impl Source for Node {
         copy.memory_bytes()
     }
 
-    fn id(copy: &SnapshotReader) -> u64 {
-        copy.applied().copy.0
-    }
-
-    fn index(copy: &SnapshotReader) -> u64 {
-        copy.applied().position.index
-    }
-
-    fn summary(copy: &SnapshotReader) -> &[u8] {
-        &copy.applied().summary
+    fn head(copy: &SnapshotReader) -> &Applied {
+        copy.applied()
     }
 
     fn scan(

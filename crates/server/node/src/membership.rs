@@ -5,35 +5,29 @@
 
 use crate::{Node, path::Waiter, scrub::peers};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use quillmark_backup::Leader;
 use quillmark_client::Op;
-use quillmark_ledger::revision;
 use quillmark_model::{Data, GroupId, World};
-use quillmark_proto::{
-    Progress, ReadMembershipReply, ReadMembershipRequest, Reply, Request, Revision,
-};
+use quillmark_proto::{ReadMembershipReply, ReadMembershipRequest, Reply, Request};
 use std::time::Duration;
 use tokio::{
     sync::oneshot,
-    task::{block_in_place, spawn_blocking},
+    task::block_in_place,
     time::{sleep, timeout},
 };
 
 /// Long enough for an election, or for a read to wait its turn in a saturated group.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
-const STORE_POLL: Duration = Duration::from_millis(1);
 
-/// The group's leader, if it counted this node's replica at some moment after this was called.
-pub(crate) async fn confirm(node: &Node, group: GroupId) -> Option<Leader> {
-    let own = node.view.load().as_ref().and_then(|view| view.own_replica(group))?;
+/// Whether the group's leader counted this node's replica at some moment after this was called.
+pub(crate) async fn confirm(node: &Node, group: GroupId) -> bool {
+    let Some(own) = node.view.load().as_ref().and_then(|view| view.own_replica(group)) else {
+        return false;
+    };
     let confirmed = async {
         loop {
             match read(node, group).await {
-                Some(ReadMembershipReply { replicas, progress }) => {
-                    let is_here = progress.is_some_and(|it| it.node == node.settings.id);
-                    return replicas.contains(&own.0).then_some(Leader { progress, is_here });
-                }
+                Some(ReadMembershipReply { replicas }) => return replicas.contains(&own.0),
                 None => sleep(PAUSE).await,
             }
         }
@@ -49,8 +43,8 @@ pub(crate) async fn confirm(node: &Node, group: GroupId) -> Option<Leader> {
     };
     tokio::select! {
         biased;
-        leader = timeout(TIMEOUT, confirmed) => leader.ok().flatten(),
-        () = withheld => None,
+        is_member = timeout(TIMEOUT, confirmed) => is_member.unwrap_or(false),
+        () = withheld => false,
     }
 }
 
@@ -89,20 +83,5 @@ pub(crate) async fn read_here(node: &Node, group: GroupId) -> Option<ReadMembers
     }
     let summary = node.replicas.inspect(group, |replica| replica.summary())??;
     let replicas = summary.committed.members().map(|id| id.0).collect();
-    let progress = timeout(TIMEOUT, progress(node, group, reply.version)).await.ok()??;
-    Some(ReadMembershipReply { replicas, progress: Some(progress) })
-}
-
-/// That of this node's copy, once it has `min_version`. Replies leave just before their changes are stored.
-async fn progress(node: &Node, group: GroupId, min_version: u64) -> Option<Progress> {
-    loop {
-        let state = node.state.clone();
-        let applied = spawn_blocking(move || state.applied(group)).await.ok()??;
-        let Revision { version, changed_unix_micros, .. } = revision(&applied.summary)?;
-        if version >= min_version {
-            let index = applied.position.index;
-            return Some(Progress { node: node.settings.id, index, version, changed_unix_micros });
-        }
-        sleep(STORE_POLL).await;
-    }
+    Some(ReadMembershipReply { replicas })
 }

@@ -1,6 +1,6 @@
 //! The requests to a bucket: their size, their time, how many run at once, and which are repeated.
 
-use crate::names::is_id;
+use crate::{names::is_id, pack::PART_BYTES};
 use futures::TryStreamExt;
 use object_store::{
     ClientOptions,
@@ -37,10 +37,10 @@ impl Intake {
         silence: Duration::from_secs(20),
         retry_for: Duration::from_secs(600),
     };
-    /// It reads only plans, and its errors go to a caller who may not be able to reach that address.
+    /// It reads only plans and its own parts, and its errors go to a caller who may not be able to reach that address.
     /// If it gives up, that caller takes over.
     pub(crate) const NODE: Intake = Intake {
-        max_bytes: 1 << 20,
+        max_bytes: PART_BYTES as usize + (1 << 20),
         quotes_pages: false,
         silence: Duration::from_secs(8),
         retry_for: Duration::from_secs(30),

@@ -1,0 +1,78 @@
+//! Storing the groups of one slice, and describing them for its index.
+
+use crate::{
+    Reader, Repository, Tally,
+    unadopted::next_confirmed,
+    walk::{Ended, Step, Walk},
+};
+use anyhow::{Context, Result};
+use quillmark_proto::{HashRange, ReadGroupsRequest, Revision};
+use std::{collections::BTreeMap, mem, ops::Range};
+
+/// The sum of a range's records. One of format 1 has none.
+pub(crate) fn sum_of(range: &HashRange) -> Option<u64> {
+    range.revision?.sum
+}
+
+/// Stores those of `groups` that are not as `earlier` has them, by their first and last hashes.
+///
+/// If no copy of a group can be proved, its first reading is kept and marked. That may be all there is
+/// of it, and the other groups must not go without a backup.
+pub(crate) async fn store(
+    reader: &Reader,
+    repository: &Repository,
+    backup: &str,
+    groups: Range<u64>,
+    mut earlier: BTreeMap<(u64, u64), HashRange>,
+    tally: &Tally,
+) -> Result<Vec<HashRange>> {
+    let mut groups = reader.barriers(groups).await?;
+    for wanted in &mut groups {
+        wanted.known_sum = earlier.get(&reader.hashes_of(wanted.group)).and_then(sum_of);
+    }
+    let destination = Some(repository.destination(backup));
+    let request = ReadGroupsRequest { groups, destination, ..<_>::default() };
+    let mut walk = Walk::new(reader, request, Some(repository.clone()));
+    let range = |group, revision: Revision, extents, is_unproved| {
+        let (first, last) = reader.hashes_of(group);
+        HashRange { first, last, revision: Some(revision), extents, is_unproved }
+    };
+    let (mut ranges, mut extents, mut unproved) = (Vec::new(), Vec::new(), BTreeMap::new());
+    while let Some(step) = next_confirmed(&mut walk).await? {
+        let copied = match step {
+            Step::Extent(extent) => {
+                extents.push(extent);
+                continue;
+            }
+            Step::Restart(_) => {
+                extents.clear();
+                continue;
+            }
+            Step::Unproved(group, revision) => {
+                let reading = range(group, revision, mem::take(&mut extents), true);
+                unproved.entry(group).or_insert(reading);
+                continue;
+            }
+            Step::Unchanged(group, revision) => {
+                let known = earlier.remove(&reader.hashes_of(group));
+                let known = known.filter(|it| sum_of(it) == revision.sum);
+                ranges.push(range(
+                    group,
+                    revision,
+                    known.context("a node skipped a group")?.extents,
+                    false,
+                ));
+                tally.update(|counts| counts.unchanged_groups += 1);
+                continue;
+            }
+            Step::End(Ended { wanted, revision, .. }) => {
+                range(wanted.group, revision, mem::take(&mut extents), false)
+            }
+            Step::Abandoned(group) => unproved.remove(&group).context("a group has no node")?,
+            Step::Block(_) => unreachable!("the walk stores every block"),
+        };
+        copied.extents.iter().for_each(|extent| tally.add_extent(extent));
+        ranges.push(copied);
+    }
+    Ok(ranges)
+}
