@@ -1,18 +1,18 @@
-//! Backups of groups that are written to meanwhile, so that no two readings can be compared.
+//! Backups of groups that are written to meanwhile, or whose nodes fail.
 
 use crate::backup::replace;
-use crate::backup_disputes::{garble_balance, start};
-use crate::backup_faults::{Running, id_in, verify};
+use crate::backup_damage::{FLAGS, garble_balance, inject, start};
+use crate::backup_faults::{Running, verify};
 use crate::custody::{await_new_copy, condemn};
 use crate::harness::{
-    Cluster, Filling, FsyncFault, GROUPS, Load, TIMEOUT, account_in, quillmark, run_within, scratch,
+    Cluster, Filling, FsyncFault, GROUPS, Load, TIMEOUT, account_in, run_within, scratch,
 };
 use crate::scrub::await_all_alike;
 use futures::future::join_all;
 use quillmark_proto::InjectFaultRequest;
 use std::{fs, path::Path, time::Duration};
 
-/// A damaged group is read and compared twice, and then restored, at a pace that falls on a crowded machine.
+/// A damaged group is read twice, and then restored, at a pace that falls on a crowded machine.
 const PACED_TIMEOUT: Duration = TIMEOUT.saturating_mul(6);
 
 /// Does `work` while the group is written to without a pause.
@@ -28,9 +28,7 @@ async fn while_busy(cluster: &Cluster, group: u64, work: impl Future<Output = ()
 
 /// Demands that it succeeds, with another timeout than the harness gives.
 async fn back_up_within(cluster: &Cluster, directory: &Path, timeout: &str) {
-    let mut command = quillmark(&format!("backup --timeout {timeout}"));
-    command.arg(directory).arg("--cluster").arg(cluster.nodes.cluster_file_path());
-    run_within(&mut command, PACED_TIMEOUT).await.succeeds();
+    run_within(cluster.command_within("backup", timeout).arg(directory), PACED_TIMEOUT).await.succeeds();
 }
 
 async fn assert_each_restores_100(mut cluster: Cluster, group: u64, directory: &Path) {
@@ -59,7 +57,7 @@ async fn a_backup_of_a_group_that_never_rests_does_not_rest_on_one_copy() {
 }
 
 #[tokio::test]
-async fn a_large_busy_group_is_compared_though_the_timeout_is_short() {
+async fn a_large_busy_group_is_proved_though_the_timeout_is_short() {
     let (cluster, directory) = (start().await, scratch());
     let (group, _) = garble_balance(&cluster, |nodes| nodes[0]).await;
     Filling::write(&cluster, group, 96).await;
@@ -68,17 +66,17 @@ async fn a_large_busy_group_is_compared_though_the_timeout_is_short() {
 }
 
 #[tokio::test]
-async fn a_busy_group_is_disputed_while_only_a_damaged_copy_and_a_sound_one_are_there() {
+async fn a_busy_group_is_backed_up_right_while_only_a_damaged_copy_and_a_sound_one_are_there() {
     let (mut cluster, directory) = (start().await, scratch());
     let backup = format!("backup {}", directory.path().display());
     let (group, _) = garble_balance(&cluster, |nodes| nodes[0]).await;
     cluster.kill(3).await;
-    let named = format!("wrong values in groups [{group}]");
-    while_busy(&cluster, group, async { cluster.shell(&backup).await.fails_with(&named) }).await;
+    while_busy(&cluster, group, async { drop(cluster.shell(&backup).await.succeeds()) }).await;
+    assert_each_restores_100(cluster, group, directory.path()).await;
 }
 
 #[tokio::test]
-async fn sound_busy_groups_are_all_compared_while_a_node_is_paused_or_down() {
+async fn sound_busy_groups_are_all_proved_while_a_node_is_paused_or_down() {
     let (mut cluster, directory) = (start().await, scratch());
     let load = Load::everywhere(&cluster);
     load.advance().await;
@@ -86,8 +84,7 @@ async fn sound_busy_groups_are_all_compared_while_a_node_is_paused_or_down() {
     for _ in 0..2 {
         load.advance().await;
         back_up_within(&cluster, directory.path(), "5s").await;
-        let said = verify(directory.path()).await;
-        assert!(!said.contains("rests on one copy"), "{said}");
+        verify(directory.path()).await;
         if cluster.nodes.running().contains(&3) {
             cluster.kill(3).await;
         }
@@ -99,7 +96,7 @@ async fn sound_busy_groups_are_all_compared_while_a_node_is_paused_or_down() {
 async fn start_relaying() -> (Cluster, FsyncFault) {
     let fault = FsyncFault::new("vanish", "/parts/").await;
     let cluster = Cluster::launch(3, |options| {
-        options.node_arguments = vec!["--scrub-every=0s".into(), "--allow-fault-injection".into()];
+        options.node_arguments = FLAGS.map(Into::into).into();
         options.node_environment = fault.environment.clone();
     });
     (cluster.await, fault)
@@ -126,7 +123,7 @@ async fn a_copy_that_is_repaired_after_it_was_read_does_not_vouch_for_that_readi
 }
 
 #[tokio::test]
-async fn a_reading_is_made_again_if_its_node_dies_before_the_comparison() {
+async fn a_backup_is_right_though_the_damaged_node_dies_after_it_was_read() {
     let ((mut cluster, _fault), directory) = (start_relaying().await, scratch());
     let (group, _) = garble_balance(&cluster, |nodes| nodes[0]).await;
     let backup = overtake_backup(&cluster, group, directory.path()).await;
@@ -136,26 +133,32 @@ async fn a_reading_is_made_again_if_its_node_dies_before_the_comparison() {
 }
 
 #[tokio::test]
-async fn a_backup_says_so_if_no_other_copy_could_be_compared() {
+async fn a_proved_copy_needs_no_other_to_be_compared_with() {
     let ((mut cluster, _fault), directory) = (start_relaying().await, scratch());
-    let (path, group) = (directory.path().display(), cluster.group_led_by(1));
+    let group = cluster.group_led_by(1);
     // So many that their outcomes need a record.
     for _ in 0..12 {
         cluster.client.put(account_in(group, "shop"), "balance", "100").await.unwrap();
     }
     let backup = overtake_backup(&cluster, group, directory.path()).await;
     await_all_alike(&cluster, &[1, 2, 3], group).await;
-    // This copy then gives no checksum.
     let fault = InjectFaultRequest { malform_group: Some(group), ..<_>::default() };
-    cluster.connect(2).await.admin().inject_fault(fault).await.unwrap();
+    inject(&cluster, 2, fault).await;
     cluster.kill(3).await;
-    let said = backup.finish().await.succeeds();
+    backup.finish().await.succeeds();
+    assert_each_restores_100(cluster, group, directory.path()).await;
+}
 
-    let named = format!("it rests on one copy of groups [{group}]");
+#[tokio::test]
+async fn damage_that_is_overwritten_after_it_was_read_reaches_no_backup() {
+    let ((cluster, _fault), directory) = (start_relaying().await, scratch());
+    let (group, _) = garble_balance(&cluster, |nodes| nodes[0]).await;
+    let account = account_in(group, "shop");
+    let backup = overtake_backup(&cluster, group, directory.path()).await;
+    cluster.client.put(account.clone(), "balance", "200").await.unwrap();
+    backup.finish().await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
-    let restore = format!("restore --no-wait --id {}", id_in(&said));
-    for command in ["backup --list", "backup --verify", &restore] {
-        let said = cluster.shell(&format!("{command} {path}")).await.succeeds();
-        assert!(said.contains(&named), "{said}");
-    }
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    let balance = cluster.client.get(account, "balance").await.unwrap().unwrap();
+    assert!(balance == "100" || balance == "200", "{balance:?}");
 }

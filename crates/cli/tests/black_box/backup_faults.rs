@@ -224,6 +224,21 @@ async fn the_share_of_a_node_whose_parts_do_not_reach_the_location_is_relayed() 
 }
 
 #[tokio::test]
+async fn the_share_of_a_node_whose_parts_read_back_wrong_is_relayed() {
+    share_is_relayed_on("spoil").await;
+}
+
+#[tokio::test]
+async fn a_backup_whose_parts_all_read_back_wrong_gets_no_manifest() {
+    let (fault, directory) = (FsyncFault::new("spoil", "/parts/").await, scratch());
+    let cluster = Cluster::launch(3, |it| it.node_environment = fault.environment.clone()).await;
+    cluster.client.put("shop", "owed", "30").await.unwrap();
+    let mut backup = cluster.command_within("backup", "2s");
+    run(backup.arg(directory.path()).envs(fault.environment.clone())).await.fails_with("wrong checksum");
+    assert!(files(directory.path(), "/manifest").is_empty());
+}
+
+#[tokio::test]
 async fn the_share_of_a_node_whose_mount_hangs_is_relayed() {
     share_is_relayed_on("hang").await;
 }

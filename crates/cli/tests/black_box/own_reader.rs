@@ -1,7 +1,8 @@
 //! A node lists accounts as a client of its own address, at which another cluster may answer.
 
 use crate::harness::{Cluster, find};
-use quillmark_backup::{Leader, Server, Source};
+use quillmark_backup::{Server, Source};
+use quillmark_model::Applied;
 use quillmark_proto::{Credentials, ListAccountsRequest, unix_micros};
 use std::{io, sync::Arc};
 use tokio::runtime::Handle;
@@ -19,28 +20,22 @@ impl Source for Node {
         None
     }
 
-    async fn confirm_membership(&self, _: u64) -> Option<Leader> {
+    async fn is_member(&self, _: u64) -> bool {
+        false
+    }
+
+    fn applied(&self, _: u64) -> Option<Applied> {
         None
     }
 
-    fn applied(&self, _: u64) -> Option<u64> {
-        None
-    }
-
-    fn index(_: &Self::Copy) -> u64 {
-        0
-    }
+    fn prove_soon(&self, _: u64) {}
 
     fn may_serve(&self, _: u64, (): &()) -> bool {
         false
     }
 
-    fn id((): &()) -> u64 {
-        0
-    }
-
-    fn summary((): &()) -> &[u8] {
-        &[]
+    fn head((): &()) -> &Applied {
+        unreachable!("it has no copy")
     }
 
     fn scan(

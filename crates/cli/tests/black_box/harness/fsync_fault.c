@@ -18,6 +18,7 @@ int fsync(int fd) {
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FSYNC_PATH"))) {
         if (!strcmp(fault, "print") || !strcmp(fault, "print-all")) dprintf(1, "synced %s\n", path);
         if (!strcmp(fault, "vanish")) unlink(path);
+        if (!strcmp(fault, "spoil")) (void)!pwrite(fd, "?", 1, 0);
         if (!strcmp(fault, "stop-once") && !__sync_fetch_and_add(&calls, 1)) raise(SIGSTOP);
         if (!strcmp(fault, "stop-twice") && __sync_fetch_and_add(&calls, 1) < 2) raise(SIGSTOP);
         while (!strcmp(fault, "hang")) pause();

@@ -26,6 +26,11 @@ impl Output {
         self.code == Some(0)
     }
 
+    /// What it printed, however it ended.
+    pub(crate) fn stdout(&self) -> &str {
+        &self.stdout
+    }
+
     /// Returns what it printed.
     #[track_caller]
     pub(crate) fn succeeds(self) -> String {
@@ -73,9 +78,19 @@ pub(crate) fn quillmark(line: &str) -> Command {
 impl Cluster {
     /// A subcommand aimed at this cluster.
     pub(crate) fn command(&self, line: &str) -> Command {
+        self.command_within(line, "30s")
+    }
+
+    /// The same with another `--timeout`.
+    pub(crate) fn command_within(&self, line: &str, timeout: &str) -> Command {
         let mut command = quillmark(line);
-        command.args(["--timeout", "30s", "--cluster"]).arg(self.nodes.cluster_file_path());
+        command.args(["--timeout", timeout, "--cluster"]).arg(self.nodes.cluster_file_path());
         command
+    }
+
+    /// For a command that is meant to give up.
+    pub(crate) async fn shell_within(&self, line: &str, timeout: &str) -> Output {
+        run(&mut self.command_within(line, timeout)).await
     }
 
     pub(crate) async fn shell(&self, line: &str) -> Output {
