@@ -1321,3 +1321,38 @@ Three tests of `finish_transfers.py` now pass it `--none-deleted`, and demand wh
 Five tests restore a cluster and then back it up to the same series. They now pass [`--take-over`](../52-backup-locations.md) to `restore`, and demand what they did before:
 `a_new_cluster_joins_a_series_only_once_it_has_been_restored`, `a_cluster_that_was_replaced_does_not_hide_the_backups_of_its_heir`, `a_restore_that_cannot_record_its_cluster_succeeds_and_names_the_file_to_make`,
 `a_cluster_that_was_restored_and_abandoned_does_not_take_the_series_back` and `a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it`.
+
+## Backups that are proved
+
+[Backups now prove one copy](../51-proved-backups.md) in place of comparing several. Each test keeps its damage and its faults of nodes. Where it demanded a dispute or a warning, it now demands exit code 0 and the right value.
+Three things hold for all of them:
+
+- `--uncompared` is gone. It served to put one unchecked reading into a series. Those tests begin with an ordinary backup, and `the_backup_after_one_of_the_first_format_copies_everything_and_has_a_later_version` shows that no unchecked reading is built on.
+- A group whose sums are unchanged is no longer read. Where the old test had a damaged copy read for comparison, the new one makes a `--full` backup, so that copies are still read.
+- A backup that meets damage now starts a repair. So a later backup of the same test may meet none.
+
+| Old test | Successor | What differs |
+|---|---|---|
+| `a_damaged_copy_that_is_asked_to_confirm_a_backup_does_not_take_its_place` | `a_damaged_copy_in_any_place_of_its_group_reaches_no_backup` | A `--full` one follows, and all four are restored. |
+| `a_third_copy_decides_though_the_sound_nodes_are_restarted_in_turn` | `a_backup_is_right_though_the_sound_nodes_are_restarted_in_turn` | It must succeed, and restore with no flag. It waits for elections with `accounts`, since `export` would start repairs. |
+| `a_restarted_node_does_not_confirm_its_own_damaged_reading` | `damage_that_has_outlived_a_restart_reaches_no_backup_while_a_sound_node_is_away` | All three backups must succeed and be right. |
+| `nothing_takes_a_disputed_group_for_sound_until_a_third_copy_has_decided` | `one_sound_copy_beside_a_damaged_one_is_enough_for_every_kind_of_backup` | All five must succeed and be right. |
+| The same, for what the commands say of a doubtful backup | `nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged`, `an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_are_there`, `a_disputed_backup_of_the_first_format_is_restored_only_by_order` | These are the cases that are left. |
+| `a_backup_that_refers_to_no_other_does_not_rest_on_one_copy` | The same name | A second group is damaged before the second backup. |
+| `an_incremental_backup_of_a_changed_group_does_not_rest_on_one_copy` | The same name | Only its file. |
+| `a_debit_that_ran_only_on_a_damaged_leader_is_never_acknowledged` | `a_debit_that_only_a_damaged_leader_would_allow_is_aborted_and_in_no_backup` | The first answer may be an abort or unknown. The repeat must be an abort, where it had to be unknown. |
+| `such_a_debit_has_its_group_scrubbed_and_its_client_is_told_the_majoritys_outcome` | The same name | Only its file. |
+| `sound_copies_are_read_though_a_guard_has_met_damage_on_the_leader` | The same name | The guarded write must be aborted, and must not be in the leader's copy. It had to be there. |
+| `a_debit_that_ran_only_on_a_damaged_follower_is_in_no_backup` | `a_debit_that_only_a_damaged_follower_would_allow_is_in_no_backup` | Only its name. |
+| `an_aborted_write_does_not_keep_copies_from_being_compared` | `an_aborted_write_between_two_backups_lets_no_damage_in` | Both backups are restored. |
+| `a_large_busy_group_is_compared_though_the_timeout_is_short` | `a_large_busy_group_is_proved_though_the_timeout_is_short` | Only its name. |
+| `a_busy_group_is_disputed_while_only_a_damaged_copy_and_a_sound_one_are_there` | `a_busy_group_is_backed_up_right_while_only_a_damaged_copy_and_a_sound_one_are_there` | It must succeed and restore 100. |
+| `sound_busy_groups_are_all_compared_while_a_node_is_paused_or_down` | `sound_busy_groups_are_all_proved_while_a_node_is_paused_or_down` | It looked for a warning. Exit code 0 now says that there is none. |
+| `a_reading_is_made_again_if_its_node_dies_before_the_comparison` | `a_backup_is_right_though_the_damaged_node_dies_after_it_was_read` | Only its name. |
+| `a_backup_says_so_if_no_other_copy_could_be_compared` | `a_proved_copy_needs_no_other_to_be_compared_with`, and for the warning, `a_backup_of_the_first_format_that_rests_on_one_copy_still_says_so` | It must restore 100. |
+| `backup_of_overwritten_damage.py`, an expected failure | `damage_that_is_overwritten_after_it_was_read_reaches_no_backup` | The command is stopped after its reading, so nothing depends on timing. |
+| `what_a_damaged_copy_sent_is_not_kept_once_a_repair_or_a_restart_has_mended_it`, `what_was_read_from_damaged_memory_is_not_kept_once_that_damage_has_gone` | `nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged` | They ran one server over a made-up copy. This undoes real damage between two backups. |
+| `another_copy_with_the_same_contents_is_not_sent_and_is_read_only_once`, `neither_of_two_copies_that_have_agreed_is_read_again` | `a_group_whose_sums_are_as_before_is_not_read_again` | No copy may be read at all. |
+| The five unit tests of `evidence.rs`, its generated histories, and those of `progress.rs` and `digests/answers.rs` | None | They tested the rules for suspects, witnesses and lining copies up, which are deleted. |
+
+The other tests of `backup_busy.rs`, and all of `backup_faults.rs` and `listing.rs`, are as they were. The helper `garble_balance` now waits for the three copies with `export --node`, so that its tests can be run against 79fb89a9.

@@ -28,7 +28,9 @@ async fn while_busy(cluster: &Cluster, group: u64, work: impl Future<Output = ()
 
 /// Demands that it succeeds, with another timeout than the harness gives.
 async fn back_up_within(cluster: &Cluster, directory: &Path, timeout: &str) {
-    run_within(cluster.command_within("backup", timeout).arg(directory), PACED_TIMEOUT).await.succeeds();
+    run_within(cluster.command_within("backup", timeout).arg(directory), PACED_TIMEOUT)
+        .await
+        .succeeds();
 }
 
 async fn assert_each_restores_100(mut cluster: Cluster, group: u64, directory: &Path) {

@@ -53,7 +53,12 @@ async fn populate(cluster: &Cluster, groups: impl IntoIterator<Item = u64>) -> S
 }
 
 /// Demands that there are so many backups, and that a plain `restore` of each gives `sound`.
-pub(crate) async fn assert_each_restores(mut cluster: Cluster, path: &Path, count: usize, sound: &str) {
+pub(crate) async fn assert_each_restores(
+    mut cluster: Cluster,
+    path: &Path,
+    count: usize,
+    sound: &str,
+) {
     let list = cluster.shell(&format!("backup {} --list", path.display())).await.succeeds();
     assert_eq!(list.lines().count(), count, "{list}");
     for (id, _) in list.lines().filter_map(|line| line.split_once(' ')) {
@@ -175,9 +180,11 @@ async fn an_incremental_backup_of_a_changed_group_does_not_rest_on_one_copy() {
 #[tokio::test]
 async fn a_lost_key_an_added_one_an_older_version_and_a_bad_head_reach_no_backup() {
     let (cluster, directory) = (start().await, scratch());
-    let groups = Vec::from_iter((0..GROUPS).filter(|&it| cluster.client.map().nodes_of(it)[0] == 1));
+    let groups =
+        Vec::from_iter((0..GROUPS).filter(|&it| cluster.client.map().nodes_of(it)[0] == 1));
     populate(&cluster, groups[..4].to_vec()).await;
-    inject(&cluster, 1, InjectFaultRequest { stale_group: Some(groups[0]), ..<_>::default() }).await;
+    inject(&cluster, 1, InjectFaultRequest { stale_group: Some(groups[0]), ..<_>::default() })
+        .await;
     cluster.client.put(account_in(groups[0], "shop"), "key", "value-1").await.unwrap();
     let sound = (groups[..4].iter().enumerate()).map(|(place, &group)| {
         let (account, value) = (account_in(group, "shop"), u8::from(place == 0));

@@ -53,7 +53,12 @@ async fn such_a_debit_has_its_group_scrubbed_and_its_client_is_told_the_majority
 async fn sound_copies_are_read_though_a_guard_has_met_damage_on_the_leader() {
     let cluster = start().await;
     let (group, sound) = garble_balance(&cluster, |nodes| nodes[0]).await;
-    assert_is_aborted(&cluster, group, vec![Op::expect("balance", "101"), Op::put("checked", "yes")]).await;
+    assert_is_aborted(
+        &cluster,
+        group,
+        vec![Op::expect("balance", "101"), Op::put("checked", "yes")],
+    )
+    .await;
     let copy = cluster.shell(&format!("export --group {group} --node 1")).await;
     assert!(!format!("{copy:?}").contains("checked"), "{copy:?}");
     for node in [2, 3] {

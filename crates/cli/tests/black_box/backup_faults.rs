@@ -234,7 +234,9 @@ async fn a_backup_whose_parts_all_read_back_wrong_gets_no_manifest() {
     let cluster = Cluster::launch(3, |it| it.node_environment = fault.environment.clone()).await;
     cluster.client.put("shop", "owed", "30").await.unwrap();
     let mut backup = cluster.command_within("backup", "2s");
-    run(backup.arg(directory.path()).envs(fault.environment.clone())).await.fails_with("wrong checksum");
+    run(backup.arg(directory.path()).envs(fault.environment.clone()))
+        .await
+        .fails_with("wrong checksum");
     assert!(files(directory.path(), "/manifest").is_empty());
 }
 

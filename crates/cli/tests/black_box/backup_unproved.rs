@@ -11,7 +11,8 @@ use std::fs;
 #[tokio::test]
 async fn nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged() {
     let (cluster, directory) = (start().await, scratch());
-    let (path, backup) = (directory.path().display(), format!("backup {}", directory.path().display()));
+    let (path, backup) =
+        (directory.path().display(), format!("backup {}", directory.path().display()));
     let [bad, good] = [7, 9].map(|group| account_in(group, "shop"));
     for account in [&bad, &good] {
         cluster.client.put(account.clone(), "balance", "100").await.unwrap();
@@ -50,7 +51,10 @@ async fn nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged() {
     let output = cluster.shell(&format!("{restore} --accept-unproved")).await;
     let said = format!("{output:?}");
     output.succeeds();
-    assert!(said.contains(&format!("Check `{bad}`")) && said.matches("Check `").count() == 1, "{said}");
+    assert!(
+        said.contains(&format!("Check `{bad}`")) && said.matches("Check `").count() == 1,
+        "{said}"
+    );
     assert_eq!(export(&cluster).await, sound.replacen("\"100\"", "\"101\"", 1));
 }
 
@@ -71,7 +75,8 @@ async fn start_unadopted() -> (Cluster, u64) {
 #[tokio::test]
 async fn a_damaged_copy_of_an_unadopted_group_is_outvoted() {
     let ((cluster, group), directory) = (start_unadopted().await, scratch());
-    let (backup, sound) = (format!("backup {}", directory.path().display()), exported_from("disks-8"));
+    let (backup, sound) =
+        (format!("backup {}", directory.path().display()), exported_from("disks-8"));
     for op in ["put alice new key", "delete alice new"] {
         cluster.shell(op).await.succeeds();
     }
@@ -95,7 +100,10 @@ async fn an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_a
     cluster.kill(3).await;
     cluster.shell(&backup).await.succeeds();
     garble(&cluster, 1, group).await;
-    cluster.shell_within(&backup, "3s").await.fails_with(&format!("wrong values in groups [{group}]"));
+    cluster
+        .shell_within(&backup, "3s")
+        .await
+        .fails_with(&format!("wrong values in groups [{group}]"));
     cluster.shell_within("export", "3s").await.fails_with(&format!("it lacks groups [{group}]"));
     cluster.restart(3).await;
     cluster.shell("cluster wait").await.succeeds();

@@ -34,9 +34,9 @@ async fn disks_of_format_8_can_still_be_read_and_written() {
 
 /// A sample is three nodes that were killed, with some writes in the state store and later ones
 /// only in the log. Its map has been edited, and one disk was filled by snapshots.
-async fn read_and_write(name: &str) {
+pub(crate) async fn start_on_sample(name: &str, flags: &[&str]) -> Cluster {
     let sample = format!("{SAMPLES}/{name}");
-    let (mut cluster, disks) = (Cluster::start_with(3, &["--scrub-every=1s"]).await, scratch());
+    let (mut cluster, disks) = (Cluster::start_with(3, flags).await, scratch());
     let mut unpack = Command::new("tar");
     run(unpack.args(["-xf", &format!("{sample}.tar.gz"), "-C"]).arg(disks.path())).await.succeeds();
     cluster.nodes.kill_all().await.unwrap();
@@ -45,8 +45,16 @@ async fn read_and_write(name: &str) {
     }
     cluster.restart_all().await;
     cluster.shell("cluster wait").await.succeeds();
-    let expected = fs::read_to_string(format!("{sample}.jsonl")).unwrap();
-    assert_eq!(cluster.shell("export").await.succeeds(), expected);
+    cluster
+}
+
+pub(crate) fn exported_from(name: &str) -> String {
+    fs::read_to_string(format!("{SAMPLES}/{name}.jsonl")).unwrap()
+}
+
+async fn read_and_write(name: &str) {
+    let cluster = start_on_sample(name, &["--scrub-every=1s"]).await;
+    assert_eq!(cluster.shell("export").await.succeeds(), exported_from(name));
     assert_eq!(cluster.shell("add alice balance 1").await.succeeds().trim(), "41");
     // Version 0.2 could not read that write, and must know so.
     let identity = fs::read_to_string(cluster.nodes.data_directory(1).join("identity")).unwrap();
