@@ -30,7 +30,7 @@ impl Source for Node {
     }
 
     fn prove_soon(&self, group: u64) {
-        quillmark_wiring::Io::scrub_soon(self, group);
+        quillmark_wiring::Io::prove_soon(self, group);
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
