@@ -1,6 +1,8 @@
 # 253. A backup of a group that has changed rests on one copy
 
-**Status:** fixed, except for damage that a client overwrites while the backup runs.
+**Status:** fixed, by [proving the blocks that are stored](../51-proved-backups.md). That replaced both fixes below, and closed [what they left](#what-is-left).
+`damage_that_is_overwritten_after_it_was_read_reaches_no_backup` restores 101 with 79fb89a9. An export had the same fault with no overwriting at all, and there `an_export_gives_100_though_the_leaders_copy_has_101` fails with 101.
+The cost is a new format of backups, whose first copies everything.
 
 **Found by:** a tester, in the review of [bug 237](237-sound-copies-count-as-behind.md), which had named it as a limit. On real processes.
 

@@ -257,7 +257,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 250 | [The revived metadata group can pass a damaged record to all its new members](250-damaged-map-is-passed-on.md) | fixed | `the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_new_members` | `recover` must be run again |
 | 251 | [A snapshot that had not fitted could fill the disk again at once](251-snapshot-slips-past-its-exclusion.md) | fixed | `a_snapshot_that_gave_way_does_not_take_the_room_that_comes_back_after_its_opening` | Such an attempt may have to be repeated |
 | 252 | [Writing over the metadata group's damaged copy left a learner's sound one behind](252-mend-skips-a-learner.md) | fixed | `a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one` | None |
-| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | **Open** for damage that is overwritten during the backup. Two fixes made every backup compare copies. The rest needs a change of protocol, which was not built. | `backup_of_overwritten_damage.py`, expected to fail | Backups read every changed group on more nodes |
+| 253 | [A backup of a group that has changed rests on one copy](253-backup-rests-on-one-copy.md) | fixed, as is the same in exports | `damage_that_is_overwritten_after_it_was_read_reaches_no_backup` | Format; the first new backup copies everything |
 | 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | fixed | `a_debit_that_ran_only_on_a_damaged_leader_is_never_acknowledged` | Protocol; every write takes one more round trip; bug 268 |
 | 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed | `refusals_leave_room_for_sound_commands_and_are_final_only_if_they_are_kept` | Wrong commands lose their reasons sooner in a flood |
 | 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | Retiring a node that is down can wait |
