@@ -22,6 +22,7 @@ macro_rules! trace {
 
 mod absences;
 mod accidents;
+mod backups;
 mod clients;
 mod clocks;
 mod counts;
@@ -30,7 +31,9 @@ mod disasters;
 mod disk;
 mod event_queue;
 mod faults;
+mod founding;
 mod health;
+mod heritage;
 mod lulls;
 mod network;
 mod node;
@@ -52,8 +55,9 @@ mod waits;
 mod world;
 
 pub use counts::Counts;
+pub use founding::{Founder, found};
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
-    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
-    SEEDS_WITH_SURRENDERS,
+    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
+    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SURRENDERS,
 };
