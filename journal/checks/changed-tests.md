@@ -1356,3 +1356,37 @@ Three things hold for all of them:
 | The five unit tests of `evidence.rs`, its generated histories, and those of `progress.rs` and `digests/answers.rs` | None | They tested the rules for suspects, witnesses and lining copies up, which are deleted. |
 
 The other tests of `backup_busy.rs`, and all of `backup_faults.rs` and `listing.rs`, are as they were. The helper `garble_balance` now waits for the three copies with `export --node`, so that its tests can be run against 79fb89a9.
+
+**Second reading,** of the transfers' tests. The old test of a lost credit was wrong, since a deleted entry leaves the same keys. The new one stages that state unchanged, and demands more: no payment, and then exactly one.
+The three that pass `--none-deleted` keep their stagings and assertions. The default mode, which they no longer run, has `nothing_is_paid_again_whichever_entries_have_been_deleted` and `a_credit_that_is_due_is_paid_once_though_its_entry_goes_before_the_payers_note`. All are as strict.
+
+## Drafts and receipts in place of corroboration
+
+The replica's tests, before and after. The verdicts are a second reading, by someone who did not write the change.
+
+| Before | Now | Verdict |
+|---|---|---|
+| `an_outcome_that_only_a_damaged_leader_had_is_never_told_even_to_a_resent_write` | `a_damaged_leader_hands_over_and_a_resent_write_gets_the_right_outcome` | Stricter. The same three faults, and the resend must now be right. |
+| `a_damaged_follower_does_not_keep_the_majoritys_outcome_from_the_client` | `a_damaged_follower_stores_nothing_wrong_and_does_not_keep_the_outcome_from_the_client` | Stricter. |
+| `with_a_member_away_the_other_corroborates_or_the_outcome_is_unknown` | `with_a_member_away_the_other_is_second_copy_enough`, and the damaged leader in the next row | As strict. |
+| `a_group_whose_only_two_copies_disagree_counts_as_stopped_until_that_may_have_ended` | `two_copies_that_differ_go_on_once_the_one_that_fails_its_proof_is_replaced` and `two_copies_that_differ_go_on_once_the_third_returns` | The debit that runs on both copies with another sum was no longer staged. **Mended.** One demand is gone by design: a write to another key is no longer acknowledged before the bad copy is replaced. |
+| `lost_reports_are_asked_for_again_however_many_writes_follow` | `lost_receipts_are_asked_for_again_however_many_writes_follow` | As strict. |
+| `a_write_that_nobody_corroborates_ends_at_its_deadline` | `a_write_without_a_second_receipt_is_not_stored_and_ends_at_its_deadline` | Stricter. |
+| `a_write_that_its_only_other_holder_has_forgotten_is_answered_when_it_is_resent` | `a_write_is_answered_though_its_only_other_holder_restarts` | Stricter: the first attempt is answered. |
+| `a_leader_transfer_waits_for_corroboration_but_not_for_long` | `a_leader_transfer_waits_for_a_second_receipt_but_not_for_long` | As strict. |
+| `large_replies_are_held_only_as_far_as_there_is_memory_for_them` | The same, with the writes in one turn | As strict. |
+| `a_member_of_an_earlier_build_is_never_asked_and_its_group_serves` | Deleted | No earlier build can link. |
+| `every_request_behind_one_that_finds_the_copy_unreadable_is_refused_too` | `every_read_behind_one_that_finds_the_copy_unreadable_is_refused_too` | As strict, and through a whole group. |
+| `a_read_whose_deadline_passes_behind_other_reads_is_not_run` | The same, through a whole group | As strict. |
+| `the_results_of_many_reads_are_not_all_held_at_once` | A test that expected `BUSY` for 468 reads of 500 | **Looser, and it hid a fault:** the old one demanded that all be answered, 2 MiB at a time at most. The replica is mended, and the old name and demands are back. `results_that_wait_for_a_second_copy_are_held_only_as_far_as_there_is_memory_for_them` keeps the limit on memory, with five rounds at once. |
+| `a_worker_leaves_an_entry_to_the_appliers_if_a_snapshot_may_follow_it` | Deleted | It served comparisons at an agreed index, which proofs replace. |
+| `pace.rs`, which injected a charge | Real reads, at a thousandth of the rate | As strict. The debts last as long. |
+| `an_answer_from_before_parking_confirms_no_later_read` | The checksums pass, so only the confirmation is stale | As strict. Withholding those too would have made it pass for the wrong reason. |
+| Three more in `traps.rs` | They compare messages without their receipts | As strict. |
+| `forgetting.rs` | It needs no outdated member | As strict. Every write is now acknowledged before a follower knows it to be committed. |
+| `reinstatement.rs` | A restart lifts the mark of a failed read, as on a real node | As strict. |
+| `wire.rs` | The new messages and receipts are forged too. The noise begins as an older entry does. | As strict. Other noise is now dropped on arrival, which `a_follower_drops_an_entry_that_was_damaged_on_its_way` demands. |
+| The ledger's `an_entry_that_cannot_be_decoded_is_no_batch` | Entries of the new format | **Looser:** the checksum caught three of five cases, and the decoder of the second format went untested. **Mended:** it runs both. |
+| The simulator's check that a removed replica serves nothing | Made when a turn was taken, and only for replies | **Looser:** it had been made when the replies left, and for entries applied in a turn. **Mended.** Refusals that the ledger makes are still not counted. |
+| The simulator's routine messages | Also the metadata group's reads and their checksums | As strict. They go with the confirmations that were routine already. |
+| `acknowledge-before-sync`, `keep-stale-index` and `read-without-quorum` | Moved to the new code | They plant the same bugs. |

@@ -199,17 +199,24 @@ fn a_different_write_under_a_used_id_is_invalid() {
 
 #[test]
 fn an_entry_that_cannot_be_decoded_is_no_batch() {
-    let encode = |request| encode(Batch::new(1, vec![request]));
-    let good = encode(deposit(1, 100));
-    let bad = [
-        good.slice(..good.len() - 1),
-        good.slice(..2),
-        [&[good[0] + 1], &good[1..]].concat().into(),
-        encode(request([Op::default()])),
-        encode(Request { request_id: "short".into(), ..deposit(1, 100) }),
-    ];
-    for bytes in bad {
-        assert_eq!(decode(bytes.clone()), None, "{bytes:?}");
+    // The second format has no checksum, so its decoder must find each of these by itself.
+    let second_format = |batch: Batch| {
+        [&[2, 0, 0, 0, 0][..], &prost::Message::encode_to_vec(&batch)].concat().into()
+    };
+    for encode in [encode, second_format] {
+        let encode = |request| encode(Batch::new(1, vec![request]));
+        let good = encode(deposit(1, 100));
+        assert!(decode(good.clone()).is_some());
+        let bad = [
+            good.slice(..good.len() - 1),
+            good.slice(..2),
+            [&[good[0] + 1], &good[1..]].concat().into(),
+            encode(request([Op::default()])),
+            encode(Request { request_id: "short".into(), ..deposit(1, 100) }),
+        ];
+        for bytes in bad {
+            assert_eq!(decode(bytes.clone()), None, "{bytes:?}");
+        }
     }
     assert_eq!(decode(Bytes::new()), Some(Batch::default()), "a new leader's first entry");
 }

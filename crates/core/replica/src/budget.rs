@@ -103,6 +103,14 @@ pub(crate) struct LogBytes {
     pub(crate) undrafted: usize,
 }
 
+/// Whose large replies are held. Each kind has its own share: a read that finds no room can be sent
+/// again, and a write is left with an unknown outcome.
+#[derive(Clone, Copy)]
+pub(crate) enum Holder {
+    Write,
+    Read,
+}
+
 /// Counts a reply against a [`Budget`] until it is dropped.
 pub(crate) struct HeldBytes(Arc<AtomicUsize>, usize);
 
@@ -124,8 +132,8 @@ pub struct Budget {
     applying_bytes: AtomicUsize,
     /// Spooled entries from other nodes that are still in mailboxes.
     arriving_bytes: AtomicUsize,
-    /// Large replies that wait for a second copy.
-    held_bytes: Arc<AtomicUsize>,
+    /// Large replies that wait for a second copy, by their [`Holder`].
+    held_bytes: [Arc<AtomicUsize>; 2],
     index_bytes: AtomicUsize,
     /// How much of the limit on hot work is being withheld, in thousandths.
     hot_withheld: AtomicU64,
@@ -205,9 +213,10 @@ impl Budget {
     }
 
     /// Counts a large reply that must wait for a second copy, unless such replies take too much already.
-    pub(crate) fn hold_reply(&self, bytes: usize) -> Option<HeldBytes> {
-        let before = self.held_bytes.fetch_add(bytes, Relaxed);
-        let held = HeldBytes(self.held_bytes.clone(), bytes);
+    pub(crate) fn hold_reply(&self, holder: Holder, bytes: usize) -> Option<HeldBytes> {
+        let count = &self.held_bytes[holder as usize];
+        let before = count.fetch_add(bytes, Relaxed);
+        let held = HeldBytes(count.clone(), bytes);
         (before <= self.limits.entry_bytes / 2).then_some(held)
     }
 
@@ -235,7 +244,8 @@ impl Budget {
     fn is_within(&self, limit: usize) -> bool {
         let most = self.limits.entry_bytes.saturating_add(self.limits.entry_bytes / 2);
         let excused = self.stranded_bytes.load(Relaxed).min(most).saturating_sub(limit - limit / 8);
-        (self.needed_bytes() + self.held_bytes.load(Relaxed)).saturating_sub(excused) < limit
+        let held: usize = self.held_bytes.iter().map(|it| it.load(Relaxed)).sum();
+        (self.needed_bytes() + held).saturating_sub(excused) < limit
     }
 
     /// Whether to take a write that stores a large reply, which is copied several times on its way.

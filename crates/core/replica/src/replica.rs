@@ -233,15 +233,15 @@ impl<T> Replica<T> {
                 member.restore(*snapshot, &mut self.writes, turn)
             }
             (Input::Review, Occupant::Awake(member)) => member.review(),
-            (Input::SnapshotEnded(to), Occupant::Awake(member)) => {
-                member.snapshot_ended(to, turn.now)
-            }
+            (Input::SnapshotEnded(to), Occupant::Awake(member)) => member.snapshot_ended(to, turn),
             (Input::EntriesEnded(to, delivery), Occupant::Awake(member)) => {
                 member.entries_ended(to, delivery, turn)
             }
             (Input::Witnessed(round), Occupant::Awake(member)) => member.witnessed(round),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
+            // It is about the copy that is being replaced, since nobody has seen the new one.
+            (Input::Condemn(_), _) if self.writes.is_restoring() => {}
             (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
                 member.condemn(turn)
             }

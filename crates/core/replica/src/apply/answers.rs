@@ -1,6 +1,6 @@
 //! Replies that wait until a second copy has worked out the same.
 
-use crate::budget::{Budget, HeldBytes};
+use crate::budget::{Budget, HeldBytes, Holder};
 use prost::Message;
 use quillmark_ledger::Oversized;
 use quillmark_proto::{Reply, Request};
@@ -37,11 +37,12 @@ impl Answers {
         result: Result<Reply, Oversized>,
         budget: &Budget,
     ) {
+        let holder = if request.writes() { Holder::Write } else { Holder::Read };
         let (bytes, answer) = match result {
             Err(by) => (by.reply_bytes, Answer::Oversized(Box::new(request.clone()), by)),
             Ok(reply) => match reply.encoded_len() {
                 bytes @ ..=PREPAID_REPLY_BYTES => (bytes, Answer::Reply(reply)),
-                bytes => match budget.hold_reply(bytes) {
+                bytes => match budget.hold_reply(holder, bytes) {
                     Some(held) => {
                         self.large_replies.push(held);
                         (bytes, Answer::Reply(reply))

@@ -7,6 +7,9 @@ use quillmark_ledger::{Cache, Command, Draft, Stack};
 use quillmark_model::Position;
 use quillmark_proto::RequestBatch;
 
+/// A reading ends once its replies pass this, and the leader asks for the rest when it has told those.
+const READING_BYTES: usize = 1 << 20;
+
 /// Whether the caller may wait for the disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reach {
@@ -78,6 +81,9 @@ pub(super) fn read(
     let is_own = question.leader == stack.stored.replica;
     for request in &requests {
         let Readout { checksums, answers, .. } = &mut readout;
+        if answers.bytes > READING_BYTES {
+            break;
+        }
         let skipped = match answers.each.last() {
             Some(Answer::Dropped) => Some(Answer::Dropped),
             // Those before it may have waited long for the disk.

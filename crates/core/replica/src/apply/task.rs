@@ -124,7 +124,7 @@ impl Reading {
 /// What came of them on this copy.
 pub struct Readout {
     pub(crate) question: Question,
-    /// One for each read, or none at all if the copy cannot tell. A read that did not run has `None`.
+    /// One for each of the first reads, or none at all if the copy cannot tell. One that was skipped has `None`.
     pub(crate) checksums: Vec<Option<u64>>,
     /// Kept only on the leader that asked.
     pub(crate) answers: Answers,

@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// How many entries may wait at the applier. It reads through all its drafts, so they must stay few.
 const OUTSTANDING: usize = 32;
+/// How many a follower that is catching up may draft before they are durable, for the same reason.
+const AHEAD_OF_DISK: u64 = 64;
 /// A larger task is never run in the replica's turn, where it would hold up other groups.
 const MAX_SMALL_TASK_COST: usize = 2 << 10;
 /// Nor are tasks that come to more in one turn.
@@ -142,10 +144,17 @@ impl<T> Member<T> {
         turn.hand_to_applier(Task::Discard);
     }
 
+    /// Whether an entry is one of many that are committed, and wait only for the log here. That frees them
+    /// by itself, which cannot be said of the few that are not committed.
+    fn is_far_ahead_of_disk(&self, index: u64) -> bool {
+        index > self.consensus.handed() + AHEAD_OF_DISK && index <= self.consensus.committed()
+    }
+
     fn order_drafts(&mut self, turn: &mut Turn<'_, T>) {
         while !self.lasting.is_condemned
             && self.ordered() - self.drafted() < OUTSTANDING as u64
             && let index = self.ordered() + 1
+            && !self.is_far_ahead_of_disk(index)
             && let Some(entry) = self.consensus.entry(index)
         {
             let (position, bytes) = (Position { index, term: entry.term }, memory_of(&entry));
@@ -205,7 +214,8 @@ impl<T> Member<T> {
         if contradiction.is_some_and(|it| it.is_outvoted) {
             return self.condemn(turn);
         }
-        let alone_through = match self.consensus.membership().has_sole_voter() {
+        let membership = self.consensus.membership();
+        let alone_through = match membership.has_sole_voter() && membership.votes(id) {
             true => Some(handed),
             false => agreement.trusted_through(id, handed),
         };

@@ -141,9 +141,10 @@ impl Laggard {
         }
     }
 
-    pub(super) fn snapshot_ended(&mut self, now: Moment) {
-        if matches!(self.wait, Wait::Snapshot { .. }) {
-            (self.wait, self.voice) = (Wait::Answer(self.back_off(now)), Voice::Unheard);
+    /// A follower that asked for it may have put its copy back in service since, and only a probe shows that.
+    pub(super) fn snapshot_ended<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
+        if self.probe_in_place_of_snapshot(consensus, turn).is_some() {
+            self.voice = Voice::Unheard;
         }
     }
 

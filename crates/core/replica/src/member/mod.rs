@@ -26,6 +26,7 @@ mod waiting;
 
 use crate::{
     Delivery, Revival, Status, Turn,
+    apply::PREPAID_REPLY_BYTES,
     consensus::{Consensus, Dormant},
     writes::Writes,
 };
@@ -42,7 +43,7 @@ use quillmark_model::{
 use readings::Readings;
 use requests::Requests;
 use retention::Retention;
-use rounds::Asking;
+use rounds::{Asking, Outvoted};
 use std::mem;
 
 pub(crate) struct Member<T> {
@@ -210,9 +211,11 @@ impl<T> Member<T> {
         self.reviewing = true;
     }
 
-    pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, now: Moment) {
-        if let Some(laggard) = self.lasting.followers.laggard_mut(to) {
-            laggard.snapshot_ended(now);
+    pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, turn: &mut Turn<'_, T>) {
+        if self.leads(to)
+            && let Some(laggard) = self.lasting.followers.laggard_mut(to)
+        {
+            laggard.snapshot_ended(&self.consensus, turn);
         }
     }
 
@@ -272,8 +275,10 @@ impl<T> Member<T> {
     fn tend_rounds(&mut self, turn: &mut Turn<'_, T>) {
         let (consensus, readings) = (&mut self.consensus, &mut self.readings);
         let asking = &mut Asking { consensus, readings, number: &mut self.lasting.round };
-        if self.requests.rounds.tend(asking, turn).is_err() {
-            self.condemn(turn);
+        match self.requests.rounds.tend(asking, turn) {
+            Ok(..=PREPAID_REPLY_BYTES) => {}
+            Ok(reply_bytes) => self.lasting.pace.spend(reply_bytes, turn),
+            Err(Outvoted) => self.condemn(turn),
         }
     }
 

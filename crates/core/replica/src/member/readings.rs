@@ -1,10 +1,7 @@
 //! The reads that this copy works out, for its own clients or as a leader's second copy.
 
 use super::Member;
-use crate::{
-    Reading, Readout, Task, Turn,
-    apply::{PREPAID_REPLY_BYTES, Question},
-};
+use crate::{Reading, Readout, Task, Turn, apply::Question};
 use quillmark_model::Body;
 use std::mem;
 
@@ -74,9 +71,6 @@ impl<T> Member<T> {
         if leader != self.id() {
             let body = Body::ReadChecksums { number, checksums: readout.checksums };
             return turn.send(self.id(), leader, term, body, self.lasting.pace.urgency(turn.now));
-        }
-        if readout.answers.bytes > PREPAID_REPLY_BYTES {
-            self.lasting.pace.spend(readout.answers.bytes, turn);
         }
         self.requests.rounds.note_own(readout);
     }

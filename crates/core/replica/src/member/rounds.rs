@@ -3,42 +3,18 @@
 //! A read is answered once a quorum has confirmed that this replica still leads, and another voter has
 //! worked out the same reply as of the same committed entry. Both take the one round trip.
 
+mod round;
+
 use super::readings::Readings;
-use crate::{
-    Reading, Readout, Turn,
-    apply::{Answer, Question},
-    consensus::Consensus,
-};
-use prost::Message;
-use quillmark_model::{Body, Moment, NodeId, ReadRound, ReplicaId, Replicas, Urgency};
-use quillmark_proto::{Refusal, Request, RequestBatch, refusal::Reason};
-use std::{mem, time::Duration};
+use crate::{Readout, Turn, apply::Question, consensus::Consensus};
+use quillmark_model::{Moment, NodeId, ReadRound, ReplicaId, Urgency};
+use quillmark_proto::{Refusal, Request, refusal::Reason};
+use round::Round;
+use std::time::Duration;
 
 const UNHEARD_AFTER: Duration = Duration::from_secs(4);
-/// A message may then have been lost. A leader with requests has a turn at least this often.
-const OVERDUE_AFTER: Duration = Duration::from_millis(200);
-/// A round is tried again at once this often, and after that whenever it is overdue.
-const PROMPT_TRIES: u8 = 3;
 
 pub(super) struct Rounds<T>(Vec<Round<T>>);
-
-struct Round<T> {
-    id: ReadRound,
-    began: Moment,
-    is_confirmed: bool,
-    /// A sole voter is its own quorum, and would not learn that a clone of its node has gone on. So it
-    /// also waits for the metadata group, which knows of any such clone.
-    needs_witness: bool,
-    /// Each with its deadline, until it is answered.
-    tickets: Vec<Option<(T, u64)>>,
-    /// The present try.
-    reading: Reading,
-    tries: u8,
-    urgency: Urgency,
-    own: Option<Readout>,
-    others: Vec<(ReplicaId, Vec<Option<u64>>)>,
-    asked_at: Moment,
-}
 
 /// What a leader needs to try a round.
 pub(super) struct Asking<'a> {
@@ -79,37 +55,11 @@ impl<T> Rounds<T> {
     pub(super) fn begin(
         &mut self,
         reads: Vec<(Request, T)>,
-        (needs_witness, urgency): (bool, Urgency),
+        manner: (bool, Urgency),
         asking: &mut Asking<'_>,
         turn: &mut Turn<'_, T>,
     ) {
-        let (tickets, requests) = (reads.into_iter())
-            .map(|(request, ticket)| (Some((ticket, request.deadline_unix_micros)), request))
-            .unzip();
-        let question = asking.next_question();
-        asking.consensus.confirm(question.number);
-        let reading = Reading {
-            question,
-            position: asking.consensus.committed_position(),
-            is_careful: asking.consensus.membership().has_sole_voter(),
-            requests: RequestBatch { requests }.encode_to_vec().into(),
-        };
-        asking.readings.push(reading.clone());
-        let mut round = Round {
-            id: (question.term, question.number),
-            began: turn.now,
-            is_confirmed: false,
-            needs_witness,
-            tickets,
-            reading,
-            tries: 1,
-            urgency,
-            own: None,
-            others: Vec::new(),
-            asked_at: turn.now,
-        };
-        round.ask_others(asking.consensus, turn);
-        self.0.push(round);
+        self.0.push(Round::begin(reads, manner, asking, turn));
         self.ask_for_witness(turn);
     }
 
@@ -119,6 +69,7 @@ impl<T> Rounds<T> {
 
     pub(super) fn note_own(&mut self, readout: Readout) {
         if let Some(round) = self.find(readout.question) {
+            round.reply_bytes += readout.answers.bytes;
             round.own = Some(readout);
         }
     }
@@ -134,19 +85,19 @@ impl<T> Rounds<T> {
         }
     }
 
-    /// Answers the reads that can be, and tries again where the copies have not agreed.
+    /// Answers the reads that can be, and tries again where the copies have not agreed. Returns the size
+    /// of the replies that it took to work out the rounds which are now over.
     pub(super) fn tend(
         &mut self,
         asking: &mut Asking<'_>,
         turn: &mut Turn<'_, T>,
-    ) -> Result<(), Outvoted> {
+    ) -> Result<usize, Outvoted> {
         let term = asking.consensus.term();
         for number in asking.consensus.take_confirmed() {
             self.0.iter_mut().for_each(|it| it.is_confirmed |= it.id == (term, number));
         }
         self.0.iter_mut().try_for_each(|round| round.tend(asking, turn))?;
-        self.0.retain(|round| !round.is_over());
-        Ok(())
+        Ok(self.0.extract_if(.., |round| round.is_over()).map(|round| round.reply_bytes).sum())
     }
 
     /// Refuses the reads whose deadlines are `overdue`, and asks again for the confirmations that may have been lost.
@@ -163,7 +114,6 @@ impl<T> Rounds<T> {
                 }
             }
         }
-        self.0.retain(|round| !round.is_over());
         self.ask_for_witness(turn);
         if self.0.iter().any(|round| !round.is_confirmed) {
             consensus.confirm_again();
@@ -190,86 +140,5 @@ impl Asking<'_> {
     fn next_question(&mut self) -> Question {
         *self.number += 1;
         Question { leader: self.consensus.id(), term: self.consensus.term(), number: *self.number }
-    }
-}
-
-impl<T> Round<T> {
-    /// One without clients stays until it is confirmed, since it shows whether the leader is heard.
-    fn is_over(&self) -> bool {
-        (self.is_confirmed || self.needs_witness) && self.tickets.iter().all(Option::is_none)
-    }
-
-    fn has_heard(&self, voter: ReplicaId) -> bool {
-        self.others.iter().any(|(from, _)| *from == voter)
-    }
-
-    fn unheard_voters(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> Replicas {
-        let membership = consensus.membership();
-        let others =
-            membership.members().filter(|&id| id != consensus.id() && membership.votes(id));
-        others.filter(|&id| turn.is_present(id) && !self.has_heard(id)).collect()
-    }
-
-    fn ask_others(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
-        self.asked_at = turn.now;
-        let Reading { question: Question { leader, term, number }, position, is_careful, .. } =
-            self.reading;
-        for voter in self.unheard_voters(consensus, turn) {
-            let requests = self.reading.requests.clone();
-            let body = Body::Read { number, position, is_careful, requests };
-            turn.send(leader, voter, term, body, self.urgency);
-        }
-    }
-
-    fn tend(&mut self, asking: &mut Asking<'_>, turn: &mut Turn<'_, T>) -> Result<(), Outvoted> {
-        let is_overdue = turn.now - self.asked_at >= OVERDUE_AFTER;
-        let is_alone = asking.consensus.membership().has_sole_voter();
-        let is_handed = self.reading.position.index <= asking.consensus.handed();
-        let may_tell = self.is_confirmed && !self.needs_witness && is_handed;
-        let (mut is_unmatched, mut differs) = (false, false);
-        for (place, waiting) in self.tickets.iter_mut().enumerate().filter(|it| it.1.is_some()) {
-            let Some(Readout { checksums, answers, .. }) = &mut self.own else { break };
-            let Some(answer) = answers.each.get_mut(place) else {
-                is_unmatched = true;
-                continue;
-            };
-            let others = || self.others.iter().filter_map(|(_, sums)| *sums.get(place)?);
-            let is_matched = is_alone || others().any(|it| Some(it) == checksums[place]);
-            let reply = match answer {
-                Answer::Reply(reply) if is_matched && may_tell => mem::take(reply),
-                Answer::Reply(_) if is_matched => continue,
-                Answer::Reply(_) => {
-                    let is_seconded = |sum| others().filter(|&it| it == sum).count() > 1;
-                    if self.reading.is_careful && others().any(is_seconded) {
-                        return Err(Outvoted);
-                    }
-                    (is_unmatched, differs) = (true, differs || others().next().is_some());
-                    continue;
-                }
-                Answer::Expired => Refusal::new(Reason::Expired, "").into(),
-                Answer::Dropped | Answer::Oversized(..) => Refusal::busy(20_000).into(),
-            };
-            turn.effects.replies.extend(waiting.take().map(|(ticket, _)| (ticket, reply)));
-        }
-        let is_prompt =
-            || self.tries < PROMPT_TRIES && self.unheard_voters(asking.consensus, turn).is_empty();
-        if is_unmatched && (is_alone || !self.others.is_empty()) && (is_overdue || is_prompt()) {
-            self.try_again(differs, asking, turn);
-        } else if is_overdue && (is_unmatched || self.own.is_none()) {
-            self.ask_others(asking.consensus, turn);
-        }
-        Ok(())
-    }
-
-    /// Any entry that has been committed since will do, and the others may have passed the first.
-    fn try_again(&mut self, differs: bool, asking: &mut Asking<'_>, turn: &mut Turn<'_, T>) {
-        turn.effects.contradicted.extend(differs.then_some(turn.group));
-        self.reading.question = asking.next_question();
-        self.reading.position = asking.consensus.committed_position();
-        self.reading.is_careful |= differs;
-        (self.tries, self.own) = (self.tries.saturating_add(1), None);
-        self.others.clear();
-        asking.readings.push(self.reading.clone());
-        self.ask_others(asking.consensus, turn);
     }
 }

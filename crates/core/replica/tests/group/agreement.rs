@@ -2,6 +2,7 @@
 
 use crate::{
     fixture::{A_WHILE, Group, envelope, id},
+    reads::read_together,
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_ledger::{Adoption, Proof, Sums, prove};
@@ -10,12 +11,12 @@ use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
 use quillmark_replica::{Input, Limits, Role};
 use std::{mem, time::Duration};
 
-const DONE: &str = "done";
-const ABORTED: &str = "aborted";
+pub(crate) const DONE: &str = "done";
+pub(crate) const ABORTED: &str = "aborted";
 const UNKNOWN: &str = "unknown";
 
 /// Sends a write to node 1. It has no id if `id` is 0.
-fn send(group: &mut Group, id: u8, ops: Vec<Op>) {
+pub(crate) fn send(group: &mut Group, id: u8, ops: Vec<Op>) {
     group.turn(1, Some(write(id, ops)));
 }
 
@@ -30,12 +31,12 @@ fn write(id: u8, ops: Vec<Op>) -> Input<()> {
     Input::Request(Box::new(request), ())
 }
 
-fn debit(group: &mut Group, id: u8, amount: i64) {
+pub(crate) fn debit(group: &mut Group, id: u8, amount: i64) {
     send(group, id, vec![Op::add("balance", -amount, Some(0))]);
 }
 
 /// Takes the replies so far.
-fn told(group: &mut Group) -> Vec<&'static str> {
+pub(crate) fn told(group: &mut Group) -> Vec<&'static str> {
     let name = |outcome| match outcome {
         Some(Outcome::Done(_)) => DONE,
         Some(Outcome::Aborted(_)) => ABORTED,
@@ -70,7 +71,7 @@ fn proof(group: &mut Group, node: NodeId) -> Proof {
     prove(&applied, found)
 }
 
-fn stored(group: &mut Group, node: NodeId) -> u64 {
+pub(crate) fn stored(group: &mut Group, node: NodeId) -> u64 {
     group.node(node).data.applied(0).unwrap().position.index
 }
 
@@ -131,12 +132,12 @@ fn a_damaged_follower_stores_nothing_wrong_and_does_not_keep_the_outcome_from_th
 }
 
 /// Node 3 is away, and the other two have differed about a debit for some seconds.
-fn with_a_disagreement(damaged: NodeId) -> Group {
+fn with_a_disagreement(damaged: NodeId, amount: i64) -> Group {
     let mut group = with_damage(damaged, "101");
     let before = stored(&mut group, 1);
     group.boots[3] = None;
     group.review();
-    debit(&mut group, 7, 101);
+    debit(&mut group, 7, amount);
     assert_eq!(settle(&mut group, |node| node != 3), []);
     assert_eq!((told(&mut group), group.condition(1)), (vec![], Condition::NoQuorum));
     assert_eq!([1, 2].map(|node| stored(&mut group, node)), [before; 2]);
@@ -156,23 +157,25 @@ fn with_a_member_away_the_other_is_second_copy_enough() {
 
 #[test]
 fn two_copies_that_differ_go_on_once_the_one_that_fails_its_proof_is_replaced() {
-    for (damaged, first) in [(2, ABORTED), (1, UNKNOWN)] {
-        let mut group = with_a_disagreement(damaged);
+    // The debit of 1 runs on both, with another sum.
+    let cases = [(2, 101, [ABORTED; 2]), (1, 101, [UNKNOWN, ABORTED]), (2, 1, [DONE; 2])];
+    for (damaged, amount, expected) in cases {
+        let mut group = with_a_disagreement(damaged, amount);
         let sound = 3 - damaged;
         assert_eq!(proof(&mut group, sound), Proof::Sound);
         assert!(matches!(proof(&mut group, damaged), Proof::Damaged(_)));
         group.turn(damaged, Some(Input::Condemn(id(damaged))));
         assert_eq!(settle(&mut group, |node| node != 3), [(sound, damaged)]);
-        debit(&mut group, 7, 101);
+        debit(&mut group, 7, amount);
         group.deliver(|it| it.to != id(3));
-        assert_eq!(told(&mut group), [first, ABORTED]);
+        assert_eq!(told(&mut group), expected);
         assert_eq!(group.condition(1), Condition::LeadingShort([id(2)][..].into()));
     }
 }
 
 #[test]
 fn two_copies_that_differ_go_on_once_the_third_returns() {
-    let mut group = with_a_disagreement(2);
+    let mut group = with_a_disagreement(2, 101);
     group.boots[3] = Some(BootId(0));
     group.review();
     settle(&mut group, |_| true);
@@ -184,7 +187,7 @@ fn two_copies_that_differ_go_on_once_the_third_returns() {
 #[test]
 fn a_copy_that_an_operator_trusts_goes_on_alone_and_replaces_the_other() {
     for trusted in [1, 2] {
-        let mut group = with_a_disagreement(trusted);
+        let mut group = with_a_disagreement(trusted, 101);
         let Proof::Damaged(adoption) = proof(&mut group, trusted) else { panic!("it is sound") };
         let adoption = Adoption { trusted: Some(id(trusted)), ..adoption };
         group.turn(1, Some(Input::Adopt(adoption.into())));
@@ -336,5 +339,23 @@ fn large_replies_are_held_only_as_far_as_there_is_memory_for_them() {
 
     send(&mut group, 0, greedy());
     group.deliver_all();
+    assert_eq!(told(&mut group), [DONE]);
+}
+
+#[test]
+fn reads_that_wait_for_a_second_copy_cost_no_write_its_outcome() {
+    let limits = Limits { entry_bytes: 4 << 20, retained_bytes: 3 << 20, ..Limits::default() };
+    let mut group = Group::with_limits(limits);
+    group.write_bytes(1, 64 << 10);
+    group.deliver_all();
+    group.wait(A_WHILE);
+    let greedy = || (vec![Op::get("key"); 15], 60_000_000);
+    for _ in 0..4 {
+        read_together(&mut group, vec![greedy()]);
+        group.deliver(|it| !matches!(it.body, Body::Read { .. }));
+    }
+    group.replies.clear();
+    send(&mut group, 0, vec![Op::delete("none"), Op::get("key")]);
+    group.deliver(|it| !matches!(it.body, Body::Read { .. }));
     assert_eq!(told(&mut group), [DONE]);
 }

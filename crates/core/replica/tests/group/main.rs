@@ -9,6 +9,7 @@ mod handover;
 mod pace;
 mod reads;
 mod reinstatement;
+mod rejoining;
 mod room;
 mod scrubbing;
 mod traps;

@@ -5,10 +5,10 @@ use crate::{
     fixture::{A_WHILE, Group, id, written_once},
     scrubbing::{assert_all_alike, settle},
 };
-use quillmark_model::Body;
+use quillmark_model::{Body, Envelope};
 use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
 use quillmark_replica::{Input, Limits};
-use std::mem;
+use std::{collections::VecDeque, mem};
 
 /// Has node 1 take reads, each with the time that it may take, in one turn.
 pub(crate) fn read_together(group: &mut Group, reads: Vec<(Vec<Op>, u64)>) {
@@ -134,18 +134,61 @@ fn a_read_whose_deadline_passes_behind_other_reads_is_not_run() {
 }
 
 #[test]
-fn the_results_of_many_reads_are_held_only_as_far_as_there_is_memory_for_them() {
+fn a_read_is_answered_though_the_only_follower_that_can_check_it_is_slow() {
+    for is_condemned in [false, true] {
+        let mut group = with_damage(2, "101");
+        if is_condemned {
+            group.turn(2, Some(Input::Condemn(id(2))));
+            group.deliver_all();
+        }
+        get(&mut group, &["balance"]);
+        // Each of node 3's checksums takes half a second.
+        let is_slow =
+            |it: &Envelope| it.from == id(3) && matches!(it.body, Body::ReadChecksums { .. });
+        let mut on_the_way = VecDeque::from(vec![Vec::new(); 5]);
+        for _ in 0..if is_condemned { 6 } else { 40 } {
+            on_the_way.push_back(group.deliver(|it| !is_slow(it)));
+            on_the_way.pop_front().into_iter().flatten().for_each(|it| group.receive(it));
+            group.wait(A_WHILE / 50);
+        }
+        assert_eq!(told(&mut group), [Ok("100".into())], "{is_condemned}");
+    }
+}
+
+/// It has a value of 64 KiB, and may hold 2 MiB of replies.
+fn with_little_memory() -> Group {
     let limits = Limits { entry_bytes: 4 << 20, retained_bytes: 3 << 20, ..Limits::default() };
     let mut group = Group::with_limits(limits);
     group.write_bytes(1, 64 << 10);
     group.deliver_all();
+    group.wait(A_WHILE);
     group.replies.clear();
+    group
+}
+
+#[test]
+fn the_results_of_many_reads_are_not_all_held_at_once() {
+    let mut group = with_little_memory();
+    get(&mut group, &["key"; 500]);
+    let mut answered = 0;
+    while let Some(envelope) = group.in_flight.pop_front() {
+        group.receive(envelope);
+        let told = told(&mut group);
+        assert!(told.len() <= 32 && told.iter().all(Result::is_ok), "{} at once", told.len());
+        answered += told.len();
+    }
+    assert_eq!(answered, 500);
+}
+
+#[test]
+fn results_that_wait_for_a_second_copy_are_held_only_as_far_as_there_is_memory_for_them() {
+    let mut group = with_little_memory();
     for _ in 0..2 {
-        group.wait(A_WHILE);
-        get(&mut group, &["key"; 500]);
+        (0..5).for_each(|_| get(&mut group, &["key"; 10]));
         group.deliver_all();
         let (answered, refused): (Vec<_>, Vec<_>) =
             told(&mut group).into_iter().partition(Result::is_ok);
-        assert_eq!((answered.len(), refused), (32, vec![Err(Reason::Busy); 468]));
+        assert_eq!((answered.len(), refused), (32, vec![Err(Reason::Busy); 18]));
+        group.wait(A_WHILE);
     }
 }

@@ -99,7 +99,7 @@ impl Simulation {
         let data = mem::take(&mut self.process(node).data);
         self.oracle.applied(group, data.applied(group).map(|it| it.replica), &data);
         self.process(node).data = data;
-        if effects.replies.iter().any(|(_, reply)| reply.refusal().is_none()) {
+        if !committed.is_empty() {
             self.oracle.maps.check_may_serve(group, node);
         }
         self.soon(node, Step::EndTurn(group, effects));
@@ -108,6 +108,10 @@ impl Simulation {
     /// A worker passes its effects on only at the end of its batch.
     pub(super) fn end_turn(&mut self, node: NodeId, group: GroupId, mut effects: Effects<Waiter>) {
         effects.obstructed.iter().for_each(|_| self.counts.note("replicas: held up by a floor"));
+        let has_served = effects.replies.iter().any(|(_, reply)| reply.refusal().is_none());
+        if has_served && !self.is_ghost(node) {
+            self.oracle.maps.check_may_serve(group, node);
+        }
         self.wire(node, |io| wiring::flush(io, &mut effects));
         if effects.elections > 0 {
             self.counts.add("replicas: elections", effects.elections);

@@ -1,0 +1,97 @@
+//! A member that is new, behind or just repaired becomes a second copy, and stores nothing unchecked.
+
+use crate::{
+    agreement::{ABORTED, DONE, debit, send, stored, told, with_a_balance_of_100, with_damage},
+    fixture::{A_WHILE, Group, envelope, id},
+    reads::read_together,
+    scrubbing::{assert_all_alike, settle},
+};
+use quillmark_ledger::{Adoption, Sums};
+use quillmark_model::{Body, Envelope};
+use quillmark_proto::Op;
+use quillmark_replica::{Input, Revival, Role};
+use std::mem;
+
+#[test]
+fn the_learner_of_a_sole_voter_stores_nothing_on_its_own_word() {
+    let mut group = with_a_balance_of_100();
+    (group.boots[2], group.boots[3]) = (None, None);
+    let last = group.floor_set_by(1).last;
+    group.turn(1, Some(Input::Revive(Revival { last, term: 9 })));
+    group.move_away(3);
+    let is_up = |node| node == 1 || node == 4;
+    let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, is_up)).collect();
+    assert_eq!((transfers, group.status(4).role), (vec![(1, 4)], Role::Learner));
+
+    let before = stored(&mut group, 4);
+    let adoption = Adoption { after: 0, surplus: Sums::default(), trusted: None };
+    group.turn(1, Some(Input::Adopt(adoption.into())));
+    while let Some(envelope) = group.in_flight.pop_front() {
+        if is_up(envelope.to.node()) {
+            group.receive(Envelope { opinion: None, ..envelope });
+        }
+    }
+    assert_eq!((group.status(4).applied, stored(&mut group, 4)), (before + 1, before));
+    group.review();
+    settle(&mut group, is_up);
+    assert_eq!(stored(&mut group, 4), before + 1);
+}
+
+#[test]
+fn a_follower_that_catches_up_drafts_only_a_little_ahead_of_its_disk() {
+    let mut group = with_a_balance_of_100();
+    let before = stored(&mut group, 3);
+    for _ in 0..200 {
+        send(&mut group, 0, vec![Op::add("balance", 1, None)]);
+        group.deliver(|it| it.to != id(3));
+    }
+    group.node(3).stalled = true;
+    group.wait(A_WHILE);
+    group.deliver_all();
+    assert_eq!(group.floor_set_by(3).last.index, before + 200);
+    group.receive(envelope(1, 3, 1, Body::AskReceipt));
+    let drafted = group.in_flight.back().unwrap().opinion.unwrap().receipt.position.index;
+    assert!(drafted <= before + 64, "it has stacked {} drafts", drafted - before);
+
+    group.node(3).stalled = false;
+    group.review();
+    assert_eq!(settle(&mut group, |_| true), []);
+    assert_all_alike(&mut group);
+}
+
+#[test]
+fn late_news_of_a_damaged_copy_does_not_condemn_the_one_that_replaces_it() {
+    let mut group = with_damage(2, "101");
+    group.turn(2, Some(Input::Condemn(id(2))));
+    group.deliver_all();
+    let snapshot = group.take_snapshot();
+    group.turn(2, [Input::Snapshot(snapshot.into()), Input::Condemn(id(2))]);
+    assert_eq!(settle(&mut group, |_| true), []);
+    debit(&mut group, 7, 101);
+    group.deliver(|it| it.to != id(3));
+    assert_eq!(told(&mut group), [ABORTED]);
+}
+
+#[test]
+fn a_copy_that_resumes_is_second_copy_again_though_no_snapshot_can_be_sent() {
+    let mut group = with_a_balance_of_100();
+    group.boots[3] = None;
+    group.review();
+    let fail_snapshots = |group: &mut Group| {
+        for _ in 0..100 {
+            group.deliver(|it| it.to != id(3));
+            for order in mem::take(&mut group.orders) {
+                group.turn(1, Some(Input::SnapshotEnded(order.to)));
+            }
+            group.wait(A_WHILE / 50);
+        }
+    };
+    group.turn(2, Some(Input::Condemn(id(2))));
+    fail_snapshots(&mut group);
+    group.turn(2, Some(Input::Resume(id(2))));
+    group.in_flight.clear();
+    debit(&mut group, 7, 1);
+    read_together(&mut group, vec![(vec![Op::get("balance")], 60_000_000)]);
+    fail_snapshots(&mut group);
+    assert_eq!(told(&mut group), [DONE; 2]);
+}
