@@ -311,3 +311,37 @@ tests:
             exp_annotations:
               summary: The node's clock disagrees with most others.
               runbook: docs/operations.md#a-wrong-clock
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_damaged_copies{job="quillmark",instance="ill"}
+        values: 1x30
+      - series: quillmark_damaged_copies{job="quillmark",instance="well"}
+        values: 1x4 0x30
+    alert_rule_test:
+      - alertname: QuillmarkNoSoundCopy
+        eval_time: 10m
+      - alertname: QuillmarkNoSoundCopy
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: A damaged copy still serves, since nothing has replaced or mended it.
+              runbook: docs/operations.md#no-sound-copy
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_unadopted_copies{job="quillmark",instance="ill"}
+        values: 1x800
+      - series: quillmark_unadopted_copies{job="quillmark",instance="well"}
+        values: 1x4 0x800
+    alert_rule_test:
+      - alertname: QuillmarkNotAdopted
+        eval_time: 11h
+      - alertname: QuillmarkNotAdopted
+        eval_time: 13h
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: Some groups from version 0.2 have no sums yet, and move only for repair.
+              runbook: docs/operations.md#data-from-version-02

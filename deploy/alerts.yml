@@ -158,11 +158,27 @@ groups:
           runbook: docs/operations.md#a-move-that-does-not-end
 
       - alert: QuillmarkDamagedCopy
-        expr: increase(quillmark_scrub_damaged_total[1d]) > 0 or increase(quillmark_scrub_disputed_total[1d]) > 0
+        expr: increase(quillmark_scrub_damaged_total[1d]) > 0
         labels: { severity: page }
         annotations:
-          summary: The scrubber found a copy that is unreadable, or that differs from the others.
+          summary: A copy was found to be unreadable, or not to add up to its sums.
           runbook: docs/operations.md#the-scrubber
+
+      - alert: QuillmarkNoSoundCopy
+        expr: quillmark_damaged_copies > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: A damaged copy still serves, since nothing has replaced or mended it.
+          runbook: docs/operations.md#no-sound-copy
+
+      - alert: QuillmarkNotAdopted
+        expr: quillmark_unadopted_copies > 0
+        for: 12h
+        labels: { severity: ticket }
+        annotations:
+          summary: Some groups from version 0.2 have no sums yet, and move only for repair.
+          runbook: docs/operations.md#data-from-version-02
 
       - alert: QuillmarkBadBlock
         expr: quillmark_state_damaged_files > 0 or increase(quillmark_state_read_errors_total[1d]) > 0

@@ -1,6 +1,6 @@
 # The scrubber compares copies outside consensus
 
-**Status:** in use since e9d6256.
+**Status:** in use from e9d6256 to version 0.2. [Proofs](49-copies.md) have replaced it.
 
 Once a day each group's three copies are read in full and compared at one position in their log. A copy that is unreadable or outvoted is replaced by a
 snapshot from its leader. The scrubber proposes nothing, and wakes no group.

@@ -1,6 +1,8 @@
 # 164. A witness that has passed a caveat's checksum is shelved for good
 
-**Status:** open. Seven causes are mended, but [the commonest two cannot be](#why-the-rest-stay). No data is lost, and no answer is wrong.
+**Status:** fixed by [proved copies](../49-copies.md). A snapshot is proved by its receiver, so nothing is left to check later, and no copy of an adopted group is shelved. The test is `a_repair_while_the_third_member_is_away_leaves_no_copy_shelved`.
+
+The rest is as it was written for version 0.2, when its status was: open. Seven causes are mended, but [the commonest two cannot be](#why-the-rest-stay). No data is lost, and no answer is wrong.
 
 **Found by:** a tester of bug 98's fix, on real processes.
 

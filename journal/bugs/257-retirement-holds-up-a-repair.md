@@ -1,6 +1,8 @@
 # 257. A retirement that waits for a shelved copy holds up that group's repair
 
-**Status:** open if the retiring node's disk is full, and otherwise fixed. It came with [the fix of bug 246](246-retirement-drops-the-shelf.md). No data is lost, and no answer is wrong.
+**Status:** fixed by [proved copies](../49-copies.md). No retirement waits for a shelved copy any more. `cluster retire` refuses a node that has one, before any move. The test is `the_retirement_of_a_full_node_holds_up_no_repair`.
+
+The rest is as it was written for version 0.2, when its status was: open if the retiring node's disk is full, and otherwise fixed. It came with [the fix of bug 246](246-retirement-drops-the-shelf.md). No data is lost, and no answer is wrong.
 
 **Found by** a tester of that fix, on five real nodes.
 

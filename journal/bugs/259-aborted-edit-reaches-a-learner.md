@@ -1,6 +1,8 @@
 # 259. An edit that aborts on the metadata group's damaged voter stays in a learner's copy
 
-**Status:** open for a learner that runs an earlier release, and otherwise fixed. It is what remained of [bug 252](252-mend-skips-a-learner.md).
+**Status:** fixed by [proved copies](../49-copies.md). No earlier release can link, and a learner whose receipts differ gets another copy. The test is `a_learner_of_the_metadata_group_whose_copy_differs_gets_another`.
+
+The rest is as it was written for version 0.2, when its status was: open for a learner that runs an earlier release, and otherwise fixed. It is what remained of [bug 252](252-mend-skips-a-learner.md).
 
 **Found by:** a developer, in the review of that fix, on real nodes. Its author had foreseen it.
 

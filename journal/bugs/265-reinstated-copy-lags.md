@@ -1,6 +1,8 @@
 # 265. A reinstated copy that lags behind a condemned one does not serve
 
-**Status:** open.
+**Status:** fixed by [proved copies](../49-copies.md). Nobody names a copy to reinstate. A stopped copy resumes by itself unless another has come as far. The test is `two_copies_that_stopped_at_different_entries_serve_every_write_once_the_third_is_lost`.
+
+The rest is as it was written for version 0.2, when its status was: open.
 
 **Found by:** a tester of the operator's tools.
 

@@ -1,6 +1,8 @@
 # 268. A group acknowledges no write while its only two copies disagree
 
-**Status:** open. It came with [the fix of bug 254](254-backup-lacks-a-damaged-leaders-write.md). No data is lost, and no answer to a write is wrong.
+**Status:** fixed by [proved copies](../49-copies.md). Each of the two proves its copy, and the one that fails takes a snapshot of the other. The test is `a_group_whose_only_two_copies_disagree_goes_on_acknowledging_writes`.
+
+The rest is as it was written for version 0.2, when its status was: open. It came with [the fix of bug 254](254-backup-lacks-a-damaged-leaders-write.md). No data is lost, and no answer to a write is wrong.
 
 **Found by** a tester of that fix, on three real nodes.
 

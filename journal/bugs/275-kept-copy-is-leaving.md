@@ -1,6 +1,8 @@
 # 275. `keep-copy` that names a leaving replica can stop its group
 
-**Status:** open, narrowed. If its map shows the move, the command now refuses such a replica unless that stands still. A fix in the node was undone.
+**Status:** fixed by [proved copies](../49-copies.md). Nobody names a copy to keep, and stopped copies resume if no snapshot comes. The test is `a_group_serves_though_all_its_copies_gave_way_to_one_that_was_leaving`.
+
+The rest is as it was written for version 0.2, when its status was: open, narrowed. If its map shows the move, the command now refuses such a replica unless that stands still. A fix in the node was undone.
 
 **Found by:** a tester of the operator's tools, on real processes.
 

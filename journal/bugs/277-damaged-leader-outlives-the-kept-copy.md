@@ -1,6 +1,8 @@
 # 277. `keep-copy` beside a move can leave a group with only the damaged copy
 
-**Status:** open, narrowed. **It loses data.**
+**Status:** fixed by [proved copies](../49-copies.md). A receiver refuses a copy that does not add up, and keeps its own. Before that, 0bb4db38 had a doubted copy condemn itself if it would otherwise replace the rest. That was not run. The test is `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move`.
+
+The rest is as it was written for version 0.2, when its status was: open, narrowed. **It loses data.**
 
 **Found by:** a tester of the first fix of [bug 275](275-kept-copy-is-leaving.md), on real processes. It also shows without that fix.
 

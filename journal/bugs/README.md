@@ -169,7 +169,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 161 | [Reads ran long after their deadlines, once they were in the apply queue](161-late-reads.md) | fixed | `a_read_whose_deadline_passes_behind_other_reads_is_not_run` | A look at the clocks for some reads |
 | 162 | [Small groups that arrived one at a time made a nearly empty node count as full](162-small-tables.md) | fixed | `small_groups_that_come_one_at_a_time_do_not_make_a_store_full` | Some rewriting near the limit on files |
 | 163 | [Snapshots that gave way on a full disk took its room as fast as it came back](163-remains-take-the-room.md) | fixed | `a_snapshot_that_gave_way_on_a_full_disk_takes_no_more_until_its_remains_are_deleted` | The next attempt waits for a cleanup |
-| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | **Open.** Readings at landmarks cured some causes. One attempt was undone, and for the commonest causes the copies that remain cannot settle it. | `witness_reaches_no_checksum.py`, expected to fail | Protocol and format |
+| 164 | [A witness that has passed a caveat's checksum is shelved for good](164-witness-passes-the-checksum.md) | fixed | `a_repair_while_the_third_member_is_away_leaves_no_copy_shelved` | That of [proved copies](../49-copies.md) |
 | 165 | [A small node passed `--memory` as it restarts](165-replay-takes-the-memory.md) | fixed | `writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply` | A few more flushes |
 | 166 | [Reading a copy that had a malformed key crashed its node](166-malformed-key.md) | fixed | `a_malformed_key_fails_the_reading_of_its_copy_and_stops_no_node` | Such a copy cannot be exported whole |
 | 167 | [A malformed summary or record of outcomes stops its node after every start](167-malformed-record.md) | fixed | `a_leader_with_a_malformed_record_of_outcomes_runs_no_write_twice_and_is_repaired` | Stored replies are decoded when read |
@@ -261,24 +261,24 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 254 | [A write that ran only on a damaged leader is acknowledged, and a backup lacks it](254-backup-lacks-a-damaged-leaders-write.md) | fixed | `a_debit_that_ran_only_on_a_damaged_leader_is_never_acknowledged` | Protocol; every write takes one more round trip; bug 268 |
 | 255 | [A flood of refused commands kept sound ones out for an hour](255-refusals-fill-the-map.md) | fixed | `refusals_leave_room_for_sound_commands_and_are_final_only_if_they_are_kept` | Wrong commands lose their reasons sooner in a flood |
 | 256 | [A retirement still dropped a shelved copy if its node was away for a moment](256-retirement-misses-the-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | Retiring a node that is down can wait |
-| 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | **Open** for a full disk. Otherwise the repair now goes first. | `full_retirement_holds_up_a_repair.py`, expected to fail | Such a retirement takes one more move |
+| 257 | [A retirement that waits for a shelved copy holds up that group's repair](257-retirement-holds-up-a-repair.md) | fixed | `the_retirement_of_a_full_node_holds_up_no_repair` | That of [proved copies](../49-copies.md) |
 | 258 | [A node that started took up a clock that had left the others in two small steps](258-two-small-steps.md) | fixed | `a_node_that_starts_does_not_take_up_a_clock_that_left_the_others_in_two_small_steps` | Such a node goes by its own clock |
-| 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | **Open** for a learner of an earlier release, and otherwise fixed. | `an_edit_that_only_a_learner_of_an_earlier_release_took_leaves_no_trace`, expected to fail | One more read |
+| 259 | [An edit that aborts on the metadata group's damaged voter stays in a learner's copy](259-aborted-edit-reaches-a-learner.md) | fixed | `a_learner_of_the_metadata_group_whose_copy_differs_gets_another` | That of [proved copies](../49-copies.md) |
 | 260 | [A slow TLS handshake aged the requests that came with its last message](260-slow-handshake-ages-requests.md) | fixed | `a_handshake_that_was_only_slow_has_nothing_refused` | Two turns a second for a waiting handshake |
 | 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed | `a_clock_that_left_the_others_is_not_taken_up_however_long_it_was_alone` | A clock that is kept by small steps can be disputed |
 | 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed | `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` | More notes while no leader is found; a fence can come 150 ms later |
 | 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | **Open** for a caller that goes on sending. Calls that only wait now leave room. | `stream_fills_the_brief_search.py`, expected to fail | One caller has room for fewer waiting calls |
 | 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed | `an_id_of_the_callers_own_needs_a_deadline_of_its_own` | A caller's own id needs its own deadline |
-| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | **Open.** Acknowledged writes are then in the condemned copy alone. Keeping its entries across a restart helped only until the next checkpoint. The command warns. | `reinstated_copy_lags.py`, expected to fail | No fix |
+| 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | fixed | `two_copies_that_stopped_at_different_entries_serve_every_write_once_the_third_is_lost` | That of [proved copies](../49-copies.md) |
 | 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed | `an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor` | A failed node is passed over for longer |
 | 267 | [`discard-shelved` and `keep-copy` exited 1 when they might still take effect](267-timeout-passes-for-a-refusal.md) | fixed | `an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal` | Those commands exit 4 in place of 1 |
-| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | **Open.** Two copies cannot tell which is sound, and to answer would bring back bug 254. | `two_copies_disagree.py`, expected to fail | No fix |
+| 268 | [A group acknowledges no write while its only two copies disagree](268-two-copies-disagree.md) | fixed | `a_group_whose_only_two_copies_disagree_goes_on_acknowledging_writes` | That of [proved copies](../49-copies.md) |
 | 269 | [`keep-copy` exited 1 after it had condemned copies](269-keep-copy-fails-midway.md) | fixed | `keep_copy_does_not_pass_for_a_refusal_once_it_has_condemned_a_copy` | It exits 4 in place of 1 |
 | 270 | [A log with frequent checkpoints kept more spare files than it could use](270-spares-ignore-the-checkpoint.md) | fixed | `a_lane_keeps_no_more_spares_than_a_checkpoint_frees` | None |
 | 271 | [A snapshot that began just before a flush read the rest of its copy again for every window](271-snapshot-rereads-the-copy.md) | fixed | `a_snapshot_passes_only_once_over_what_was_flushed_after_it_began` | One more pass over unflushed changes, in memory |
 | 272 | [A node ran out of descriptors while it deleted many tables beside a slow reader](272-replaced-tables-stay-open.md) | fixed | `a_store_is_full_before_its_tables_use_up_the_descriptors` | A listing of the directory whenever the tables change |
 | 273 | [`chaos` could not judge a history with many lost replies](273-search-runs-out-of-time.md) | fixed | `many_lost_replies_are_explained_though_the_first_write_sent_ran_last` | None |
 | 274 | [A node stayed `slow` beside idle peers whose disks had become just as slow](274-slow-beside-idle-peers.md) | fixed | `a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow` | A slow node's neighbours make ten more syncs a second |
-| 275 | [`keep-copy` that names a leaving replica can stop its group](275-kept-copy-is-leaving.md) | **Open,** narrowed: the command refuses unless the move stands still. A fix in the node was undone. | `kept_copy_is_leaving.py`, expected to fail | 10 s for a leaving replica, and for the metadata group |
+| 275 | [`keep-copy` that names a leaving replica can stop its group](275-kept-copy-is-leaving.md) | fixed | `a_group_serves_though_all_its_copies_gave_way_to_one_that_was_leaving` | That of [proved copies](../49-copies.md) |
 | 276 | [A handover whose votes were slow took a second election](276-successor-gives-up-too-soon.md) | fixed | `a_handover_whose_votes_are_slow_takes_one_election` | A handover whose votes are lost is tried again up to 525 ms later |
-| 277 | [`keep-copy` beside a move can leave a group with only the damaged copy](277-damaged-leader-outlives-the-kept-copy.md) | **Open,** narrowed as 275 is. | `damaged_leader_outlives_the_kept_copy.py`, expected to fail | That of 275 |
+| 277 | [`keep-copy` beside a move can leave a group with only the damaged copy](277-damaged-leader-outlives-the-kept-copy.md) | fixed | `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move` | That of [proved copies](../49-copies.md) |

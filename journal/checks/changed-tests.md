@@ -1356,3 +1356,75 @@ Three things hold for all of them:
 | The five unit tests of `evidence.rs`, its generated histories, and those of `progress.rs` and `digests/answers.rs` | None | They tested the rules for suspects, witnesses and lining copies up, which are deleted. |
 
 The other tests of `backup_busy.rs`, and all of `backup_faults.rs` and `listing.rs`, are as they were. The helper `garble_balance` now waits for the three copies with `export --node`, so that its tests can be run against 79fb89a9.
+
+## Copies that are proved
+
+[Caveats, disputes and `keep-copy` are gone](../49-copies.md). Where a test demanded a dispute or a shelved copy, it now demands the right value with no operator.
+`disputes.rs` became `last_sound_copy.rs`, `caveats.rs` `laggards.rs`, `shelf.rs` `retirements.rs`, `kept_copy.rs` `busy_repair.rs`, and `keep_copy_room.rs` `second_copy.rs`.
+
+- `await_all_alike` still compares a hash of all records, and the heads. It now also demands that each copy is in service and passes its proof. Its reading starts no repair. It waits for the copies to stand at one index, where it ordered a reading there.
+- A test that kept a leader from sending snapshots by a doubt now injects `withhold_snapshots`.
+- `footers.rs`, `read_errors.rs` and `lost_metadata.rs` added a key to a bystander only for the flush that this brings. That would now be damage on every copy, so they inject a fault that finds nothing to act on.
+- `chaos` no longer discards shelved copies to end a retirement.
+
+| Old file | Old test | Successor | What differs |
+|---|---|---|---|
+| `scrub.rs` | `a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one` | The same name | It demanded a dispute, and `keep-copy`. Both copies must now be replaced with no operator. |
+| `scrub.rs` | `a_dispute_in_the_metadata_group_is_settled_like_any_other` | `two_copies_of_the_metadata_group_with_the_same_damage_are_replaced_from_the_third` | A proof of each takes the place of `keep-copy`. |
+| `scrub.rs` | `a_reading_ends_when_its_caller_leaves` | The same name | It reads at a backup's pace, which is ten times faster, so the caller more often leaves too late to show anything. |
+| `disputes.rs` | `a_second_move_does_not_remove_the_last_sound_copy_and_goes_on_once_that_is_kept` | `a_second_move_removes_the_last_sound_copy_only_once_that_has_been_passed_on` | The move must end by itself, with the sound copy's hash. |
+| `disputes.rs` | `keep_copy_succeeds_though_the_move_that_it_releases_removes_the_kept_copy_first` | `a_second_move_removes_the_last_sound_copy_only_once_that_has_been_passed_on` | The same staging. There is no command to pause. |
+| `disputes.rs` | `keep_copy_returns_only_when_every_copy_equals_the_one_that_was_named` | `two_copies_with_the_same_damage_are_replaced_from_the_third` | A proof of each takes the place of the command. |
+| `disputes.rs` | `keep_copy_refuses_a_copy_that_cannot_be_read` | `a_copy_that_cannot_be_read_is_not_accepted` | The command is `mend --accept`. |
+| `disputes.rs` | `verdicts_on_all_three_copies_at_once_leave_one` | `orders_to_replace_all_three_copies_at_once_lose_nothing` | Only its name. All three may now stop, and must resume. |
+| `disputes.rs` | `a_copy_that_a_move_compares_is_waited_for_while_it_advances` | `a_move_reads_its_group_once` | It staged no fault, and tested the appointments. |
+| `disputes.rs` | `a_condemned_copy_that_is_its_groups_last_serves_again_once_it_is_reinstated` | `a_stopped_copy_that_is_its_groups_last_serves_again_by_itself` | No `--reinstate`, and no restart. `recover` is repeated until the copy has resumed. |
+| `disputes.rs` | `a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes` | The same name | The sound member must refuse to give way, and the group must then heal from it with no operator. |
+| `disputes.rs` | `a_malformed_key_fails_the_reading_of_its_copy_and_stops_no_node` | The same name | The export's words are now "fails its proof". |
+| `disputes.rs` | `a_crash_just_after_a_verdict_was_given_forgets_nothing_that_it_rested_on` | `a_crash_just_after_damage_was_found_forgets_nothing` | It looked for the record of agreed copies. The copy must now be replaced after the crash, with the scrubber off. |
+| `caveats.rs` | `a_second_snapshot_keeps_the_last_independent_copy_and_shows_that_it_differs` | `two_laggards_in_turn_end_with_the_right_value_though_their_leader_lacked_it` | A snapshot must be refused, and all three copies must be right, also after a restart. |
+| `caveats.rs` | `the_second_snapshot_may_be_urgent_too` | The same name | All three must be right. |
+| `caveats.rs` | `a_witness_that_caught_up_from_the_log_and_was_away_again_still_shows_that_it_differs` | `a_member_that_caught_up_from_the_log_and_was_away_again_keeps_the_right_value` | The same. |
+| `caveats.rs` | `long_pauses_of_two_nodes_in_turn_leave_nothing_shelved` | The same name | Nothing may be shelved even for a while, and no snapshot refused. |
+| `caveats.rs` | `absences_in_turn_leave_nothing_behind_in_a_sound_group` | The same name | No copy may be found damaged. |
+| `caveats.rs` | `a_witness_that_needs_another_snapshot_before_the_others_have_heard_it_still_clears_them` | `a_member_that_needs_one_snapshot_after_another_raises_no_alarm` | The same. |
+| `caveats.rs` | `a_witness_that_led_is_compared_though_it_had_applied_more_than_the_snapshot_held` | `a_member_that_led_raises_no_alarm_though_it_had_applied_more_than_the_snapshot_held` | The same. |
+| `caveats.rs` | `a_copy_that_takes_the_place_of_its_source_ends_with_no_caveat` | `a_copy_that_takes_the_place_of_its_source_raises_no_alarm` | The same. |
+| `caveats.rs` | `the_copy_that_an_unchecked_snapshot_replaced_outlives_the_third_disk` | `the_right_value_outlives_the_third_disk` | The value must be in all three live copies, and not in a shelved one. |
+| `caveats.rs` | `a_move_off_a_full_disk_keeps_a_last_witness_that_differs`, `a_move_off_a_full_disk_goes_on_once_the_last_witness_is_found_equal` | `a_move_off_a_full_disk_loses_no_right_value` | Both stagings. The move must end in each. |
+| `caveats.rs` | `a_last_witness_is_awaited_though_its_node_restarts_while_it_is_being_retired` | `nor_does_the_retirement_of_a_full_node_that_is_down` | The node stays down, so the value cannot come from it. `a_node_that_restarts_during_its_retirement_is_retired` has the restart. |
+| `caveats.rs` | `a_last_witness_is_awaited_though_the_leader_reaches_no_client_port` | `nor_does_a_move_whose_leader_reaches_no_client_port` | The newcomer must get its vote behind the firewall, and be right. |
+| `shelf.rs` | `a_witness_that_reaches_no_checksum_stays_if_it_has_the_only_right_value` | `a_repair_beside_a_laggard_loses_no_right_value` | The order to replace the sound copy is refused until the leader's is sound, and is repeated. |
+| `shelf.rs` | `a_witness_that_is_moved_away_as_soon_as_it_is_shelved_still_clears_the_others` | `a_member_that_is_moved_away_as_soon_as_it_has_its_snapshot_raises_no_alarm` | No copy may be found damaged. |
+| `shelf.rs` | `a_node_that_keeps_a_shelved_copy_is_not_retired`, `a_retirement_waits_for_a_copy_that_is_shelved_after_it_began` | `a_node_is_retired_whether_it_gets_its_snapshot_before_the_order_or_after` | Both stagings. The node must leave with no operator. The refusal is held by `a_copy_that_is_replaced_before_its_group_is_adopted_is_shelved_until_it_is_discarded`. |
+| `shelf.rs` | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | `a_node_that_restarts_during_its_retirement_is_retired` | The same. |
+| `shelf.rs` | `a_group_is_repaired_while_its_retirement_waits_for_a_shelved_copy` | `a_group_is_repaired_during_a_retirement` | Withheld snapshots hold the retirement up, where the shelf did. |
+| `shelf.rs` | `it_is_repaired_even_if_only_the_target_of_that_retirement_is_left` | The same name | The same. |
+| `spread.rs` | `a_laggard_gets_no_copy_that_differs_from_the_third_members`, `a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members` | The same name | No dispute and no `keep-copy`. The sound copy must stay, and all must come to have its hash. |
+| `spread.rs` | `a_move_ends_though_a_firewall_has_forgotten_the_connections_between_nodes` | `a_move_and_a_repair_end_though_a_firewall_has_forgotten_the_connections_between_nodes` | A move uses no such connection now, so a repair is added, which does. |
+| `kept_copy.rs` | `a_crash_just_after_the_verdicts_on_a_busy_group_leaves_every_write_with_the_kept_copy` | `a_crash_just_after_two_copies_of_a_busy_group_have_stopped_loses_no_write` | It no longer demands that the third copy had synced as far, since the others resume if it has not. Every acknowledged write must still be served. |
+| `keep_copy_room.rs` | `keep_copy_changes_nothing_until_the_other_nodes_have_room_for_a_second_copy` | `two_damaged_copies_with_no_room_for_a_second_are_mended_in_place` | The two copies are now really damaged. The group must take writes, and heal with no more room. |
+| `custody.rs` | `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` | The same name | It damaged both followers, so that the leader's new copy differed from its old one. No damaged copy can be passed on now, so the leader's is damaged. No transfer may be resumed. |
+| `lanes.rs` | `a_voter_gets_its_snapshot_before_the_moves_that_were_ordered_earlier` | `a_voter_gets_its_snapshot_and_no_move_waits_for_a_copy_that_lags` | The same stalled laggard. The moves must all get through, so there is no queue to overtake. The tests in `outbox.rs` hold that order. |
+| `lanes.rs` | `no_comparison_begins_for_a_receiver_that_is_away` | `those_moves_go_on_after_their_receiver_has_been_away` | It read the log for comparisons. Every copy must now arrive after the restart. |
+| `footers.rs` | `files_that_none_of_the_three_nodes_could_open_for_a_while_lose_nothing` | The same name | It waits for a failed proof, where it waited for a dispute. |
+| `stuck_file.rs` | `a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room` | The same name | A proof takes the place of the order to condemn. |
+| `lost_metadata.rs` | `a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one` | `the_metadata_groups_damaged_voter_and_its_sound_learner_end_alike` | The voter may now borrow the record before `recover` has anything to do. So two edits must be taken instead. |
+| `lost_metadata.rs` | `an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trace_on_a_learner` | The same name | The same. It failed in that way before it was changed. |
+| `lost_metadata.rs` | `a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup` | The same name | No `--reinstate`, and no restart. |
+| `addresses.rs` | `a_command_for_one_node_is_not_answered_by_another_that_has_its_address` | The same name | The command is `mend --accept`. |
+| `addresses.rs` | `keep_copy_follows_two_nodes_that_swap_addresses_while_it_runs` | `mend_follows_two_nodes_that_swap_addresses_while_it_runs` | The same, for a node that moves. |
+| `exit_codes.rs` | `keep_copy_does_not_pass_for_a_refusal_once_it_has_condemned_a_copy` | `mend_does_not_pass_for_a_refusal_once_its_node_has_begun` | The same. |
+| `known-issues` | `witness_reaches_no_checksum.py` | `a_repair_while_the_third_member_is_away_leaves_no_copy_shelved` | Only its language. |
+| `known-issues` | `witness_passes_the_checksum.py` | `short_pauses_of_all_nodes_in_turn_leave_nothing_shelved` | It has 60 groups, and had 150. |
+| `known-issues` | `full_retirement_holds_up_a_repair.py` | `the_retirement_of_a_full_node_holds_up_no_repair` | Only its language. |
+| `known-issues` | `reinstated_copy_lags.py` | `two_copies_that_stopped_at_different_entries_serve_every_write_once_the_third_is_lost` | The first copy's node is killed, so that it is sure to miss writes. |
+| `known-issues` | `two_copies_disagree.py` | `a_group_whose_only_two_copies_disagree_goes_on_acknowledging_writes` | Every write must be acknowledged, and the leader is damaged too in a second round. |
+| `known-issues` | `kept_copy_is_leaving.py` | `a_group_serves_though_all_its_copies_gave_way_to_one_that_was_leaving` | The orders name no kept copy. |
+| `known-issues` | `damaged_leader_outlives_the_kept_copy.py` | `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move` | The same. |
+| The coordinator's `damage.rs` | The two tests of a learner of an earlier release, one an expected failure | `a_learner_of_the_metadata_group_whose_copy_differs_gets_another` | No such release can link. |
+| The store's tests | `a_verdict_outlives_a_restart_but_not_its_copy`, `a_suspended_copy_gets_no_further_and_is_condemned_only_if_it_was_not_resumed_meanwhile` | `a_mark_outlives_a_restart_but_not_its_copy`, `a_stopped_copy_gets_no_further_until_its_mark_is_lifted_and_its_applier_has_resumed` | Marks have taken the place of verdicts and suspensions. |
+| The node's `scrub/` | The unit tests of surrender, of set-aside data and of long readings | The same names, or nearly, in `copies/spare.rs` and `node/copies/report.rs` | They demand proofs too. |
+| The same, and the store | Those of verdicts, caveats, landmarks, readings and appointments, and the sample `readings-1` | `copies/adoption.rs` has the rule for independent copies. | The rest tested what is deleted. A stored reading is skipped, and `disks-8` still holds one. |
+
+The other tests of `scrub.rs`, `spread.rs`, `custody.rs`, `malformed.rs`, `surrender.rs`, `read_errors.rs`, `footers.rs`, `lost_metadata.rs`, `full_disk.rs` and `full_disk_snapshots.rs` changed only in those helpers. `own_reader.rs`, `resumption.rs`, `revival.rs` and `interim_disks.rs` were not changed for this.

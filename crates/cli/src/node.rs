@@ -42,7 +42,7 @@ pub(crate) struct Flags {
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, default_value = "5m", value_parser = crate::duration::parse)]
     repair_after: Duration,
-    /// How often every replica is read and compared with its group's others. 0s means never
+    /// How often every copy is read, and proved against its sums. 0s means never
     #[arg(long, default_value = "24h", value_parser = crate::duration::parse)]
     scrub_every: Duration,
     // Gains encryption, and callers with names and roles. Off because it needs certificates first.
@@ -85,6 +85,11 @@ pub(crate) struct Flags {
     /// For testing: claim to run one cluster version more than this build does
     #[arg(long, hide = true, requires = "allow_fault_injection")]
     inject_next_version: bool,
+    // Gains tests of groups that have no sums; there is nothing to measure. Off because such a group's
+    // copies cannot be proved. Turn it on only in tests: journal/49-copies.md.
+    /// For testing: adopt no group of version 0.2 until a snapshot of it is to be sent
+    #[arg(long, hide = true, requires = "allow_fault_injection")]
+    inject_late_adoption: bool,
     // Gains tests of failed syncs and of the scrubber on real nodes; there is nothing to measure.
     // Off because an admin's call could then damage data. Turn it on only where the data can be
     // thrown away: journal/33-scrubber.md.
@@ -115,6 +120,7 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
         hot_bytes_per_second: u64::from(flags.hot_bandwidth) * 1_000_000,
         repair_after: flags.repair_after,
         scrub_every: flags.scrub_every,
+        adopts_late: flags.inject_late_adoption,
         tls: flags.tls,
         insecure: flags.insecure,
         sync_delay: flags.inject_fsync_delay,

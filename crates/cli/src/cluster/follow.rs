@@ -1,6 +1,5 @@
 //! Following the cluster until it has carried out a change.
 
-use super::shelf;
 use crate::{
     output::warn,
     progress::Progress,
@@ -127,11 +126,6 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
                 if standstill.is_due(remaining) {
                     client = reconnect(target, client).await?;
                     standstill.note(&survey(target, &client, &[]).await.health());
-                    if let Goal::Retired(node) = goal
-                        && let Some(objection) = shelf::objection(target, &client, node).await
-                    {
-                        standstill.causes += &format!("; {objection}");
-                    }
                 }
                 description += &standstill.causes;
             }

@@ -3,11 +3,9 @@
 mod add;
 mod destroyed;
 mod follow;
-mod keep_copy;
-mod lagging_copy;
+mod mend;
 mod reach;
 mod recover;
-mod second_copy;
 mod shelf;
 mod upgrade;
 
@@ -63,15 +61,19 @@ enum Action {
         #[arg(long)]
         yes: bool,
         // Gains a ledger that can be read and backed up; there is nothing to measure. Off because the
-        // cluster can never be repaired afterwards. Turn it on once reinstating that copy has not
+        // cluster can never be repaired afterwards. Turn it on once mending that copy has not
         // helped: journal/bugs/231-last-map-is-unreadable.md.
-        /// If the metadata group's last copy is condemned, go on without that group for good
+        /// If the metadata group's last copy cannot be used, go on without that group for good
         #[arg(long)]
         without_metadata: bool,
     },
-    /// Settle a dispute between a group's copies: replace the others by the one on this node
-    KeepCopy(keep_copy::Arguments),
-    /// Delete the replaced copies that a node has shelved, since they may be the last without some damage
+    /// Mend a group that has no sound copy, with records from its other copies
+    ///
+    /// A copy that then adds up to its sums is right. Nodes try this by themselves too.
+    Mend(mend::Arguments),
+    /// Delete the replaced copies of version 0.2 that a node has shelved
+    ///
+    /// They may be the last with some right values, so look at them first: `quillmark export --shelved`.
     DiscardShelved {
         node: u32,
         // Gains use from a script; there is nothing to measure. Off because a shelved copy may be
@@ -98,7 +100,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::Drain { node } => (Some(Change::Drain(node)), Some(Goal::Drained(node))),
         Action::Resume { node } => (Some(Change::Resume(node)), Some(Goal::Resumed(node))),
         Action::Retire { node } => {
-            shelf::await_empty(&target, node).await?;
+            shelf::check_empty(&target, node).await?;
             (Some(Change::Retire(node)), Some(Goal::Retired(node)))
         }
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
@@ -107,7 +109,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::Recover { yes, without_metadata } => {
             return recover::run(yes, without_metadata, &target).await;
         }
-        Action::KeepCopy(arguments) => return keep_copy::run(arguments, &target).await,
+        Action::Mend(arguments) => return mend::run(arguments, &target).await,
         Action::DiscardShelved { node, yes } => return discard_shelved(node, yes, &target).await,
         Action::Upgrade => return upgrade::run(&target, no_wait).await,
         Action::Wait => (None, Some(Goal::Settled)),

@@ -2,17 +2,24 @@
 //!
 //! This only carries questions and orders. The crate `revival` decides.
 
-use super::reach::reach;
+use super::{mend, reach::reach};
 use crate::{
     confirm::confirm,
+    progress::Progress,
     target::{Refused, Target},
 };
 use anyhow::{Result, bail, ensure};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use quillmark_client::Client;
-use quillmark_proto::{ListSurvivorsRequest, Survivors};
+use quillmark_proto::{
+    InspectCopyRequest, ListSurvivorsRequest, Survivors, copy_report::Finding,
+    inspect_copy_request::Depth,
+};
 use quillmark_revival::{Obstacle, Recovery, Step};
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 
 const METADATA_GROUP: u64 = u64::MAX;
@@ -22,6 +29,7 @@ const POLL: Duration = Duration::from_millis(200);
 const AWAY_TIMEOUT: Duration = Duration::from_secs(3);
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
+const PROOFS_AT_ONCE: usize = 16;
 const STAKES: &str = "Each will go on from its surviving copy. Its latest writes may be missing, even \
                       acknowledged ones, so reconcile its accounts afterwards.";
 const ONLY_METADATA: &str = "The metadata group has no copy left. The other groups will go on without it \
@@ -35,8 +43,15 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     let (mut recovery, mut has_acted) = (Recovery::new(without_metadata), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
+    // The revived groups, and where each has been seen to survive.
+    let mut revived = BTreeMap::<u64, BTreeSet<String>>::new();
     let (beyond_help, condemned, is_map_gone) = loop {
         let (senders, answers) = survey(target, &addresses, recovery.question()).await?;
+        for (&address, answer) in senders.iter().zip(&answers) {
+            for survivor in answer.survivors.iter().filter(|it| it.last_index > 0) {
+                revived.entry(survivor.group).and_modify(|it| _ = it.insert(address.clone()));
+            }
+        }
         let (orders, obstacle) = match recovery.step(&answers) {
             Step::Done { beyond_help, is_map_gone, condemned } => {
                 break (beyond_help, condemned, is_map_gone);
@@ -53,6 +68,7 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
                     list(&groups)
                 );
                 confirm(STAKES, yes)?;
+                groups.into_iter().for_each(|group| _ = revived.entry(group).or_default());
                 (has_acted, progress_at) = (true, Instant::now());
                 continue;
             }
@@ -90,6 +106,17 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     for (&group, &node) in &condemned {
         eprintln!("{}", advice_on_condemned(group, node));
     }
+    // The nodes write their map over a damaged copy of the metadata group.
+    revived.retain(|group, _| *group != METADATA_GROUP && !condemned.contains_key(group));
+    let unproved = unproved(target, revived).await;
+    if !unproved.is_empty() {
+        eprintln!(
+            "The surviving copies of these groups could not be proved, and may hold wrong values: {}. No \
+             other node takes a damaged copy, so such a group takes no writes. Run `quillmark cluster mend` \
+             on each.",
+            list(&unproved)
+        );
+    }
     let lost = beyond_help.saturating_sub(is_map_gone.into());
     if is_map_gone {
         eprintln!("{WITHOUT_METADATA}");
@@ -97,25 +124,63 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     ensure!(
+        unproved.is_empty(),
+        "{} groups have no copy left that is known to be sound",
+        unproved.len()
+    );
+    ensure!(
         !is_map_gone,
         "every account has a copy: back this cluster up now, and restore that backup"
     );
     Ok(())
 }
 
+/// Those of `groups` of which no address proves a copy. One that has no sums yet passes if it can be read.
+async fn unproved(target: &Target, groups: BTreeMap<u64, BTreeSet<String>>) -> BTreeSet<u64> {
+    let (patient, mut progress) = (target.with_timeout(mend::PATIENCE), Progress::new());
+    let is_sound = async |group, address: &str| {
+        let request = InspectCopyRequest { group, depth: Depth::Prove.into() };
+        let until = Instant::now() + AGREEMENT_TIMEOUT;
+        loop {
+            let proof = patient.ask_at(address, async |it| it.admin().inspect_copy(request).await);
+            match proof.await.map(|it| it.finding()) {
+                // Its revival may not have been stored yet.
+                Ok(Finding::Unread) if Instant::now() < until => sleep(POLL).await,
+                found => return matches!(found, Ok(Finding::Sound | Finding::Unadopted)),
+            }
+        }
+    };
+    let check = async |(group, addresses): (u64, BTreeSet<String>)| {
+        for address in &addresses {
+            if is_sound(group, address).await {
+                return None;
+            }
+        }
+        Some(group).filter(|_| !addresses.is_empty())
+    };
+    let (mut left, mut unproved) = (groups.len() as u64, BTreeSet::new());
+    let mut checks = stream::iter(groups).map(check).buffer_unordered(PROOFS_AT_ONCE);
+    while let Some(group) = checks.next().await {
+        progress.report(left, format!("{left} surviving copies are left to prove"));
+        left -= 1;
+        unproved.extend(group);
+    }
+    unproved
+}
+
 fn advice_on_condemned(group: u64, node: u32) -> String {
-    let reinstate = format!("`quillmark cluster keep-copy {group} --node {node} --reinstate`");
+    let accept =
+        format!("`quillmark cluster mend {} --accept --node {node}`", mend::name_of(group));
     match group {
         METADATA_GROUP => format!(
-            "The newest copy of the metadata group was judged damaged, and no revived group can be read \
+            "The newest copy of the metadata group is out of service, and no revived group can be read \
              without it. It holds no account, and an earlier backup lacks the latest writes. Keep these \
-             nodes. Run {reinstate}, restart that node, and give this command again. If the copy is \
-             then condemned anew, add --without-metadata: the ledger can then be read and backed up, but \
-             must go to a new cluster."
+             nodes. Run {accept}, and give this command again. If that copy cannot be used, add \
+             --without-metadata: the ledger can then be read and backed up, but must go to a new cluster."
         ),
         _ => format!(
-            "The newest copy of group {group} was judged damaged, and does not serve. Restore a backup, \
-             or as a last resort run {reinstate}."
+            "The newest copy of group {group} is out of service. If it does not resume by itself, restore \
+             a backup, or as a last resort run {accept}."
         ),
     }
 }

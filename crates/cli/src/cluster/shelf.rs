@@ -1,33 +1,42 @@
-//! A node's shelved copies, which would be lost with its retirement.
+//! A node's shelved copies, which would be out of reach after its retirement.
 
 use crate::target::Target;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use futures::future::join_all;
 use quillmark_client::{Client, NodeConnection};
-use quillmark_proto::InspectRequest;
-use std::time::{Duration, Instant};
+use quillmark_proto::{InspectRequest, Inspection, NodeView};
 
-/// Those that are found equal are deleted within seconds.
-const PATIENCE: Duration = Duration::from_secs(15);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// What to tell an operator, if `node` answers and has any.
-pub(super) async fn objection(target: &Target, client: &Client, node: u32) -> Option<String> {
+async fn inspect(target: &Target, client: &Client, node: u32) -> Option<Inspection> {
     let inspect = async |it: NodeConnection| it.admin().inspect(InspectRequest {}).await;
-    let counters = target.ask(client, node, inspect).await.ok()?.counters;
-    let count = counters.get("state_shelved_copies").filter(|&&count| count > 0)?;
-    Some(format!(
-        "node {node} keeps {count} shelved copies, which may be the last with some right values. Its \
-         log names their groups. If they stay, compare them (`quillmark export --shelved`), and then \
-         run `quillmark cluster discard-shelved {node}`"
-    ))
+    target.ask(client, node, inspect).await.ok()
 }
 
-/// Fails if `node` goes on keeping any.
-pub(super) async fn await_empty(target: &Target, node: u32) -> Result<()> {
-    let (client, started) = (target.connect().await?, Instant::now());
-    while let Some(objection) = objection(target, &client, node).await {
-        ensure!(started.elapsed() < PATIENCE, objection);
-        tokio::time::sleep(POLL_INTERVAL).await;
+/// Fails if `node` keeps any, or may and cannot say. Only a cluster that version 0.2 has run can have them.
+pub(super) async fn check_empty(target: &Target, node: u32) -> Result<()> {
+    let client = target.connect().await?;
+    let count = |it: &Inspection, name: &str| it.counters.get(name).copied().unwrap_or(0);
+    if let Some(own) = inspect(target, &client, node).await {
+        return match count(&own, "state_shelved_copies") {
+            0 => Ok(()),
+            count => bail!(
+                "node {node} keeps {count} shelved copies, which may be the last with some right values. \
+                 `quillmark status` names their groups. Compare them (`quillmark export --shelved`), and \
+                 then run `quillmark cluster discard-shelved {node}`"
+            ),
+        };
+    }
+    let may_have_any = |it: &NodeView| it.id == node && it.disks.iter().any(|disk| !disk.destroyed);
+    let map = client.map();
+    let others =
+        map.nodes().iter().filter(|it| it.id != node).map(|it| inspect(target, &client, it.id));
+    let others = Vec::from_iter(join_all(others).await.into_iter().flatten());
+    if others.iter().any(|it| count(it, "state_inherited") > 0)
+        && others.iter().all(|it| it.nodes.iter().any(may_have_any))
+    {
+        bail!(
+            "node {node} does not answer, and may keep shelved copies from version 0.2. Start it, or if \
+             its disk is gone for good, first run `quillmark cluster destroyed {node}`"
+        );
     }
     Ok(())
 }

@@ -217,20 +217,20 @@ async fn a_command_for_one_node_is_not_answered_by_another_that_has_its_address(
     };
     let export = |node| format!("export --group {group} --node {node}");
     until("node 4 has moved", async || ask(export(4)).await.is_success()).await;
-    let reinstate = format!("cluster keep-copy {group} --node 5 --reinstate --yes");
-    for line in [export(5), reinstate] {
+    let accept = format!("cluster mend {group} --accept --node 5 --yes");
+    for line in [export(5), accept] {
         ask(line).await.fails_with("now belongs to node 4");
     }
 }
 
 #[tokio::test]
-async fn keep_copy_follows_two_nodes_that_swap_addresses_while_it_runs() {
+async fn mend_follows_two_nodes_that_swap_addresses_while_it_runs() {
     let mut cluster = Cluster::start(3).await;
     let group = cluster.group_led_by(1);
     cluster.client.put(account_in(group, "a"), "k", "v").await.unwrap();
     let path = cluster.path("said");
     let (output, said) = (fs::File::create(&path).unwrap(), || fs::read_to_string(&path).unwrap());
-    let mut command = cluster.command(&format!("cluster keep-copy {group} --node 1"));
+    let mut command = cluster.command(&format!("cluster mend {group} --accept --node 2"));
     command.stdin(Stdio::piped()).stdout(output.try_clone().unwrap()).stderr(output);
     let mut command = command.spawn().unwrap();
     until("it asks", async || said().contains("Type yes")).await;
@@ -245,5 +245,5 @@ async fn keep_copy_follows_two_nodes_that_swap_addresses_while_it_runs() {
 
     command.stdin.as_mut().unwrap().write_all(b"yes\n").await.unwrap();
     until("it ends", async || command.try_wait().unwrap().is_some()).await;
-    assert!(said().contains("now equals the one on node 1"), "{}", said());
+    assert!(said().contains("The copy on node 2 is sound"), "{}", said());
 }

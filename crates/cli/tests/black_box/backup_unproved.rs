@@ -58,9 +58,10 @@ async fn nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged() {
     assert_eq!(export(&cluster).await, sound.replacen("\"100\"", "\"101\"", 1));
 }
 
-/// The disks of format 8, whose group of `alice` is returned too. Without a scrubber, none is adopted.
+/// The disks of format 8, whose group of `alice` is returned too. None is adopted.
 async fn start_unadopted() -> (Cluster, u64) {
-    let cluster = start_on_sample("disks-8", &FLAGS).await;
+    let cluster =
+        start_on_sample("disks-8", &[&FLAGS[..], &["--inject-late-adoption"]].concat()).await;
     let group = group_of(b"alice", GROUPS);
     await_sound(&cluster, group).await;
     let groups = vec![WantedGroup { group, ..<_>::default() }];

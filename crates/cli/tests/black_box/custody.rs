@@ -1,14 +1,10 @@
 //! A copy that is condemned, replaced or removed does not leave its node.
 
 use crate::{
-    harness::{Cluster, Filling, GROUPS, Move, UNTHROTTLED, find, until},
-    scrub::{alter, await_all_alike, digests, total},
+    harness::{Cluster, Filling, GROUPS, Move, UNTHROTTLED, account_in, find, until},
+    scrub::{alter, await_all_alike, hashes, total},
 };
-use futures::future::join_all;
-use quillmark_proto::{
-    CondemnRequest, Digest, ExamineCopyRequest, GetDigestRequest, Piece, ReadGroupsRequest,
-    WantedGroup, piece::Kind,
-};
+use quillmark_proto::{CondemnRequest, Piece, ReadGroupsRequest, WantedGroup, piece::Kind};
 use std::{fs, process::Command};
 use tonic::{Status, Streaming};
 
@@ -22,27 +18,7 @@ pub(crate) async fn condemn(cluster: &Cluster, node: u32, group: u64) {
 }
 
 pub(crate) async fn await_new_copy(cluster: &Cluster, node: u32, group: u64) {
-    let (mut admin, request) =
-        (cluster.connect(node).await.admin(), GetDigestRequest { group, index: 0 });
-    until("the copy is replaced", async || {
-        admin.get_digest(request).await.unwrap().get_ref().copy != 0
-    })
-    .await;
-}
-
-/// As `digests`, for a large group, which the scrubber's pace would take most of a minute to read.
-async fn examine(cluster: &Cluster, nodes: [u32; 2], group: u64) -> Vec<Digest> {
-    let ask = async |node, index| {
-        let mut admin = cluster.connect(node).await.admin();
-        admin.examine_copy(ExamineCopyRequest { group, index }).await.unwrap().into_inner()
-    };
-    find("the copies are read at one index", async || {
-        let standing = join_all(nodes.map(|node| ask(node, None))).await;
-        let index = standing.iter().map(|it| it.index).max().filter(|&index| index > 0)?;
-        let copies = join_all(nodes.map(|node| ask(node, Some(index)))).await;
-        copies.iter().all(|it| it.index == index).then_some(copies)
-    })
-    .await
+    until("the copy is replaced", async || cluster.copy(node, group).await.copy != 0).await;
 }
 
 async fn open(cluster: &Cluster, node: u32, group: u64) -> Result<Streaming<Piece>, Status> {
@@ -73,8 +49,8 @@ async fn a_condemned_copy_is_replaced_though_its_node_is_killed_at_once() {
     Filling::write(&cluster, group, 8).await;
     await_all_alike(&cluster, &[1, 2, 3], group).await;
     alter(&cluster, 2, group).await;
-    let copies = digests(&cluster, &[1, 2], group).await;
-    assert_ne!(copies[0].checksum, copies[1].checksum);
+    let copies = hashes(&cluster, &[1, 2], group).await;
+    assert_ne!(copies[0].hash, copies[1].hash);
     condemn(&cluster, 2, group).await;
     cluster.kill(2).await;
     cluster.restart(2).await;
@@ -110,18 +86,16 @@ async fn a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_repl
     if total(&cluster, "snapshots_sent_total").await > 0 {
         return eprintln!("the transfer ended before it could be broken off");
     }
-    // Only now, or it would not have been sent. The copy that was on its way is then the odd one.
-    for node in 2..=3 {
-        alter(&cluster, node, group).await;
-    }
+    // The copy that was on its way is then replaced by one that is further, and in other files.
+    alter(&cluster, 1, group).await;
+    cluster.client.put(account_in(group, "later"), "key", "value").await.unwrap();
     condemn(&cluster, 1, group).await;
     await_new_copy(&cluster, 1, group).await;
     cluster.await_leader(1, group).await;
     cluster.restart(4).await;
     asking.await.unwrap();
-    let copies = examine(&cluster, [2, 4], group).await;
-    assert!(!copies[0].checksum.is_empty());
-    assert_eq!(copies[0].checksum, copies[1].checksum);
+    await_all_alike(&cluster, &[1, 2, 4], group).await;
+    assert_eq!(cluster.count(1, "snapshots_resumed_total").await, 0);
 }
 
 #[tokio::test]
@@ -148,9 +122,7 @@ async fn a_removed_replica_shows_nothing_after_its_disk_has_gone_back() {
     })
     .await;
     assert!(!serves(&cluster, 2, group).await);
-    let request = GetDigestRequest { group, index: 0 };
-    let digest = cluster.connect(2).await.admin().get_digest(request).await.unwrap();
-    assert_eq!(digest.get_ref().replica, 0);
+    assert_eq!(cluster.hashed_copy(2, group).await.replica, 0);
 }
 
 #[tokio::test]

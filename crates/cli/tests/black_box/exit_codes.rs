@@ -58,24 +58,26 @@ async fn an_order_that_a_paused_node_may_yet_obey_does_not_pass_for_a_refusal() 
 }
 
 #[tokio::test]
-async fn keep_copy_does_not_pass_for_a_refusal_once_it_has_condemned_a_copy() {
+async fn mend_does_not_pass_for_a_refusal_once_its_node_has_begun() {
     let mut cluster =
         Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
     let group = cluster.group_led_by(1);
     cluster.client.put(account_in(group, "a"), "k", "v").await.unwrap();
     await_all_alike(&cluster, &[1, 2, 3], group).await;
-    // Node 2 cannot store its verdict, so the command cannot end before that node dies.
+    for node in 1..=3 {
+        cluster.garble(node, group).await;
+    }
+    // Node 2 cannot store an entry, so the command cannot end before that node dies.
     let fault = InjectFaultRequest { sync_delay_micros: 600_000_000, ..<_>::default() };
-    cluster.connect(2).await.admin().inject_fault(fault).await.unwrap();
+    cluster.inject(2, fault).await;
 
-    let mut command = cluster.command(&format!("cluster keep-copy {group} --node 1 --yes"));
+    let mut command = cluster.command(&format!("cluster mend {group} --accept --node 2 --yes"));
     let crash = async {
-        let is_hit = async || cluster.inspect(3).await.counters["scrub_damaged_total"] > 0;
-        until("node 3 has obeyed", is_hit).await;
+        until("it has begun", async || cluster.count(2, "scrub_damaged_total").await > 0).await;
         cluster.kill(2).await;
     };
     let (output, ()) = tokio::join!(run(&mut command), crash);
-    output.exits_with(4, "may have been condemned");
+    output.exits_with(4, "error");
 }
 
 #[test]

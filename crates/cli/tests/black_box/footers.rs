@@ -3,10 +3,10 @@
 use crate::{
     harness::{Cluster, account_in, until},
     read_errors::{is_any_ingested, places},
-    scrub::{alter, await_all_alike},
+    scrub::await_all_alike,
 };
 use quillmark_client::Op;
-use quillmark_proto::ExamineCopyRequest;
+use quillmark_proto::copy_report::Finding;
 use std::{fs, os::unix::fs::FileExt, path::PathBuf};
 
 const NODES: [u32; 3] = [1, 2, 3];
@@ -30,8 +30,7 @@ async fn killed_cluster() -> (Cluster, Vec<Vec<u8>>) {
         };
         for node in NODES {
             until("the values are in tables", async || {
-                // For the flush that it brings. The three copies stay alike.
-                alter(&cluster, node, 0).await;
+                cluster.flush(node).await;
                 has_all(&cluster, node)
             })
             .await;
@@ -63,10 +62,7 @@ async fn assert_healed(cluster: &Cluster, tables: &[PathBuf], values: &[Vec<u8>]
     for (group, value) in (0..).zip(values) {
         let read = cluster.client.get(account_in(group, "a"), "key").await.unwrap();
         assert!(read.unwrap() == value[..]);
-        until("no copy is condemned", async || {
-            !await_all_alike(cluster, &NODES, group).await[0].checksum.is_empty()
-        })
-        .await;
+        await_all_alike(cluster, &NODES, group).await;
     }
     cluster.shell("cluster wait").await.succeeds();
 }
@@ -87,22 +83,11 @@ async fn files_that_none_of_the_three_nodes_could_open_for_a_while_lose_nothing(
     flip_footers(&tables);
     cluster.restart_all().await;
     for node in NODES {
-        let mut admin = cluster.connect(node).await.admin();
-        until("the copy is found unreadable", async || {
-            let request = ExamineCopyRequest { group: 3, index: Some(0) };
-            admin.examine_copy(request).await.is_ok_and(|it| {
-                let digest = it.into_inner();
-                digest.is_unreadable || digest.is_condemned
-            })
-        })
-        .await;
+        let is_found = async || cluster.hashed_copy(node, 3).await.finding() == Finding::Unreadable;
+        until("the copy is found unreadable", is_found).await;
     }
-    until("the nodes have tried to get rid of their files", async || {
-        let metrics = cluster.http_get(1, "/metrics").await.1;
-        let count = |line: &str| line.strip_prefix("quillmark_scrub_disputed_total ")?.parse().ok();
-        metrics.lines().find_map(count) > Some(0_u64)
-    })
-    .await;
+    let has_tried = async || cluster.count(1, "scrub_damaged_total").await > 0;
+    until("the nodes have tried to get rid of their files", has_tried).await;
     flip_footers(&tables);
     assert_healed(&cluster, &tables, &values).await;
 }

@@ -65,9 +65,9 @@ async fn read_and_write(name: &str) {
         until(line, async || cluster.shell(line).await.is_success()).await;
     }
     await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
-    let goal = total(&cluster, "scrub_compared_total").await + 10;
-    until("it is scrubbed", async || total(&cluster, "scrub_compared_total").await >= goal).await;
-    for counter in ["scrub_damaged_total", "scrub_disputed_total"] {
+    let goal = total(&cluster, "scrub_proved_total").await + 10;
+    until("it is scrubbed", async || total(&cluster, "scrub_proved_total").await >= goal).await;
+    for counter in ["scrub_damaged_total", "damaged_copies"] {
         assert_eq!(total(&cluster, counter).await, 0, "{counter}");
     }
 }

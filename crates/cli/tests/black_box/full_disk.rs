@@ -10,8 +10,7 @@ use nix::{
 };
 use quillmark_client::Op;
 use quillmark_proto::{
-    ExamineCopyRequest, GetStatusRequest, Request, limits::DEFAULT_DEADLINE_MICROS,
-    replica_status::Role,
+    GetStatusRequest, Request, limits::DEFAULT_DEADLINE_MICROS, replica_status::Role,
 };
 use std::{
     cell::Cell,
@@ -387,8 +386,7 @@ async fn data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy() {
         let is_found = async || {
             let read = request(&account, [Op::get("k")]);
             _ = timeout(Duration::from_secs(1), connection.ledger().execute(read)).await;
-            let request = ExamineCopyRequest { group: 0, index: None };
-            connection.admin().examine_copy(request).await.unwrap().get_ref().is_condemned
+            cluster.is_stopped(node, 0).await
         };
         until("the damage is found", is_found).await;
     }

@@ -7,7 +7,7 @@ use crate::{
 use futures::future::join_all;
 use nix::sys::statvfs::statvfs;
 use quillmark_client::Op;
-use quillmark_proto::{ExamineCopyRequest, replica_status::Role};
+use quillmark_proto::replica_status::Role;
 use std::{fs, ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -125,9 +125,8 @@ async fn a_snapshot_that_gave_way_on_a_full_disk_takes_no_more_until_its_remains
     // Each would take half of what is free beyond 19 MiB. Its leader tries several times meanwhile.
     sleep(Duration::from_secs(10)).await;
     // If the log was late in that, the snapshot may have fitted.
-    let (left, request) = (free_mib(&cluster), ExamineCopyRequest { group, index: None });
-    let digest = cluster.connect(3).await.admin().examine_copy(request).await.unwrap().into_inner();
-    assert!(left > 30 || digest.copy != 0, "only {left} MiB are left");
+    let (left, copy) = (free_mib(&cluster), cluster.copy(3, group).await.copy);
+    assert!(left > 30 || copy != 0, "only {left} MiB are left");
 
     fs::remove_file(ballast).unwrap();
     write(&cluster, &account, 0..1).await;

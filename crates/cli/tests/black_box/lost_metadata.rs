@@ -2,14 +2,14 @@
 
 use crate::backup::{export, populate};
 use crate::backup_recovery::{declare_destroyed, destroy};
+use crate::custody::condemn;
 use crate::harness::{Cluster, Move, TIMEOUT, account_in, find, run, until};
 use crate::read_errors::is_any_ingested;
-use crate::scrub::{alter, await_all_alike};
+use crate::scrub::await_all_alike;
 use quillmark_client::Op;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
-    ChangeRequest, CondemnRequest, InjectFaultRequest, NodeView, change_request,
-    condemn_request::Step, replica_status::Role,
+    ChangeRequest, InjectFaultRequest, NodeView, change_request, replica_status::Role,
 };
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Stdio, time::Duration};
 
@@ -140,6 +140,18 @@ async fn the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_af
     populate(&cluster).await;
 }
 
+/// The voter borrows from its learner, unless `recover` has the map written over its copy first.
+async fn await_edits(cluster: &Cluster) {
+    for line in ["cluster resume-rebalancer --no-wait", "cluster pause-rebalancer"] {
+        until("the map takes an edit", async || {
+            cluster.shell("cluster recover --yes").await.succeeds();
+            let edit = tokio::time::timeout(Duration::from_secs(10), cluster.shell(line));
+            edit.await.is_ok_and(|it| it.is_success())
+        })
+        .await;
+    }
+}
+
 /// Node 3 is the metadata group's only voter, and node 2 a learner with an equal copy.
 async fn revived_with_a_learner() -> Cluster {
     let flags = ["--scrub-every=0s", "--allow-fault-injection"];
@@ -157,16 +169,12 @@ async fn revived_with_a_learner() -> Cluster {
 }
 
 #[tokio::test]
-async fn a_learners_sound_copy_of_the_metadata_group_is_written_over_with_the_damaged_one() {
+async fn the_metadata_groups_damaged_voter_and_its_sound_learner_end_alike() {
     let cluster = revived_with_a_learner().await;
     let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
     cluster.connect(3).await.admin().inject_fault(fault).await.unwrap();
 
-    until("`recover` finds something to do", async || {
-        cluster.shell("cluster recover --yes").await.succeeds().contains("They are revived")
-    })
-    .await;
-    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    await_edits(&cluster).await;
     await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
 }
 
@@ -182,11 +190,7 @@ async fn an_edit_that_aborts_on_the_metadata_groups_damaged_voter_leaves_no_trac
         let edit =
             admin.change(ChangeRequest { change, id: vec![round; 16].into(), ..<_>::default() });
         _ = tokio::time::timeout(Duration::from_secs(3), edit).await;
-        until("`recover` finds something to do", async || {
-            cluster.shell("cluster recover --yes").await.succeeds().contains("They are revived")
-        })
-        .await;
-        cluster.shell("cluster pause-rebalancer").await.succeeds();
+        await_edits(&cluster).await;
     }
     cluster.restart(1).await;
     cluster.shell("cluster wait").await.succeeds();
@@ -238,28 +242,19 @@ async fn the_last_copy_of_the_metadata_group_passes_no_damaged_version_to_its_ne
 
 #[tokio::test]
 async fn a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup() {
-    let mut cluster = Cluster::start_with(3, &["--scrub-every=0s"]).await;
+    let mut cluster =
+        Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
     populate(&cluster).await;
     cluster.shell("cluster wait").await.succeeds();
     let (expected, group) = (export(&cluster).await, METADATA_GROUP);
     let [leader, last, other] = keepers(&cluster).await;
-    // A leader whose copy is doubted repairs nobody. It is killed last, so that no other is elected.
-    for (node, step) in [(leader, Step::Doubt), (last, Step::Condemn)] {
-        let replica = cluster.status(node, &[group]).await.described[0].replica;
-        let request = CondemnRequest { group, replica, step: step.into(), ..<_>::default() };
-        let mut admin = cluster.connect(node).await.admin();
-        until("it is done", async || admin.condemn(request).await.is_ok()).await;
-    }
+    cluster.withhold_snapshots(&[leader, other], true).await;
+    condemn(&cluster, last, group).await;
     destroy(&mut cluster, &[other, leader]).await;
     declare_destroyed(&cluster, &[other, leader]).await;
 
-    let reinstate = format!("cluster keep-copy {group} --node {last} --reinstate");
-    let advice = format!("Keep these nodes. Run `quillmark {reinstate}`");
-    cluster.shell("cluster recover --yes").await.fails_with(&advice);
-    let line = format!("{reinstate} --yes");
-    until(&line, async || cluster.shell(&line).await.is_success()).await;
-    cluster.restart(last).await;
-    cluster.shell("cluster recover --yes").await.succeeds();
+    until("it is revived", async || cluster.shell("cluster recover --yes").await.is_success())
+        .await;
     assert!(export(&cluster).await == expected);
 }
 
@@ -285,9 +280,8 @@ async fn the_ledger_can_be_read_though_the_last_copy_of_the_metadata_group_has_a
     cluster.client.execute(account.clone(), [Op::add("balance", 7, None)]).await.unwrap();
     await_all_alike(&cluster, &[1, 2, 3], 1).await;
     until("the version is in a table that outlasts a restart", async || {
-        // For the flush that it brings.
         until("the version is in a table", async || {
-            alter(&cluster, 3, 0).await;
+            cluster.flush(3).await;
             is_any_ingested(&places_of_the_version(&cluster))
         })
         .await;

@@ -5,7 +5,7 @@ use crate::{
     scrub::await_all_alike,
 };
 use quillmark_client::Op;
-use quillmark_proto::{GetDigestRequest, InjectFaultRequest};
+use quillmark_proto::{InjectFaultRequest, copy_report::Finding};
 
 #[tokio::test]
 async fn a_leader_with_a_malformed_record_of_outcomes_runs_no_write_twice_and_is_repaired() {
@@ -18,12 +18,9 @@ async fn a_leader_with_a_malformed_record_of_outcomes_runs_no_write_twice_and_is
         replies.push(cluster.served_by(1, write.clone()).await);
     }
     let before = await_all_alike(&cluster, &[1, 2, 3], group).await;
-    let mut admin = cluster.connect(1).await.admin();
-    let fault = InjectFaultRequest { malform_group: Some(group), ..<_>::default() };
-    admin.inject_fault(fault).await.unwrap();
-    let reading = GetDigestRequest { group, index: before[0].index };
-    let digest = admin.get_digest(reading).await.unwrap().into_inner();
-    assert!(digest.checksum.is_empty(), "it could be sent to another replica");
+    cluster.inject(1, InjectFaultRequest { malform_group: Some(group), ..<_>::default() }).await;
+    let found = cluster.hashed_copy(1, group).await.finding();
+    assert_eq!(found, Finding::Malformed, "it could be sent to another replica");
 
     for (write, reply) in writes.into_iter().zip(replies) {
         assert_eq!(cluster.served_by(1, write).await, reply);

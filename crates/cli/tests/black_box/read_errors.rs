@@ -2,10 +2,9 @@
 
 use crate::{
     harness::{Cluster, account_in, until},
-    scrub::{alter, await_all_alike},
+    scrub::await_all_alike,
 };
 use quillmark_client::Op;
-use quillmark_proto::ExamineCopyRequest;
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},
@@ -44,8 +43,7 @@ async fn a_group_whose_three_copies_could_not_be_read_serves_again_once_they_can
     until("the value is in a table that outlasts a restart", async || {
         for node in 1..=3 {
             until("the value is in a table", async || {
-                // For the flush that it brings.
-                alter(&cluster, node, 1).await;
+                cluster.flush(node).await;
                 is_any_ingested(&places(&cluster, node, marker))
             })
             .await;
@@ -67,12 +65,10 @@ async fn a_group_whose_three_copies_could_not_be_read_serves_again_once_they_can
         value.ok()?.ok()
     };
     for node in 1..=3 {
-        let mut admin = cluster.connect(node).await.admin();
         until("the copy is condemned", async || {
             let is_right = read().await.map(|it| it.is_some_and(|it| it == values[1][..]));
             assert_eq!(is_right, None, "a bad block was served");
-            let request = ExamineCopyRequest { group: 0, index: None };
-            admin.examine_copy(request).await.unwrap().get_ref().is_condemned
+            cluster.is_stopped(node, 0).await
         })
         .await;
     }
@@ -80,8 +76,5 @@ async fn a_group_whose_three_copies_could_not_be_read_serves_again_once_they_can
     set(marker[0]);
     until("it serves", async || read().await.is_some_and(|it| it.unwrap() == values[1][..])).await;
     cluster.client.execute(account.clone(), [Op::delete("a")]).await.unwrap();
-    until("no copy is condemned", async || {
-        !await_all_alike(&cluster, &[1, 2, 3], 0).await[0].checksum.is_empty()
-    })
-    .await;
+    await_all_alike(&cluster, &[1, 2, 3], 0).await;
 }

@@ -1,10 +1,14 @@
 //! Copies are damaged behind the nodes' backs, and the scrubber has them replaced.
 
-use crate::harness::{Cluster, Filling, GROUPS, Load, Move, until};
+use crate::harness::{Cluster, Filling, GROUPS, Load, Move, find, until};
 use bytes::Bytes;
 use futures::future::join_all;
 use quillmark_model::METADATA_GROUP;
-use quillmark_proto::{Digest, GetDigestRequest, InjectFaultRequest, replica_status::Role};
+use quillmark_proto::{
+    CopyReport, InjectFaultRequest,
+    copy_report::{Finding, Standing},
+    replica_status::Role,
+};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 
 const FLAGS: [&str; 2] = ["--scrub-every=1s", "--allow-fault-injection"];
@@ -17,56 +21,55 @@ pub(crate) async fn total(cluster: &Cluster, counter: &str) -> u64 {
     total
 }
 
-/// Waits until as many groups have been compared as two whole passes would.
+/// Waits until as many copies have been proved as two whole passes would.
 async fn two_passes(cluster: &Cluster) {
-    let goal = total(cluster, "scrub_compared_total").await + 2 * GROUPS;
-    until("two passes", async || total(cluster, "scrub_compared_total").await >= goal).await;
+    let goal = total(cluster, "scrub_proved_total").await + 2 * 3 * GROUPS;
+    until("two passes", async || total(cluster, "scrub_proved_total").await >= goal).await;
 }
 
 pub(crate) async fn alter(cluster: &Cluster, node: u32, group: u64) {
-    let fault = InjectFaultRequest { alter_group: Some(group), ..InjectFaultRequest::default() };
-    cluster.connect(node).await.admin().inject_fault(fault).await.unwrap();
+    cluster.inject(node, InjectFaultRequest { alter_group: Some(group), ..<_>::default() }).await;
 }
 
-/// The copy on each of `nodes`, once they can all be read at the same index.
-pub(crate) async fn digests(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
-    let mut digests: Vec<Digest> = Vec::new();
-    until("the copies are read at one index", async || {
-        let index = digests.drain(..).map(|it| it.index).max().unwrap_or(0);
-        let read = async |&node: &u32| {
-            let mut admin = cluster.connect(node).await.admin();
-            admin.get_digest(GetDigestRequest { group, index }).await.unwrap().into_inner()
+/// The copy on each of `nodes` with its hash, once they are all at the same index.
+pub(crate) async fn hashes(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<CopyReport> {
+    find("the copies are read at one index", async || {
+        let all = join_all(nodes.iter().map(|&node| cluster.hashed_copy(node, group))).await;
+        all.iter().all(|it| it.index == all[0].index && !it.hash.is_empty()).then_some(all)
+    })
+    .await
+}
+
+/// It goes by a hash of the records too, or the sums would judge themselves.
+pub(crate) async fn await_all_alike(
+    cluster: &Cluster,
+    nodes: &[u32],
+    group: u64,
+) -> Vec<CopyReport> {
+    find("the copies are in service, and alike", async || {
+        let all = hashes(cluster, nodes, group).await;
+        let is_good = |it: &CopyReport| {
+            matches!(it.finding(), Finding::Sound | Finding::Unadopted)
+                && it.standing() == Standing::Serving
+                && (&it.hash, &it.head) == (&all[0].hash, &all[0].head)
         };
-        // All at once, since each node paces its reading.
-        digests = join_all(nodes.iter().map(read)).await;
-        digests.iter().all(|it| it.index == index && index > 0)
+        all.iter().all(is_good).then_some(all)
     })
-    .await;
-    digests
-}
-
-pub(crate) async fn await_all_alike(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<Digest> {
-    let mut last = Vec::new();
-    until("the copies are readable, and alike", async || {
-        last = digests(cluster, nodes, group).await;
-        last.iter().all(|it| !it.is_unreadable && it.checksum == last[0].checksum)
-    })
-    .await;
-    last
+    .await
 }
 
 /// Waits until the copies are alike, and demands that `kept` is still among them. Returns their
-/// checksum, which is as before only in a group that has had no outcomes to forget.
+/// hash, which is as before only in a group that has had no outcomes to forget.
 pub(crate) async fn await_all_like(
     cluster: &Cluster,
     nodes: &[u32],
     group: u64,
-    kept: &Digest,
+    kept: &CopyReport,
 ) -> Bytes {
     let all = await_all_alike(cluster, nodes, group).await;
-    let is_kept = |it: &Digest| (it.replica, it.copy) == (kept.replica, kept.copy);
+    let is_kept = |it: &CopyReport| (it.replica, it.copy) == (kept.replica, kept.copy);
     assert!(all.iter().any(is_kept), "the sound copy was replaced");
-    all[0].checksum.clone()
+    all[0].hash.clone()
 }
 
 pub(crate) async fn holders(cluster: &Cluster, group: u64) -> Vec<u32> {
@@ -118,31 +121,22 @@ async fn a_leader_whose_copy_differs_is_replaced_from_a_sound_copy_while_its_gro
     assert_eq!(total(&cluster, "scrub_damaged_total").await, 0, "a false alarm");
 
     alter(&cluster, 1, group).await;
-    let mut admin = cluster.connect(1).await.admin();
-    until("the copy is replaced", async || {
-        // Asking for a digest any sooner would displace the scrubber's own order for one.
-        if total(&cluster, "scrub_damaged_total").await == 0 {
-            return false;
-        }
-        admin.get_digest(GetDigestRequest { group, index: 0 }).await.unwrap().get_ref().copy != 0
-    })
-    .await;
+    until("the copy is replaced", async || cluster.copy(1, group).await.copy != 0).await;
     busy.finish().await;
     two_passes(&cluster).await;
     quiet.finish().await;
-    let digests = await_all_alike(&cluster, &[1, 2, 3], group).await;
-    assert!(digests[1..].iter().all(|it| it.copy == 0), "it spread");
+    let copies = await_all_alike(&cluster, &[1, 2, 3], group).await;
+    assert!(copies[1..].iter().all(|it| it.copy == 0), "it spread");
     for node in 2..=3 {
         assert_eq!(cluster.inspect(node).await.counters["scrub_damaged_total"], 0, "it spread");
     }
-    assert_eq!(total(&cluster, "scrub_disputed_total").await, 0);
 }
 
 #[tokio::test]
 async fn a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one() {
     let Spread { mut cluster, group, filling, sound, newcomer } = Spread::stage(4).await;
     let nodes = [1, sound, newcomer];
-    let before = digests(&cluster, &[sound], group).await.remove(0);
+    let before = hashes(&cluster, &[sound], group).await.remove(0);
 
     cluster.nodes.set_node_arguments(FLAGS.map(Into::into).into());
     for node in 1..=4 {
@@ -150,19 +144,13 @@ async fn a_damaged_copy_and_its_offspring_do_not_outvote_the_sound_one() {
         cluster.restart(node).await;
         cluster.shell("cluster wait").await.succeeds();
     }
-    two_passes(&cluster).await;
-    assert_eq!(total(&cluster, "scrub_damaged_total").await, 0);
-    assert!(total(&cluster, "scrub_disputed_total").await > 0);
-
-    cluster.shell(&format!("cluster keep-copy {group} --node {sound} --yes")).await.succeeds();
-    assert_eq!(await_all_like(&cluster, &nodes, group, &before).await, before.checksum);
+    assert_eq!(await_all_like(&cluster, &nodes, group, &before).await, before.hash);
     filling.verify(&cluster).await;
 
-    // Once they have been found alike, the new copies can outvote the old one.
-    two_passes(&cluster).await;
-    let repaired = digests(&cluster, &[1], group).await.remove(0);
+    // The new copies are as good as the old one.
+    let repaired = hashes(&cluster, &[1], group).await.remove(0);
     alter(&cluster, sound, group).await;
-    assert_eq!(await_all_like(&cluster, &nodes, group, &repaired).await, before.checksum);
+    assert_eq!(await_all_like(&cluster, &nodes, group, &repaired).await, before.hash);
 }
 
 /// Flips a bit in the middle of a group's data on node 1, which is to lead it.
@@ -219,7 +207,7 @@ async fn neither_a_backup_nor_a_client_notices_a_flipped_bit_in_the_leaders_copy
 
 /// After `damage_and_repair`, every copy of the metadata group must be as that on `kept` was before.
 ///
-/// The cluster may edit its map at any time, which changes the checksum. The edits before and after a
+/// The cluster may edit its map at any time, which changes the hash. The edits before and after a
 /// round show whether it did. Such a round is held to all else, and is followed by another.
 async fn assert_map_is_kept(cluster: &Cluster, kept: usize, damage_and_repair: impl AsyncFn()) {
     let edit = async |line| {
@@ -231,10 +219,10 @@ async fn assert_map_is_kept(cluster: &Cluster, kept: usize, damage_and_repair: i
         let version = edit("cluster pause-rebalancer").await;
         let sound = await_all_alike(cluster, &[1, 2, 3], METADATA_GROUP).await;
         damage_and_repair().await;
-        let checksum = await_all_like(cluster, &[1, 2, 3], METADATA_GROUP, &sound[kept - 1]).await;
-        assert_ne!(digests(cluster, &[1], METADATA_GROUP).await[0].copy, sound[0].copy);
+        let hash = await_all_like(cluster, &[1, 2, 3], METADATA_GROUP, &sound[kept - 1]).await;
+        assert_ne!(hashes(cluster, &[1], METADATA_GROUP).await[0].copy, sound[0].copy);
         if edit("cluster resume-rebalancer").await == version + 1 {
-            return assert_eq!(checksum, sound[0].checksum);
+            return assert_eq!(hash, sound[0].hash);
         }
     }
     panic!("the map never stood still");
@@ -256,8 +244,7 @@ async fn a_record_of_the_map_that_fails_its_checksum_is_replaced_without_the_scr
     let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
     cluster.shell("cluster pause-rebalancer").await.succeeds();
     let sound = await_all_alike(&cluster, &[1, 2, 3], METADATA_GROUP).await;
-    let fault = InjectFaultRequest { garble_group: Some(METADATA_GROUP), ..<_>::default() };
-    cluster.connect(1).await.admin().inject_fault(fault).await.unwrap();
+    cluster.garble(1, METADATA_GROUP).await;
     let mut lines = ["cluster resume-rebalancer", "cluster pause-rebalancer"].iter().cycle();
     until("node 1 leads, and meets it", async || {
         cluster.shell(lines.next().unwrap()).await;
@@ -270,14 +257,15 @@ async fn a_record_of_the_map_that_fails_its_checksum_is_replaced_without_the_scr
 }
 
 #[tokio::test]
-async fn a_dispute_in_the_metadata_group_is_settled_like_any_other() {
+async fn two_copies_of_the_metadata_group_with_the_same_damage_are_replaced_from_the_third() {
     let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
     assert_map_is_kept(&cluster, 3, async || {
         for node in 1..=2 {
             alter(&cluster, node, METADATA_GROUP).await;
         }
-        let keep = format!("cluster keep-copy {METADATA_GROUP} --node 3 --yes");
-        cluster.shell(&keep).await.succeeds();
+        for node in 1..=2 {
+            cluster.scrub(node, METADATA_GROUP).await;
+        }
     })
     .await;
 }
@@ -289,12 +277,12 @@ async fn a_reading_ends_when_its_caller_leaves() {
     Filling::write(&cluster, group, 48).await;
     let read_on = async |node| cluster.inspect(node).await.counters["scrub_read_bytes_total"];
     tokio::select! {
-        _ = digests(&cluster, &[1], group) => return,
+        _ = hashes(&cluster, &[1], group) => return,
         () = until("the reading begins", async || read_on(1).await > 0) => {}
     }
     let left_at = read_on(1).await;
     // This takes as long as the first would have.
-    digests(&cluster, &[2], group).await;
+    hashes(&cluster, &[2], group).await;
     let (whole, read) = (read_on(2).await, read_on(1).await);
     assert!(read < whole || left_at > whole / 2, "all {whole} bytes were read for nobody");
 }

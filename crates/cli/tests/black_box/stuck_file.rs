@@ -1,13 +1,14 @@
 //! A file that no rewrite can get through, on a disk that needs its room.
 
 use crate::{
+    custody::await_new_copy,
     full_disk::{VALUE_BYTES, put, start, unmount},
     full_disk_snapshots::free_mib,
-    harness::{GROUPS, account_in, find, until},
+    harness::{GROUPS, account_in, until},
     read_errors::is_any_ingested,
+    scrub::await_all_alike,
 };
 use quillmark_client::Op;
-use quillmark_proto::{CondemnRequest, ExamineCopyRequest};
 use std::{fs, os::unix::fs::FileExt};
 
 const SHARING: u64 = 3;
@@ -49,29 +50,11 @@ async fn a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room() {
     fs::write(cluster.path("node-3/.other-program"), ballast).unwrap();
     cluster.restart(3).await;
 
-    let checksum = async |node, group| {
-        let request = ExamineCopyRequest { group, index: Some(0) };
-        let digest = cluster.connect(node).await.admin().examine_copy(request).await.ok()?;
-        let digest = digest.into_inner();
-        (!digest.checksum.is_empty()).then_some((digest.index, digest.checksum))
-    };
-    // As the scrubber would.
-    let is_condemned = async || {
-        let (mut admin, request) =
-            (cluster.connect(3).await.admin(), ExamineCopyRequest { group: 0, index: None });
-        let replica = admin.examine_copy(request).await.map_or(0, |it| it.get_ref().replica);
-        let request = CondemnRequest { group: 0, replica, ..CondemnRequest::default() };
-        replica != 0 && admin.condemn(request).await.is_ok()
-    };
-    until("the damaged copy is condemned", is_condemned).await;
-    until("it is replaced", async || checksum(3, 0).await.is_some()).await;
+    cluster.scrub(3, 0).await;
+    await_new_copy(&cluster, 3, 0).await;
     until("the file is gone", async || !damaged.iter().any(|(table, _)| table.exists())).await;
     for (group, value) in (0..).zip(&values) {
-        let compare = async || {
-            let (own, other) = (checksum(3, group).await?, checksum(1, group).await?);
-            (own.0 == other.0).then(|| own.1 == other.1)
-        };
-        assert!(find("both copies are at one index", compare).await);
+        await_all_alike(&cluster, &[3, 1], group).await;
         let read = cluster.client.get(account_in(group, "a"), "key").await.unwrap();
         assert!(read.unwrap() == value[..]);
     }

@@ -4,10 +4,11 @@ use crate::{
     full_disk::{VALUE_BYTES, put, start, unmount},
     full_disk_snapshots::{KEYS_PER_MIB, count_in_log, free_mib, write},
     harness::{Cluster, account_in, find, until},
+    scrub::await_all_alike,
 };
 use futures::future::join_all;
 use quillmark_client::Op;
-use quillmark_proto::{ExamineCopyRequest, replica_status::Role};
+use quillmark_proto::replica_status::Role;
 
 const DISK_MIB: usize = 256;
 const KEPT: usize = 40 * KEYS_PER_MIB;
@@ -37,20 +38,6 @@ async fn bring_to_surrender(cluster: &mut Cluster) -> String {
     account
 }
 
-async fn assert_alike(cluster: &Cluster, nodes: [u32; 2]) {
-    let checksum = async |node| {
-        let request = ExamineCopyRequest { group: 0, index: Some(0) };
-        let digest = cluster.connect(node).await.admin().examine_copy(request).await.ok()?;
-        let digest = digest.into_inner();
-        (!digest.checksum.is_empty()).then_some((digest.index, digest.checksum))
-    };
-    let compare = async || {
-        let (own, other) = (checksum(nodes[0]).await?, checksum(nodes[1]).await?);
-        (own.0 == other.0).then(|| own.1 == other.1)
-    };
-    assert!(find("both copies are at one index", compare).await);
-}
-
 async fn assert_only_kept_keys_are_left(cluster: &Cluster, account: &str) {
     for key in 0..ALL {
         let read = async || cluster.client.get(account.to_owned(), key.to_string()).await.ok();
@@ -65,7 +52,7 @@ async fn a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group() 
     let account = bring_to_surrender(&mut cluster).await;
     until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
     write(&cluster, &account, 0..1).await;
-    assert_alike(&cluster, [3, 1]).await;
+    await_all_alike(&cluster, &[3, 1], 0).await;
     unmount(&cluster);
 }
 
@@ -80,7 +67,7 @@ async fn a_leader_that_is_destroyed_just_after_a_surrender_costs_no_write_and_no
     until("its disk is missed", async || cluster.shell(&command).await.is_success()).await;
 
     write(&cluster, &account, 0..1).await;
-    assert_alike(&cluster, [3, other]).await;
+    await_all_alike(&cluster, &[3, other], 0).await;
     until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
     assert_only_kept_keys_are_left(&cluster, &account).await;
     assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("No group"));

@@ -38,9 +38,18 @@ pub(crate) fn decode_stored<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Op
     if bytes.first() != Some(&CHECKED_FORMAT) {
         return decode(bytes);
     }
-    let (checked, _) = bytes.split_last_chunk().filter(|(it, sum)| checksum(key, it) == **sum)?;
-    let (value, rest) = postcard::take_from_bytes(checked.get(1..)?).ok()?;
+    let (value, rest) = postcard::take_from_bytes(checked(key, bytes)?).ok()?;
     rest.is_empty().then_some(value)
+}
+
+/// Whether a stored value is of neither format, or fails its checksum.
+pub(crate) fn is_damaged(key: &[u8], bytes: &[u8]) -> bool {
+    bytes.first() != Some(&FORMAT) && checked(key, bytes).is_none()
+}
+
+fn checked<'a>(key: &[u8], bytes: &'a [u8]) -> Option<&'a [u8]> {
+    let (checked, _) = bytes.split_last_chunk().filter(|(it, sum)| checksum(key, it) == **sum)?;
+    checked.get(1..)
 }
 
 fn checksum(key: &[u8], bytes: &[u8]) -> [u8; 8] {

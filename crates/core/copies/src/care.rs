@@ -8,13 +8,14 @@ use crate::{
     CopyReport, Finding, Ruling, Standing,
     report::{demand_proofs, is_serving_voter, reach},
 };
+use std::time::Duration;
 
 /// What only the copy's own node knows.
 #[derive(Debug, Clone, Copy)]
 pub struct Prospects {
     /// Whether a snapshot could be taken. There may be no room, or none may have come the last time.
     pub can_take_snapshot: bool,
-    /// Whether the copy has been stopped for long, and no snapshot is arriving.
+    /// Whether the copy has been stopped for longer than its [`patience`], and no snapshot is arriving.
     pub has_waited_in_vain: bool,
 }
 
@@ -53,6 +54,15 @@ pub fn next_step(own: &CopyReport, others: &[CopyReport], prospects: Prospects) 
         }
         _ => Ok(Step::Rest),
     }
+}
+
+/// How long a stopped copy waits for a snapshot to begin.
+///
+/// Only a leader sends one, and may have many to send. A copy that does not come to lead soon may have
+/// lost its vote without knowing, and the group may have no other in service.
+pub fn patience(others: &[CopyReport]) -> Duration {
+    let has_sender = others.iter().any(|it| it.leads && is_serving_voter(it));
+    Duration::from_secs(if has_sender { 60 } else { 5 })
 }
 
 /// Whether another voter has a copy that has just been proved, and that can come as far as `own`.
@@ -117,6 +127,13 @@ mod tests {
         assert_eq!(next_step(&own, &[copy(2)], waited), Ok(Step::Resume));
         let behind = CopyReport { index: 8, ..copy(2) };
         assert_eq!(next_step(&own, &[behind, damaged(3)], USUAL), Ok(Step::Resume));
+    }
+
+    #[test]
+    fn it_waits_long_only_for_a_leader_that_is_in_service() {
+        let leader = CopyReport { leads: true, ..copy(2) };
+        let all = [leader.clone(), standing(Standing::Stopped, leader), copy(2)];
+        assert_eq!(all.map(|it| patience(&[it]).as_secs()), [60, 5, 5]);
     }
 
     #[test]

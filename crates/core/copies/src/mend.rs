@@ -117,7 +117,7 @@ pub enum Objection {
     /// The group will be repaired from that node's copy.
     #[error("node {0} has a sound copy, which will replace this one")]
     Sound(NodeId),
-    /// That node's copy has stored entries that this replica lacks, so it could never lead.
+    /// That node's copy has stored entries that this one has not.
     #[error("that copy lacks acknowledged writes, which the one on node {0} has: name that one")]
     Behind(NodeId),
 }
@@ -125,7 +125,7 @@ pub enum Objection {
 /// What speaks against making `own` its group's right copy.
 ///
 /// `awaited` are the other voters whose disks are not destroyed. `earlier` are the reports of some seconds
-/// before `others`, and show whether a sound copy that lags is catching up.
+/// before `own` and `others`, and show whether a copy that lags is catching up.
 pub fn objection(
     own: &CopyReport,
     others: &[CopyReport],
@@ -148,7 +148,7 @@ pub fn objection(
     let rivals = || others.iter().filter(can_catch_up);
     demand_proofs(rivals().chain([own]))?;
     let sound = rivals().find(|it| it.finding() == Finding::Sound);
-    let further = others.iter().filter(|it| it.index > reach(own)).max_by_key(|it| it.index);
+    let further = earlier.iter().filter(|it| it.index > own.index).max_by_key(|it| it.index);
     Ok(match own.finding() {
         _ if sound.is_some() => sound.map(node).map(Objection::Sound),
         Finding::Unreadable | Finding::Malformed => Some(Objection::Unusable),

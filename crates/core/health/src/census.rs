@@ -52,6 +52,11 @@ pub fn without_room(replicas: impl IntoIterator<Item = (GroupId, Condition)>) ->
     encode(voters.map(|(group, _)| group).filter(|&group| group != METADATA_GROUP).collect())
 }
 
+/// A set of groups, as a census holds it.
+pub fn set_of(groups: impl IntoIterator<Item = GroupId>) -> Bytes {
+    encode(groups.into_iter().collect())
+}
+
 fn encode(mut groups: RoaringTreemap) -> Bytes {
     groups.optimize();
     let mut bytes = Vec::with_capacity(groups.serialized_size());

@@ -9,6 +9,6 @@ mod census;
 mod survey;
 mod verdict;
 
-pub use census::{census, without_room};
+pub use census::{census, set_of, without_room};
 pub use survey::Survey;
 pub use verdict::Verdict;

@@ -84,6 +84,7 @@ impl Survey {
             }
         }
         censuses.values().for_each(|census| serving -= decode(&census.without_room));
+        censuses.values().for_each(|census| replicated -= decode(&census.damaged));
         Survey { groups, serving, replicated, rest, looks: 1 }
     }
 

@@ -19,7 +19,8 @@ pub struct Head {
     pub receipt: Option<Receipt>,
     /// What its records add up to, if it [is whole](Head::is_whole).
     pub sums: Sums,
-    adoptions: u32,
+    /// How many [`Adoption`]s it has taken. A group that began with sums counts as having had one.
+    pub adoptions: u32,
 }
 
 /// A head that is malformed, or that does not match its own receipt.

@@ -101,7 +101,8 @@ pub trait Data {
     fn is_unreadable(&self, group: GroupId) -> bool;
 
     /// Sets or lifts that mark. Only the group's applier may lift it, between two of its runs, or
-    /// a read that has failed could pass for one that found nothing. That also ends a suspension.
+    /// a read that has failed could pass for one that found nothing.
+    /// That also puts a stopped copy back in service, if its node has lifted the stop.
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool);
 
     /// Sets that mark, since `what` the copy holds cannot be decoded, or is missing.
@@ -111,18 +112,13 @@ pub trait Data {
 
     /// Whether `copy`, which is the group's current one, is unreadable or has been judged damaged.
     /// Nothing may come of it then. It never waits, and stays true until the copy is replaced,
-    /// or its applier lifts the mark of a failed read or of a suspension.
+    /// or its applier puts it back in service.
     fn is_condemned(&self, group: GroupId, _copy: CopyId) -> bool {
         self.is_unreadable(group)
     }
 
     /// Advances the current copy.
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]);
-
-    /// An entry of the group that a write should end with, since a snapshot is wanted just there.
-    fn awaited_index(&self, _group: GroupId) -> Option<u64> {
-        None
-    }
 
     /// Whether a write made now would not wait for the disk.
     fn has_buffer_room(&self) -> bool {

@@ -27,7 +27,7 @@ pub use ids::{
 };
 pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
-pub use message::{Body, DialFailure, Envelope, Landmark, Urgency};
+pub use message::{Body, DialFailure, Envelope, Urgency};
 pub use position::Position;
 pub use protocol::ProtocolVersion;
 pub use receipt::{Opinion, Receipt};

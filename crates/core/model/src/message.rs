@@ -48,8 +48,6 @@ pub enum Body {
     Doubt,
     /// The sender does not lead in this term, or in an earlier one.
     NotLeading,
-    /// Where the receiver's copy is to be read. It is for the receiver's node, and replicas ignore it.
-    Landmarks(Vec<Landmark>),
     /// The leader lacks a second receipt for a committed entry.
     AskReceipt,
     /// Only carries the sender's opinion, which came too late for its acknowledgement or was asked for.
@@ -58,14 +56,6 @@ pub enum Body {
     Read { number: u64, position: Position, is_careful: bool, requests: Bytes },
     /// A checksum of each reply, or none at all if the sender cannot tell.
     ReadChecksums { number: u64, checksums: Vec<Option<u64>> },
-}
-
-/// An index at which a caveat has a checksum, or is going to have one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct Landmark {
-    pub caveat: u64,
-    pub index: u64,
 }
 
 impl Envelope {

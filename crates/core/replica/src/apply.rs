@@ -68,15 +68,10 @@ impl Applier {
         task: &Task,
         emit: &mut dyn FnMut(Outcome),
     ) -> bool {
-        let Context { group, data, budget, .. } = context;
+        let Context { data, budget, .. } = context;
         let is_prompt = match task {
             Task::Draft(_) | Task::Read(_) => true,
-            // A write that ends in a snapshot may wait for a flush.
-            Task::Store { .. } => {
-                data.has_buffer_room()
-                    && data.awaited_index(group).is_none()
-                    && self.early_orders.is_empty()
-            }
+            Task::Store { .. } => data.has_buffer_room() && self.early_orders.is_empty(),
             _ => false,
         };
         let cached_bytes = self.cache.bytes();

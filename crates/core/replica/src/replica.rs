@@ -131,13 +131,6 @@ impl<T> Replica<T> {
         }
     }
 
-    /// The last stored entry that is durable in the log here. `None` unless the occupant is awake, for only then can
-    /// it be ahead of its disk.
-    pub fn secured(&self) -> Option<u64> {
-        let Occupant::Awake(member) = &self.occupant else { return None };
-        Some(member.secured())
-    }
-
     /// Whether an earlier turn found that the occupant has forgotten nothing.
     pub fn is_vouched(&self) -> bool {
         self.vouched

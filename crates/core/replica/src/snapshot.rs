@@ -14,8 +14,6 @@ pub struct SnapshotOrder {
     pub is_urgent: bool,
     /// Whether it is for a learner, and so part of a move.
     pub is_move: bool,
-    /// The last entry that the sender has from earlier leaders, if it has yet to commit that, and else 0.
-    pub inherited: u64,
 }
 
 impl SnapshotOrder {

@@ -1,7 +1,8 @@
 //! Who may send a copy of a group, who may take it, and what the replicas hear of that.
 //!
 //! The sender calls [`check_sender`], sends a [`Header`] and the contents, and at last calls
-//! [`ended`]. The receiver calls [`Header::is_expected`], and [`Header::deliver`] once it has all.
+//! [`ended`]. The receiver calls [`Header::is_expected`], adds up the contents, and calls
+//! [`Header::deliver`] if they are whole and prove the copy.
 
 use crate::{
     Io, Mail,
@@ -68,11 +69,6 @@ pub fn resume(io: &impl Io, group: GroupId, replica: ReplicaId) {
 /// Has the group propose `adoption`, if its leader is on this node. The head shows whether it took.
 pub fn adopt(io: &impl Io, group: GroupId, adoption: Adoption) {
     io.post([Mail::signal(group, Input::Adopt(Box::new(adoption)))]);
-}
-
-/// Has a leader tell its followers all that is committed, so that their copies come to one index.
-pub fn announce_commit(io: &impl Io, group: GroupId) {
-    io.post([Mail::signal(group, Input::Review)]);
 }
 
 impl Header {

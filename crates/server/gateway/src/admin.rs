@@ -9,10 +9,11 @@ use futures::StreamExt;
 use prost::Message;
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
-    Digest, ExamineCopyRequest, GetCensusRequest, GetDigestRequest, GetHealthRequest,
-    GetMapRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
-    InspectRequest, Inspection, ListSurvivorsRequest, MoveRequest, NodeStatus, ReadMembershipReply,
-    ReadMembershipRequest, Refusal, ReviveReply, ReviveRequest, Survivors,
+    CopyReport, GetCensusRequest, GetHealthRequest, GetMapRequest, GetStatusRequest, InitReply,
+    InitRequest, InjectFaultReply, InjectFaultRequest, InspectCopyRequest, InspectRequest,
+    Inspection, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeStatus,
+    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, ReviveReply,
+    ReviveRequest, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -196,19 +197,25 @@ impl<B: Backend> Admin for AdminService<B> {
         Ok(Response::new(ReviveReply {}))
     }
 
-    async fn get_digest(&self, call: Request<GetDigestRequest>) -> Outcome<Digest> {
-        // The scrubber's calls would drown the audit log, so only a refusal goes there.
+    async fn inspect_copy(&self, call: Request<InspectCopyRequest>) -> Outcome<CopyReport> {
+        // The nodes' own calls would drown the audit log, so only a refusal goes there.
         let is_admin = Caller::of(&call).is_admin();
         let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
         let _room = self.room_for_command()?;
-        self.backend.digest(request).await.map(Response::new)
+        self.backend.inspect_copy(request).await.map(Response::new)
     }
 
-    async fn examine_copy(&self, call: Request<ExamineCopyRequest>) -> Outcome<Digest> {
-        let is_admin = Caller::of(&call).is_admin();
-        let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
+    async fn read_records(&self, call: Request<ReadRecordsRequest>) -> Outcome<Records> {
+        // Only the first page goes to the audit log.
+        let is_later = Caller::of(&call).is_admin() && !call.get_ref().start.is_empty();
+        let request = if is_later { call.into_inner() } else { self.require_admin(call)? };
         let _room = self.room_for_command()?;
-        self.backend.examine_copy(request).await.map(Response::new)
+        self.backend.read_records(request).await.map(Response::new)
+    }
+
+    async fn mend(&self, call: Request<MendRequest>) -> Outcome<MendReply> {
+        let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
+        self.backend.mend(request).await.map(Response::new)
     }
 
     async fn read_membership(

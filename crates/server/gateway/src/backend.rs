@@ -3,10 +3,11 @@
 use crate::Ticket;
 use futures::stream::BoxStream;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
-    GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus, Piece,
-    ReadGroupsRequest, ReadMembershipReply, Removed, Request, ReviveRequest, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetMapRequest,
+    InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply,
+    ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeStatus,
+    Piece, ReadGroupsRequest, ReadMembershipReply, ReadRecordsRequest, Records, Removed, Request,
+    ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -144,17 +145,25 @@ pub trait Backend: Send + Sync + 'static {
         async { Err(Status::unimplemented("")) }
     }
 
-    /// Reads the node's copy of a group.
-    fn digest(&self, _: GetDigestRequest) -> impl Future<Output = Result<Digest, Status>> + Send {
-        async { Ok(Digest::default()) }
+    /// Describes the node's copy of a group, and reads it if asked to.
+    fn inspect_copy(
+        &self,
+        _: InspectCopyRequest,
+    ) -> impl Future<Output = Result<CopyReport, Status>> + Send {
+        async { Ok(CopyReport::default()) }
     }
 
-    /// Describes that copy, and reads it if asked to.
-    fn examine_copy(
+    /// A page of that copy's records.
+    fn read_records(
         &self,
-        _: ExamineCopyRequest,
-    ) -> impl Future<Output = Result<Digest, Status>> + Send {
-        async { Ok(Digest::default()) }
+        _: ReadRecordsRequest,
+    ) -> impl Future<Output = Result<Records, Status>> + Send {
+        async { Ok(Records::default()) }
+    }
+
+    /// Mends that copy, if it is damaged.
+    fn mend(&self, _: MendRequest) -> impl Future<Output = Result<MendReply, Status>> + Send {
+        async { Ok(MendReply::default()) }
     }
 
     /// The group's replicas, if this node leads it and a majority confirms that.

@@ -23,13 +23,11 @@ const DESCRIPTIONS: [&str; 4] = [
 ];
 
 /// What a node also asks of itself, so that it shows nothing of who else can reach the port.
-const SELF_CALLS: [&str; 6] = [
+const SELF_CALLS: [&str; 4] = [
     "/quillmark.v1.Cluster/GetStatus",
     "/quillmark.v1.Cluster/GetMap",
-    "/quillmark.v1.Admin/GetDigest",
-    "/quillmark.v1.Admin/ExamineCopy",
+    "/quillmark.v1.Admin/InspectCopy",
     "/quillmark.v1.Admin/ReadMembership",
-    "/quillmark.v1.Admin/Condemn",
 ];
 
 pub(crate) async fn turn_away<B: Backend>(

@@ -1,14 +1,15 @@
 //! The node as its client port sees it.
 
 use crate::admin::{changes, faults, init, moves, revival, status};
-use crate::{Node, path::Waiter};
+use crate::{Node, copies, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, Digest, ExamineCopyRequest,
-    GetDigestRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MoveRequest, NodeStatus,
-    ReadGroupsRequest, ReadMembershipReply, Request, ReviveRequest, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetMapRequest,
+    InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply,
+    ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeStatus,
+    ReadGroupsRequest, ReadMembershipReply, ReadRecordsRequest, Records, Request, ReviveRequest,
+    Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -129,12 +130,16 @@ impl Backend for Front {
         self.0.archive.list_accounts(self.0.clone(), request).await
     }
 
-    async fn digest(&self, request: GetDigestRequest) -> Result<Digest, Status> {
-        crate::scrub::digest::of(&self.0, request).await
+    async fn inspect_copy(&self, request: InspectCopyRequest) -> Result<CopyReport, Status> {
+        copies::report::answer(&self.0, request).await
     }
 
-    async fn examine_copy(&self, request: ExamineCopyRequest) -> Result<Digest, Status> {
-        crate::scrub::digest::examine(&self.0, request).await
+    async fn read_records(&self, request: ReadRecordsRequest) -> Result<Records, Status> {
+        copies::borrow::lend(&self.0, request).await
+    }
+
+    async fn mend(&self, request: MendRequest) -> Result<MendReply, Status> {
+        copies::mend::answer(&self.0, request).await
     }
 
     async fn read_membership(&self, group: u64) -> Option<ReadMembershipReply> {
@@ -142,7 +147,7 @@ impl Backend for Front {
     }
 
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {
-        crate::scrub::condemn::answer(&self.0, request).await
+        copies::marks::condemn(&self.0, request).await
     }
 
     fn inject_fault(&self, request: InjectFaultRequest) -> Result<(), Status> {

@@ -29,6 +29,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("cleanups_pending", "Removed replicas whose data is still on disk", |node| {
         node.state.cleanups_pending() as u64
     });
+    watch("unadopted_copies", "Copies from version 0.2 that have no sums yet", |node| {
+        node.copies.adoptions.count() as u64
+    });
     watch("entry_bytes", "Memory held by log entries", |node| node.budget.entry_bytes() as u64);
     watch("groups_moving", "Groups being moved, in the whole cluster", |node| {
         node.view.load().as_ref().map_or(0, |view| groups_moving(view.map()))

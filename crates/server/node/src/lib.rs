@@ -1,13 +1,14 @@
 //! A running node: the threads, sockets and files that the wiring runs on.
 //!
 //! A write comes in by `backend`, and `path` is the rest of its way. Off to the side are `control`,
-//! which runs the coordinator, `snapshots`, `scrub` and `admin`. `start` puts them together.
+//! which runs the coordinator, `snapshots`, `copies` and `admin`. `start` puts them together.
 
 mod admin;
 mod archive;
 mod backend;
 mod clock;
 mod control;
+mod copies;
 mod custody;
 mod error;
 mod gauges;
@@ -18,7 +19,6 @@ mod memory;
 mod metrics;
 mod path;
 mod reload;
-mod scrub;
 mod settings;
 mod snapshots;
 mod start;
@@ -69,7 +69,7 @@ struct Node {
     transport: Transport,
     gate: Arc<Gate>,
     snapshots: snapshots::Snapshots,
-    scrubber: scrub::Scrubber,
+    copies: copies::Copies,
     vigil: custody::Vigil,
     archive: quillmark_backup::Server,
     control: control::Control,

@@ -3,7 +3,7 @@
 //! A process that a clone or a wrong `cluster destroyed` has spoken for believes its map, and for a
 //! while its failure detector too. A read's majority rests on neither.
 
-use crate::{Node, path::Waiter, scrub::peers};
+use crate::{Node, copies::peers, path::Waiter};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use quillmark_client::Op;
 use quillmark_model::{Data, GroupId, World};

@@ -22,6 +22,7 @@ pub(crate) struct Metrics {
     pub(crate) messages_shed: Counter,
     pub(crate) snapshots_sent: Counter,
     pub(crate) snapshots_received: Counter,
+    pub(crate) snapshots_refused: Counter,
     pub(crate) snapshots_resumed: Counter,
     pub(crate) spool_sent_bytes: Counter,
 }
@@ -56,6 +57,8 @@ impl Metrics {
                 .counter("messages_shed_total", "Peer messages dropped at a full queue"),
             snapshots_sent: telemetry.counter("snapshots_sent_total", "Snapshots sent"),
             snapshots_received: telemetry.counter("snapshots_received_total", "Snapshots received"),
+            snapshots_refused: telemetry
+                .counter("snapshots_refused_total", "Snapshots that arrived, and did not add up"),
             snapshots_resumed: telemetry
                 .counter("snapshots_resumed_total", "Snapshots that went on where they broke off"),
             spool_sent_bytes: telemetry
@@ -74,10 +77,8 @@ impl Metrics {
 }
 
 pub(crate) struct ScrubMetrics {
-    pub(crate) compared: Counter,
-    pub(crate) skipped: Counter,
-    pub(crate) damaged: Counter,
-    pub(crate) disputed: Counter,
+    pub(crate) proved: Counter,
+    pub(crate) mended: Counter,
     pub(crate) bytes: Counter,
 }
 
@@ -85,11 +86,9 @@ impl ScrubMetrics {
     fn new(telemetry: &Telemetry) -> ScrubMetrics {
         let count = |name, help| telemetry.counter(name, help);
         ScrubMetrics {
-            compared: count("scrub_compared_total", "Data groups that were compared from here"),
-            skipped: count("scrub_skipped_total", "Groups that could not be compared in this pass"),
-            damaged: count("scrub_damaged_total", "Copies here that were unreadable, or outvoted"),
-            disputed: count("scrub_disputed_total", "Groups whose copies differ, with no verdict"),
-            bytes: count("scrub_read_bytes_total", "Keys and values that the scrubber read here"),
+            proved: count("scrub_proved_total", "Copies of data groups that were added up here"),
+            mended: count("scrub_mended_total", "Copies here that borrowed records have mended"),
+            bytes: count("scrub_read_bytes_total", "Keys and values that proofs have read here"),
         }
     }
 }

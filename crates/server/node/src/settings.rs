@@ -24,7 +24,7 @@ pub struct Settings {
     pub hot_bytes_per_second: u64,
     /// How long a node may be down before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
-    /// How often the scrubber compares each group, or zero for never.
+    /// How often the scrubber proves each copy, or zero for never.
     pub scrub_every: Duration,
     /// The directory of certificates, for mutual TLS on both ports.
     pub tls: Option<PathBuf>,
@@ -38,6 +38,8 @@ pub struct Settings {
     pub state_file_bytes: Option<u64>,
     /// The cluster versions that it says it can run.
     pub versions: Versions,
+    /// Injected: a group without sums is adopted only for the sake of a snapshot.
+    pub adopts_late: bool,
     /// Whether admins may inject faults at run time.
     pub allow_fault_injection: bool,
 }

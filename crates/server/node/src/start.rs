@@ -5,6 +5,7 @@ use crate::{
     backend::Front,
     clock::Clock,
     control::{Control, Driver, Mailbox, Report},
+    copies::{self, Copies, adoption::Adoptions},
     gauges,
     metrics::Metrics,
     path::{Appliers, ApplyWorker, Mailboxes, Peers, Synced, Worker, poller},
@@ -70,20 +71,13 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let links = single_threaded("links")?;
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, links.handle().clone())?;
-    crate::scrub::landmarks::start(&node);
     let poller = links.handle().clone();
     let workers = start_workers(&node, links)?;
     let appliers =
         Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
-    node.snapshots.runtime().spawn(crate::scrub::settle::run(node.clone()));
-    if !node.settings.scrub_every.is_zero() {
-        node.snapshots.runtime().spawn(crate::scrub::run(node.clone(), node.settings.scrub_every));
-    }
-    node.snapshots.runtime().spawn(crate::scrub::contradictions::run(node.clone()));
-    node.snapshots.runtime().spawn(crate::scrub::reread::run(node.clone()));
-    node.snapshots.runtime().spawn(crate::scrub::vacate::run(node.clone()));
+    copies::start(&node);
     let store = Arc::new(store);
     let _running = ManuallyDrop::new((workers, appliers, store.clone()));
 
@@ -148,6 +142,7 @@ fn assemble(
     let bulk_runtime = start_runtime("snapshot", threads(2))?;
     let snapshots = Snapshots::new(bulk_runtime.clone());
     let expected_groups = settings.replicas() as usize;
+    let copies = Copies::new(Adoptions::new(&groups));
     let node = Arc::new_cyclic(|this| Node {
         this: this.clone(),
         budget: Budget::new(Limits {
@@ -174,7 +169,7 @@ fn assemble(
         state: store.state(),
         spool: store.spool(),
         snapshots,
-        scrubber: Default::default(),
+        copies,
         vigil: Default::default(),
         archive: quillmark_backup::Server::new(bulk_runtime),
         settings,
@@ -225,6 +220,7 @@ fn open_store(
             delete_delay,
             spool_bytes,
             state_file_bytes,
+            shelving: quillmark_copies::adoption::shelves,
             ..fit
         };
         let (store, recovered) = Store::open(data, options, telemetry.clone())?;

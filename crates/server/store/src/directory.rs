@@ -50,7 +50,7 @@ pub(crate) struct Directory {
     /// Whether the log and the state store have yet to be made.
     pub(crate) is_new: bool,
     /// Whether its identity has an earlier format.
-    is_earlier: bool,
+    pub(crate) is_earlier: bool,
     _lock: File,
 }
 

@@ -41,7 +41,7 @@ pub use recovery::Recovered;
 pub use room::Room;
 pub use spool::Spool;
 pub use state::{
-    AppointmentId, Caveat, ChunkBuilder, Draft, Fault, Origin, Passage, Reading, Shelved,
-    SnapshotReader, Staging, State, Suspension,
+    ChunkBuilder, Fault, Mark, Origin, Shelved, Shelving, SnapshotReader, Staging, State,
+    decode_chunk,
 };
 pub use store::Store;

@@ -1,6 +1,6 @@
 //! What can be chosen about a store.
 
-use crate::room;
+use crate::{Shelving, room};
 use quillmark_model::NodeId;
 use std::{path::Path, time::Duration};
 
@@ -33,6 +33,8 @@ pub struct Options {
     pub spool_bytes: u64,
     /// How much the spool gathers in memory before it writes.
     pub spool_buffer_bytes: usize,
+    /// Which replaced copies are kept. Only the caller can read their heads.
+    pub shelving: Shelving,
 }
 
 impl Options {
@@ -68,6 +70,7 @@ impl Options {
             state_file_bytes: None,
             spool_bytes: (disk_bytes / 8).min(64 << 30),
             spool_buffer_bytes: (memory_bytes / 32).clamp(4 * MIB, 32 * MIB) as usize,
+            shelving: |_, _, _| false,
         }
     }
 }

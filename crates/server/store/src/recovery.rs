@@ -52,15 +52,10 @@ pub(crate) fn recover(
     recovery.replay(state, stream, checkpointer)?;
     let mut found = recovery.found;
 
-    state.resume_caveats(&mut found.values, |group, copy| {
-        let stored = found.groups.get(&group);
-        let is_current = |it: &Stored| it.applied.as_ref().is_some_and(|it| it.copy == copy);
-        stored.is_some_and(is_current) || awaits_install(stored, copy)
-    })?;
-    state.resume_readings(&mut found.values)?;
+    state.resume_legacy(&mut found.values)?;
     state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
     destroy_tombstoned(state, &mut found);
-    state.resume_verdicts(&mut found.groups)?;
+    state.resume_marks(&mut found.groups)?;
     Ok(found)
 }
 

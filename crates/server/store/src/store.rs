@@ -62,6 +62,9 @@ impl Store {
         }
         let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
         let recovered = recover(&state, &stream, &mut checkpointer)?;
+        if directory.is_earlier {
+            state.note_inherited();
+        }
         directory.upgrade(options.node)?;
 
         let (rebuild_bytes, room) = (aside::rebuild_bytes(directory.path())?, state.room());

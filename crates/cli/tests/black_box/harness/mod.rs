@@ -1,6 +1,7 @@
 //! A cluster for one test, and ways to wait on it.
 
 mod browser;
+mod copies;
 mod firewall;
 mod fsync_fault;
 mod load;

@@ -19,8 +19,6 @@ use std::{ops::ControlFlow, sync::Arc};
 
 const ACCOUNT: &str = "map";
 const VERSION_KEY: &str = "version";
-/// The account and the key of the map's version, in the metadata group.
-pub const VERSION_RECORD: (&str, &str) = (ACCOUNT, VERSION_KEY);
 const RECORDS_PER_READ: u32 = 64;
 const DEADLINE_MICROS: u64 = 3_000_000;
 
@@ -107,9 +105,13 @@ pub(crate) fn version_in(aborted: &Aborted) -> Result<Found, Damaged> {
     aborted.current.as_deref().map_or(Ok(Found::Checked(1)), decode_version)
 }
 
-/// Whether `bytes` cannot be what was written to the [`VERSION_RECORD`].
-pub fn is_damaged_version(bytes: &[u8]) -> bool {
-    decode_version(bytes).is_err()
+/// Whether `bytes` cannot be what was written to `key` in the metadata group.
+pub fn is_damaged_record(key: &[u8], bytes: &[u8]) -> bool {
+    if key == VERSION_KEY.as_bytes() {
+        decode_version(bytes).is_err()
+    } else {
+        codec::is_damaged(key, bytes)
+    }
 }
 
 fn decode_version(bytes: &[u8]) -> Result<Found, Damaged> {

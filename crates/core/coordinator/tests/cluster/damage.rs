@@ -114,41 +114,6 @@ fn an_edit_that_only_a_learners_copy_took_leaves_no_trace_after_a_leap() {
     }
 }
 
-/// Whether the voter's count of writes ends like that of a learner of an earlier release.
-fn counts_like_an_older_learner(is_edit_tried: bool) -> bool {
-    let version = |cluster: &Cluster| cluster.view(1).unwrap().map().version();
-    let mut cluster = Cluster::bootstrapped(3);
-    cluster.learners_metadata = Some(MemoryData::default());
-    cluster.older_learners_metadata = Some(MemoryData::default());
-    cluster.command(1, Change::PauseRebalancer(true).into()).unwrap();
-    for _ in 0..2 {
-        let requests = cluster.metadata_requests;
-        cluster.run_until(10 * SECOND, |it| it.metadata_requests > requests);
-        flip(&mut cluster, VERSION, 1);
-        if is_edit_tried {
-            cluster.command(1, Change::PauseRebalancer(false).into()).unwrap_err();
-        }
-        let from = version(&cluster);
-        cluster.give(1, Event::Leap { from, is_last: false });
-        cluster.run_until(SECOND, |cluster| version(cluster) > from);
-        cluster.settle();
-    }
-    let older = cluster.older_learners_metadata.unwrap().applied(0).unwrap();
-    older.summary == cluster.metadata.applied(METADATA_GROUP).unwrap().summary
-}
-
-#[test]
-fn a_learner_of_an_earlier_release_counts_the_mend_as_its_voter_does() {
-    assert!(counts_like_an_older_learner(false));
-}
-
-/// What is left of bug 259.
-#[test]
-#[should_panic(expected = "the copies differ")]
-fn an_edit_that_only_a_learner_of_an_earlier_release_took_leaves_no_trace() {
-    assert!(counts_like_an_older_learner(true), "the copies differ");
-}
-
 #[test]
 fn a_disk_whose_map_differs_from_all_others_of_its_version_is_outvoted_and_written_over() {
     let [mut cluster, mut twin] = [false, true].map(|paused| {

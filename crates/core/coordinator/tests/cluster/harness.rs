@@ -54,8 +54,6 @@ pub(crate) struct Cluster {
     pub(crate) sound_metadata: Option<MemoryData>,
     /// A copy that runs the same requests as the leader's, and judges their conditions for itself.
     pub(crate) learners_metadata: Option<MemoryData>,
-    /// The same, kept as group 0. That counts every write as one, as an earlier release did in any group.
-    pub(crate) older_learners_metadata: Option<MemoryData>,
     pub(crate) answers: BTreeMap<u64, Result<Committed, CommandError>>,
 }
 
@@ -83,7 +81,6 @@ impl Cluster {
             metadata: MemoryData::default(),
             sound_metadata: None,
             learners_metadata: None,
-            older_learners_metadata: None,
             answers: BTreeMap::new(),
         }
     }
@@ -407,7 +404,6 @@ impl Cluster {
         }
         let batch = Batch::new(self.now.0, vec![request]);
         self.learners_metadata.iter().for_each(|copy| _ = apply(copy, METADATA_GROUP, &batch));
-        self.older_learners_metadata.iter().for_each(|copy| _ = apply(copy, 0, &batch));
         let reply = apply(&self.metadata, METADATA_GROUP, &batch);
         match self.random.random_bool(self.unreliability) {
             true => Refusal::new(Reason::OutcomeUnknown, "").into(),

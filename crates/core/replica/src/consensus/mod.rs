@@ -89,13 +89,6 @@ impl Consensus {
         self.raft.raft_log.committed
     }
 
-    /// The last entry of an earlier term, if that is not known to be committed, and else 0.
-    pub(crate) fn inherited(&self) -> u64 {
-        let is_earlier =
-            |&index: &u64| self.raft.raft_log.term(index).is_ok_and(|it| it < self.term());
-        (self.committed() + 1..=self.last_index()).take_while(is_earlier).last().unwrap_or(0)
-    }
-
     /// The last committed entry that has been handed on, to take effect and to be stored once agreed.
     pub(crate) fn handed(&self) -> u64 {
         self.handed

@@ -342,8 +342,8 @@ impl Laggard {
         }
         let (from, to, term) = (consensus.id(), self.id, consensus.term());
         let is_urgent = self.blocks_group(consensus, turn);
-        let (is_move, inherited) = (!consensus.membership().votes(to), consensus.inherited());
-        let order = SnapshotOrder { from, to, term, is_urgent, is_move, inherited };
+        let is_move = !consensus.membership().votes(to);
+        let order = SnapshotOrder { from, to, term, is_urgent, is_move };
         turn.hand_to_applier(Task::SendSnapshot(order));
         self.wait = Wait::Snapshot { is_urgent };
     }

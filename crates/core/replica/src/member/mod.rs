@@ -160,10 +160,6 @@ impl<T> Member<T> {
         self.consensus.summary()
     }
 
-    pub(crate) fn secured(&self) -> u64 {
-        self.consensus.secured()
-    }
-
     /// Whether no input is expected soon.
     pub(crate) fn is_idle(&self) -> bool {
         let expects_commit = self.consensus.handed() < self.consensus.last_index()

@@ -80,8 +80,7 @@ impl<T> Member<T> {
             }
             Body::Behind { last: 0 } if self.seeks_vote_of(from, turn) => {
                 let (from, to, term) = (self.id(), from, SnapshotOrder::NO_TERM);
-                let order =
-                    SnapshotOrder { from, to, term, is_urgent: true, is_move: false, inherited: 0 };
+                let order = SnapshotOrder { from, to, term, is_urgent: true, is_move: false };
                 return turn.hand_to_applier(Task::SendSnapshot(order));
             }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.
@@ -133,7 +132,7 @@ impl<T> Member<T> {
     }
 
     /// Whether this is a candidate that should give a copy to `replica`, which has none. A data
-    /// group's copy may be large, and goes uncompared, so it is sent only once elections keep failing.
+    /// group's copy may be large, so it is sent only once elections keep failing.
     fn seeks_vote_of(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
         self.consensus.is_campaigning()
             && self.consensus.membership().votes(replica)

@@ -90,14 +90,8 @@ impl Nemesis {
 
     async fn await_retirement(&mut self, node: u32) -> Result<()> {
         let end = Instant::now() + self.run.patience();
-        // It may wait for an operator to give up a shelved copy that nothing can be compared with.
-        let mut discard_at = Some(Instant::now() + self.run.patience() / 2);
         while !self.has_state(node, &["retired"]).await {
             self.notice_exits();
-            if discard_at.take_if(|at| *at < Instant::now()).is_some() {
-                self.run.say(format_args!("  discarding what node {node} has shelved"));
-                self.cluster.command(&format!("cluster discard-shelved {node} --yes")).await?;
-            }
             if Instant::now() > end {
                 let state = self.check_whole().await.err().map(|error| format!("{error:#}"));
                 self.run.report(Violation::Stuck, format!("node {node} never retired: {state:?}"));

@@ -9,6 +9,7 @@ use quillmark_proto::{
     ReplicaStatus, replica_status,
 };
 use quillmark_replica::Role;
+use quillmark_store::Mark;
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
 pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
@@ -76,7 +77,10 @@ pub(crate) fn census(node: &Node) -> Census {
     };
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
-    Census { waiting, groups_moving, is_strained, ..quillmark_wiring::census(&view, condition_of) }
+    let mut census = quillmark_wiring::census(&view, condition_of);
+    census.notices.extend(crate::copies::notices(node));
+    let damaged = quillmark_health::set_of(node.state.groups_marked(Mark::Damaged));
+    Census { waiting, groups_moving, is_strained, damaged, ..census }
 }
 
 pub(crate) fn members(node: &Node) -> Vec<NodeId> {

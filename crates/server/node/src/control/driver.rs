@@ -6,7 +6,7 @@ use super::{
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
-use crate::{Node, governor::Governor, loading, scrub};
+use crate::{Node, governor::Governor, loading};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_coordinator::{
@@ -184,7 +184,8 @@ impl ControlIo for Driver {
     }
 
     fn condemn_metadata(&mut self) {
-        scrub::condemn::condemn_metadata(&self.node);
+        tracing::error!("a record in this node's copy of the metadata group is damaged");
+        self.node.copies.prove_soon(quillmark_model::METADATA_GROUP);
     }
 }
 

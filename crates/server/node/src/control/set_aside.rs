@@ -1,6 +1,6 @@
 //! Gives up the data that was set aside early, if the rebuild needs its space.
 
-use crate::{Node, scrub::elsewhere};
+use crate::{Node, copies::spare};
 use futures::FutureExt;
 use quillmark_coordinator::Coordinator;
 use quillmark_model::GroupId;
@@ -45,7 +45,7 @@ impl SetAside {
         }
         let is_first = self.last_asked.replace(Instant::now()).is_none();
         if coordinator.has_majorities_without_old_disks() {
-            let inquiry = elsewhere::holds_all_of_old_disks(node.clone(), self.obstacle);
+            let inquiry = spare::holds_all_of_old_disks(node.clone(), self.obstacle);
             self.inquiry = Some(node.snapshots.runtime().spawn(inquiry));
         } else if is_first {
             tracing::warn!(

@@ -3,7 +3,6 @@
 use super::Waiter;
 use crate::{
     Node,
-    scrub::landmarks,
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
@@ -104,10 +103,7 @@ impl Io for Node {
     }
 
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
-        self.transport.queue(messages.into_iter().flat_map(|(envelope, urgency)| {
-            let herald = landmarks::herald(self, &envelope);
-            herald.into_iter().chain([envelope]).map(move |it| (it, urgency))
-        }));
+        self.transport.queue(messages);
         self.wakeup.ring_for_output();
     }
 
@@ -134,7 +130,7 @@ impl Io for Node {
     }
 
     fn prove_soon(&self, group: GroupId) {
-        self.scrubber.contradictions.note(group);
+        self.copies.prove_soon(group);
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

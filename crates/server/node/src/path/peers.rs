@@ -1,6 +1,6 @@
 //! What arrives from other nodes.
 
-use crate::{Node, scrub::landmarks, snapshots};
+use crate::{Node, snapshots};
 use bytes::Bytes;
 use quillmark_coordinator::Event;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
@@ -15,8 +15,7 @@ impl Inbound for Peers {
         self.0.stamp()
     }
 
-    fn messages(&self, from: NodeId, stamp: Stamp, mut messages: Vec<Envelope>) {
-        messages.retain(|it| !landmarks::heed(&self.0, from, it));
+    fn messages(&self, from: NodeId, stamp: Stamp, messages: Vec<Envelope>) {
         let shed = wiring::receive(&*self.0, from, stamp, messages);
         if shed > 0 {
             self.0.metrics.messages_shed.add(shed);

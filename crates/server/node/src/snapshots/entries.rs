@@ -4,7 +4,7 @@ use super::{
     frame::{self, Opening},
     lanes::Lane,
 };
-use crate::{Node, scrub::landmarks};
+use crate::Node;
 use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
 use quillmark_replica::{Delivery, EntriesOrder};
 use quillmark_transport::Bulk;
@@ -42,9 +42,6 @@ pub(super) async fn send(
     while let Some((last, append)) = next {
         node.snapshots.sending.of(is_urgent).spend(append.cost()).await;
         check()?;
-        if let Some(herald) = landmarks::herald(node, &append) {
-            stream.send(frame::encode(&herald)).await?;
-        }
         stream.send(frame::encode(&append)).await?;
         node.metrics.spool_sent_bytes.add(append.cost() as u64);
         through = last;
@@ -68,9 +65,6 @@ pub(super) async fn receive(
         && encoded != frame::END
     {
         let append: Envelope = frame::decode(&encoded)?;
-        if landmarks::heed(node, peer, &append) {
-            continue;
-        }
         if matches!(&append.body, Body::Append { entries, .. } if !entries.is_empty()) {
             pacer.spend(encoded.len()).await;
             while !node.budget.has_room_for_catch_up() || node.is_log_full() {

@@ -3,7 +3,6 @@
 
 use bytes::Bytes;
 use quillmark_model::Stamp;
-use quillmark_store::Caveat;
 use quillmark_wiring::snapshots::Header;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
@@ -12,12 +11,14 @@ pub(super) const END: Bytes = Bytes::new();
 pub(super) const RECEIVED: Bytes = Bytes::from_static(b"received");
 /// The answer to a snapshot that did not fit, when room has since been made for it.
 pub(super) const AGAIN: Bytes = Bytes::from_static(b"again");
+/// The answer to a snapshot that does not add up.
+pub(super) const REFUSED: Bytes = Bytes::from_static(b"refused");
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it is encoded or matched at once")]
 pub(super) enum Opening {
     /// The store's chunks follow. If it is resuming, the receiver first answers with a [`LastKey`].
-    Snapshot { header: Header, is_resuming: bool, caveats: Vec<Caveat> },
+    Snapshot { header: Header, is_resuming: bool },
     /// Appends follow.
     Entries { stamp: Stamp, is_urgent: bool },
 }
@@ -36,13 +37,24 @@ pub(super) fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quillmark_model::Position;
+    use quillmark_model::{Applied, BootId, CopyId, Membership, Position, ReplicaId};
 
     #[test]
-    fn the_sample_of_a_snapshots_opening_is_still_read() {
-        let opening = decode(include_bytes!("../../tests/samples/opening-6")).unwrap();
-        let Opening::Snapshot { header, is_resuming: false, caveats } = opening else { panic!() };
-        assert_eq!((header.group, header.term, header.is_urgent), (7, 4, true));
-        assert_eq!(caveats[0].checksums, [(Position { index: 300, term: 4 }, 5)]);
+    fn the_wire_sample_of_a_snapshots_opening_is_unchanged() {
+        let (replica, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
+        let applied = Applied {
+            replica,
+            copy: CopyId(9),
+            position: Position { index: 300, term: 4 },
+            membership: Membership::bootstrap([replica, to].into_iter().collect()),
+            summary: Bytes::from_static(b"head"),
+        };
+        let stamp = Stamp { boot: BootId(5), edition: 6 };
+        let header = Header { stamp, group: 7, to, term: 4, is_urgent: true, applied };
+        let frame = encode(&Opening::Snapshot { header, is_resuming: true });
+        expect_test::expect![
+            "00050607828040040181804009ac0204028180408280400000010101046865616401"
+        ]
+        .assert_eq(&format!("{frame:x}"));
     }
 }

@@ -111,6 +111,11 @@ impl Snapshots {
         self.scrubbing.spend(bytes.max(4096)).await;
     }
 
+    /// Whether a snapshot of the group is arriving.
+    pub(crate) fn is_receiving(&self, group: GroupId) -> bool {
+        self.partials.lock().get(&group).is_some_and(|it| it.term > 0)
+    }
+
     /// Whether spooled entries have arrived since this was last asked.
     pub(crate) fn was_catching_up(&self) -> bool {
         self.has_taken_entries.swap(false, Relaxed)

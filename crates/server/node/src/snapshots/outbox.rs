@@ -54,14 +54,12 @@ impl Order {
     }
 }
 
-/// Which queue an order waits in. The last two share their lanes, since more comparisons at once
-/// would displace each other's appointments, and their snapshots would then go unchecked.
+/// Which queue an order waits in. The last two share their lanes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rank {
     Urgent,
     Ordinary,
-    /// A move's comparison waits in its lane for a voter that lags, so that voter's own snapshot must
-    /// not wait for the moves.
+    /// A group that is short of a voter's copy must not wait for a wave of moves.
     Move,
 }
 
@@ -146,14 +144,7 @@ mod tests {
 
     fn order(is_urgent: bool) -> Order {
         let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-        Order::Snapshot(SnapshotOrder {
-            from,
-            to,
-            term: 1,
-            is_urgent,
-            is_move: false,
-            inherited: 0,
-        })
+        Order::Snapshot(SnapshotOrder { from, to, term: 1, is_urgent, is_move: false })
     }
 
     #[test]

@@ -1,5 +1,5 @@
 //! The follower's side. A snapshot is written under a fresh name, and the replica hears of it only
-//! once it is whole and durable.
+//! once it is whole, adds up, and is durable.
 
 use super::{
     entries,
@@ -8,10 +8,10 @@ use super::{
     replacement::Replacement,
     surrender::{self, Received},
 };
-use crate::{Node, scrub};
+use crate::Node;
 use bytes::Bytes;
+use quillmark_copies::{Tally, adoption::is_adopted};
 use quillmark_model::NodeId;
-use quillmark_store::Caveat;
 use quillmark_transport::Bulk;
 use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
@@ -33,8 +33,8 @@ async fn receive_one(node: &Arc<Node>, peer: NodeId, stream: &mut Bulk) -> io::R
         Opening::Snapshot { header, .. } if !header.is_expected(&**node, peer) => {
             return Err(io::Error::other("it was not expected"));
         }
-        Opening::Snapshot { header, is_resuming, caveats } => {
-            receive_snapshot(node, header, caveats, is_resuming, stream).await?
+        Opening::Snapshot { header, is_resuming } => {
+            receive_snapshot(node, header, is_resuming, stream).await?
         }
         Opening::Entries { stamp, is_urgent } => {
             entries::receive(node, (peer, stamp), is_urgent, stream).await?;
@@ -48,7 +48,6 @@ async fn receive_one(node: &Arc<Node>, peer: NodeId, stream: &mut Bulk) -> io::R
 async fn receive_snapshot(
     node: &Arc<Node>,
     header: Header,
-    caveats: Vec<Caveat>,
     is_resuming: bool,
     stream: &mut Bulk,
 ) -> io::Result<Bytes> {
@@ -63,7 +62,6 @@ async fn receive_snapshot(
     let pacer = node.snapshots.receiving.of(header.is_urgent);
     pacer.begin().await;
     let claim = block_in_place(|| Claim::new(node, &header, is_resuming))?;
-    block_in_place(|| scrub::caveats::bring_up(node, &header, &caveats));
     let mut is_resumed = false;
     if is_resuming {
         let last_key: LastKey = claim.with(|staging| staging.last_key().map(Vec::from))?;
@@ -85,7 +83,7 @@ async fn receive_snapshot(
             let has_given_way = turn.map(|turn| turn.end(node)).is_some();
             let read = Received { bytes: received + chunk.len(), is_all: chunk == frame::END };
             let is_measurable = !is_resumed && !replacement.terms.is_of_surrendered;
-            if is_measurable && surrender::make_room(node, &header, &caveats, read, stream).await? {
+            if is_measurable && surrender::make_room(node, &header, read, stream).await? {
                 return Ok(frame::AGAIN);
             } else if has_given_way {
                 shortage.exclude(header.group, received as u64, began);
@@ -97,23 +95,39 @@ async fn receive_snapshot(
         }
         pacer.spend(super::cost_of(&chunk, received)).await;
         received += chunk.len();
-        claim.with(|staging| staging.write_chunk(&chunk))?.map_err(io::Error::other)?;
+        claim.with(|staging| staging.write_and_count(&chunk, add_up))?.map_err(io::Error::other)?;
     }
     let mut staging = claim.take()?;
+    if !tally_in(staging.tally()).is_fit(&header.applied) {
+        let (group, from) = (header.group, header.applied.replica.node());
+        tracing::error!(group, from, "a snapshot does not add up, and is refused");
+        node.metrics.snapshots_refused.add(1);
+        block_in_place(|| drop(staging));
+        return Ok(frame::REFUSED);
+    }
+    if !is_adopted(&header.applied) {
+        node.copies.adoptions.note(header.group);
+    }
     if header.is_urgent {
         staging.hurry();
     }
     let (copy, receiver) = (staging.copy(), node.clone());
     let then = move || {
-        if caveats.is_empty() {
-            header.deliver(&*receiver, copy);
-        } else {
-            let delivery = scrub::caveats::deliver(receiver.clone(), header, copy, caveats);
-            receiver.snapshots.runtime.spawn(delivery);
-        }
+        header.deliver(&*receiver, copy);
         drop(replacement);
     };
     block_in_place(|| staging.finish(then));
     node.metrics.snapshots_received.add(1);
     Ok(frame::RECEIVED)
+}
+
+/// The store keeps the tally beside what it has staged, so that it outlasts a restart.
+fn add_up(tally: &[u8], records: &[(&[u8], &[u8])]) -> Vec<u8> {
+    let mut tally = tally_in(tally);
+    records.iter().for_each(|(key, value)| tally.add(key, value));
+    frame::encode(&tally).into()
+}
+
+fn tally_in(bytes: &[u8]) -> Tally {
+    frame::decode(bytes).unwrap_or_default()
 }

@@ -5,7 +5,7 @@
 
 use crate::Node;
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
-use quillmark_store::Room;
+use quillmark_store::{Mark, Room};
 use quillmark_wiring::snapshots::Header;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -54,8 +54,9 @@ impl Replacement {
         &Header { group, to, .. }: &Header,
         is_excluded: bool,
     ) -> Replacement {
-        let is_surrendered =
-            |it: Applied| it.replica == to && node.state.is_surrendered(group, it.copy);
+        let is_surrendered = |it: Applied| {
+            it.replica == to && node.state.mark(group, it.copy) == Some(Mark::Surrendered)
+        };
         let is_of_surrendered = node.state.holds_condemned(group)
             && node.state.applied(group).is_some_and(is_surrendered);
         let is_too_soon = node.snapshots.shortage.has_remains(&node.state, group);

@@ -7,10 +7,13 @@ use super::{
     outbox::Kind,
     resumption::{Interrupted, RESUME_POLL, RESUME_TIMEOUT},
 };
-use crate::{Node, scrub};
+use crate::{
+    Node,
+    copies::{adoption, marks},
+};
 use bytes::Bytes;
-use quillmark_coordinator::{VERSION_RECORD, is_damaged_version};
-use quillmark_model::{Applied, GroupId, METADATA_GROUP, ReplicaId, World};
+use quillmark_copies::Standing;
+use quillmark_model::{Applied, GroupId, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::{
@@ -51,7 +54,7 @@ pub(super) async fn send_snapshot(
     let is_resumable = interrupted.is_some();
     let reader = match interrupted {
         Some(interrupted) => interrupted.reader,
-        // A comparison can take as long as the transfer.
+        // An adoption can take as long as the transfer.
         None => tokio::select! {
             reader = check_and_freeze(node, group, order) => reader?,
             reason = until_unwanted(node, group, order) => return Err(io::Error::other(reason)),
@@ -64,6 +67,10 @@ pub(super) async fn send_snapshot(
         sending.reader.seek(&[]);
         sending.is_resumable = false;
         sent = sending.run(node, group, order, lane).await;
+    }
+    if sent.as_ref().is_ok_and(|answer| *answer == frame::REFUSED) {
+        node.copies.prove_soon(group);
+        return Err(io::Error::other("the receiver found that it does not add up"));
     }
     let through = sending.reader.applied().position.index;
     // A full disk keeps no part of a snapshot, and may have room only for a later, smaller one.
@@ -83,44 +90,17 @@ async fn check_and_freeze(
     group: GroupId,
     order: SnapshotOrder,
 ) -> io::Result<SnapshotReader> {
-    // It may have gone while the order waited, and a comparison can hold the lane for seconds.
+    // It may have gone while the order waited.
     check_receiver(&**node, order).map_err(io::Error::other)?;
-    let began = Instant::now();
-    let check = scrub::spread::check(node, group, order).await.map_err(io::Error::other)?;
-    let (peer, millis) = (order.to.node(), began.elapsed().as_millis());
-    tracing::debug!(group, peer, ?check, millis, "a snapshot may go");
-    let mut reader = block_in_place(|| node.state.snapshot(group))
-        .ok_or_else(|| io::Error::other("the sender has been removed"))?;
-    let applied = &reader.applied().clone();
-    check_copy(node, group, order, applied)?;
-    if group == METADATA_GROUP
-        && applied.membership.has_sole_voter()
-        && block_in_place(|| has_damaged_version(&reader))
-    {
-        return Err(io::Error::other("its record of the map's version is damaged"));
-    }
-    let entered = scrub::caveats::enter(node, group, order, check, &mut reader).await;
-    entered.map_err(|error| block_in_place(|| unreadable(node, group, applied, error)))?;
-    Ok(reader)
-}
-
-/// A sole voter's can be written over, but not once new voters have inherited it. May block.
-fn has_damaged_version(copy: &SnapshotReader) -> bool {
-    let (account, key) = VERSION_RECORD;
-    let (key, mut is_damaged) =
-        (quillmark_ledger::entry_key(account.as_bytes(), key.as_bytes()), false);
-    // A read that fails will fail again when the copy is sent.
-    _ = copy.scan(&key, &[&key[..], &[0]].concat(), &mut |_, value| {
-        is_damaged = is_damaged_version(value);
-        false
-    });
-    is_damaged
+    adoption::before_sending(node, group, order).await.map_err(io::Error::other)?;
+    block_in_place(|| node.state.snapshot(group))
+        .ok_or_else(|| io::Error::other("the sender has been removed"))
 }
 
 /// May block.
 fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) -> io::Error {
     tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-    scrub::reread::mark_unreadable(node, group, applied);
+    marks::note_damage(node, group, applied.copy);
     error
 }
 
@@ -138,8 +118,8 @@ impl Sending {
         let pacer = node.snapshots.sending.of(order.is_urgent);
         pacer.begin().await;
         let header = Header::new(node, group, order, applied.clone());
-        let (is_resuming, caveats) = (self.is_resumable, node.state.caveats(group, applied.copy));
-        stream.send(frame::encode(&Opening::Snapshot { header, is_resuming, caveats })).await?;
+        let is_resuming = self.is_resumable;
+        stream.send(frame::encode(&Opening::Snapshot { header, is_resuming })).await?;
         if is_resuming {
             let last_key: LastKey = frame::decode(&stream.receive().await?)?;
             node.metrics.snapshots_resumed.add(last_key.is_some().into());
@@ -200,8 +180,8 @@ fn check_copy(
     if node.snapshots.are_withheld.load(Relaxed) {
         return Err(io::Error::other("a fault was injected"));
     }
-    if node.scrubber.doubts.contains(group, applied.copy) {
-        return Err(io::Error::other("its copy may be about to be condemned"));
+    if marks::standing(node, group, applied.copy) == Standing::Damaged {
+        return Err(io::Error::other("its copy has failed its proof"));
     }
     block_in_place(|| check_sender(node, &node.state, group, order, applied))
         .map_err(io::Error::other)

@@ -4,9 +4,9 @@
 //! beside it. The replica keeps its log and its vote, like any whose copy is condemned.
 
 use super::{cost_of, frame};
-use crate::{Node, scrub};
+use crate::{Node, copies::spare};
 use quillmark_replica::SnapshotOrder;
-use quillmark_store::{Caveat, SnapshotReader};
+use quillmark_store::SnapshotReader;
 use quillmark_transport::Bulk;
 use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
@@ -23,7 +23,6 @@ pub(super) struct Measuring(Mutex<Option<Instant>>);
 pub(super) async fn make_room(
     node: &Arc<Node>,
     header: &Header,
-    caveats: &[Caveat],
     received: Received,
     stream: &mut Bulk,
 ) -> io::Result<bool> {
@@ -46,8 +45,7 @@ pub(super) async fn make_room(
     drop(next);
     // A smaller one was only crowded out by others, and will fit beside the copy in its turn.
     let is_needed = |bytes| bytes as u64 > node.state.room().replacement_bytes() / 2;
-    let surrender =
-        scrub::condemn::surrender(node, group, &applied, header.applied.position.index, caveats);
+    let surrender = spare::surrender(node, group, &applied, header.applied.position.index);
     Ok(measured?.is_some_and(is_needed) && surrender.await)
 }
 

@@ -1,6 +1,6 @@
 //! Which of the waiting jobs go into the next sync.
 
-use super::{Job, Write};
+use super::Job;
 use crate::state::Callback;
 use quillmark_model::Urgency;
 use rustc_hash::FxHashSet;
@@ -8,9 +8,6 @@ use std::{collections::VecDeque, mem, time::Instant};
 
 /// Quiet jobs wait for every byte in their sync, so the others get only this much of one.
 const HOT_BYTES_PER_SYNC: usize = 256 << 10;
-
-/// What the state store wants in a commit, if anything, and whom to tell afterwards.
-type Call = (Option<Write>, Callback);
 
 pub(super) struct Waiting<T> {
     pub(super) job: Job<T>,
@@ -21,7 +18,7 @@ pub(super) struct Waiting<T> {
 pub(super) struct Queue<T> {
     waiting: Vec<Waiting<T>>,
     /// Those who want a commit, whatever else is in it.
-    callbacks: Vec<Call>,
+    callbacks: Vec<Callback>,
     /// Whether a sync should start as soon as it can, because `waiting` has been flushed.
     urgent: bool,
     /// Whether some of `waiting` will go after a short wait, flushed or not.
@@ -55,13 +52,13 @@ impl<T> Queue<T> {
     }
 
     /// Calls for a sync, even one without jobs. The writer needs waking.
-    pub(super) fn call_after_sync(&mut self, write: Option<Write>, then: Callback) {
-        self.callbacks.push((write, then));
+    pub(super) fn call_after_sync(&mut self, then: Callback) {
+        self.callbacks.push(then);
         self.urgent = true;
     }
 
     /// Fixes the jobs of the next sync, and whom it calls back.
-    pub(super) fn begin_sync(&mut self) -> (Vec<Waiting<T>>, Vec<Call>) {
+    pub(super) fn begin_sync(&mut self) -> (Vec<Waiting<T>>, Vec<Callback>) {
         let mut room = HOT_BYTES_PER_SYNC;
         let mut held_back = FxHashSet::default();
         let goes = |Waiting { job, .. }: &mut Waiting<T>| {

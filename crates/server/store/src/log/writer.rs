@@ -87,9 +87,9 @@ impl Writer {
             recent_sync_micros: AtomicU64::new(0),
         });
         let log = Arc::downgrade(&shared);
-        self.state.vouch_with(move |write, then| {
+        self.state.vouch_with(move |then| {
             if let Some(log) = log.upgrade() {
-                log.queue.lock().call_after_sync(write, then);
+                log.queue.lock().call_after_sync(then);
                 log.queue.notify();
             }
         });
@@ -126,9 +126,7 @@ impl Writer {
         let (jobs, callbacks) =
             shared.queue.wait_for(LAZY_WAIT, |queue| queue.is_urgent())?.begin_sync();
 
-        let (own, callbacks): (Vec<_>, Vec<_>) = callbacks.into_iter().unzip();
         let mut writes = Vec::with_capacity(jobs.len());
-        writes.extend(own.into_iter().flatten());
         let mut waits = Vec::with_capacity(jobs.len());
         let mut done = Vec::with_capacity(jobs.len());
         let mut bytes = 0;

@@ -48,7 +48,8 @@ pub(super) fn make_room(bytes: &mut Vec<u8>, needed: usize, likely_bytes: usize)
     }
 }
 
-pub(super) fn decode(chunk: &[u8]) -> Result<Vec<Pair<'_>>, BadChunk> {
+/// The keys and values in a chunk.
+pub fn decode(chunk: &[u8]) -> Result<Vec<Pair<'_>>, BadChunk> {
     let (mut rest, checksum) = chunk.split_last_chunk::<CHECKSUM_BYTES>().ok_or(BadChunk)?;
     if rest.is_empty() || crc32fast::hash(rest).to_le_bytes() != *checksum {
         return Err(BadChunk);

@@ -15,7 +15,7 @@ use crate::{
     signal::{self, Signal},
 };
 use parking_lot::Mutex;
-use quillmark_model::{CopyId, Data, GroupId};
+use quillmark_model::{CopyId, GroupId};
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -93,9 +93,6 @@ impl State {
 
     /// Queues a staged copy for cleanup. It must never have been installed, nor be named in the log.
     pub fn discard(&self, group: GroupId, copy: CopyId) {
-        if self.applied(group).is_none_or(|it| it.copy != copy) {
-            self.forget_caveats(group, copy);
-        }
         // A copy that nothing was written to, or that has been installed, is not on the list.
         let key = Key::Garbage(group, copy);
         let Some(mut garbage) = self.read::<Garbage>(key).or_fatal(READ) else { return };
@@ -124,7 +121,7 @@ impl State {
     /// Queues or shelves a copy that is listed already.
     pub(super) fn dispose_of(&self, garbage: Garbage) {
         match garbage.reason {
-            Reason::Shelved(shelved) => self.0.shelf.put(garbage.group, *shelved),
+            Reason::Shelved(shelved) => self.0.legacy.shelve(garbage.group, *shelved),
             _ => self.0.cleanup.push(garbage),
         }
     }
@@ -198,7 +195,6 @@ impl State {
         }
         for &Garbage { group, copy, .. } in &batch {
             self.delete(Key::Garbage(group, copy));
-            self.forget_caveats(group, copy);
         }
         let state = self.clone();
         self.after_flush(LAST_FLUSH_TIMEOUT, move || {

@@ -23,9 +23,8 @@ use std::{
 
 #[derive(Default)]
 pub(super) struct Damage {
-    /// How many reads have failed. While there are none, the lock below is spared.
+    /// How many reads have failed.
     pub(super) read_errors: AtomicU64,
-    unreadable: Mutex<BTreeSet<GroupId>>,
     /// The names of those that a compaction or an ingestion could not read.
     files: Mutex<BTreeSet<String>>,
     /// The copies that the last purge wanted of those files, and could not read.
@@ -37,48 +36,26 @@ pub(super) struct Damage {
 }
 
 impl Damage {
-    /// The outcome of a read of the group's current copy, or `None` if that is now marked.
-    pub(super) fn check<T>(&self, group: GroupId, read: Result<T, rocksdb::Error>) -> Option<T> {
-        let error = match read {
-            Ok(outcome) => return Some(outcome),
-            Err(error) => error,
-        };
-        if self.mark(group) {
-            let error = with_names(error);
-            tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-        }
-        None
-    }
-
-    /// Counts a failed read, and returns whether it is the copy's first.
-    pub(super) fn mark(&self, group: GroupId) -> bool {
-        self.read_errors.fetch_add(1, Relaxed);
-        self.unreadable.lock().insert(group)
-    }
-
-    pub(super) fn is_unreadable(&self, group: GroupId) -> bool {
-        self.read_errors.load(Relaxed) > 0 && self.unreadable.lock().contains(&group)
-    }
-
-    /// The group's current copy has been replaced or removed, or can be read again.
-    pub(super) fn forget(&self, group: GroupId) {
-        if self.read_errors.load(Relaxed) > 0 {
-            self.unreadable.lock().remove(&group);
-        }
-    }
-
     pub(super) fn has_file(&self, name: &str) -> bool {
         self.files.lock().contains(name)
     }
 }
 
 impl State {
-    /// The groups whose copies are out of service for a failed read or a suspension, and have no verdict.
-    pub fn resumable_groups(&self) -> BTreeSet<GroupId> {
-        let mut groups = self.0.damage.unreadable.lock().clone();
-        groups.extend(self.0.suspensions.groups());
-        groups.retain(|&group| !self.0.condemnations.has_group(group));
-        groups
+    /// The outcome of a read of the group's current copy, or `None` if that is now unreadable.
+    pub(super) fn check_read<T>(
+        &self,
+        group: GroupId,
+        read: Result<T, rocksdb::Error>,
+    ) -> Option<T> {
+        let note = |error| {
+            self.0.damage.read_errors.fetch_add(1, Relaxed);
+            if self.0.marks.note_unreadable(group) {
+                let error = with_names(error);
+                tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
+            }
+        };
+        read.map_err(note).ok()
     }
 
     /// How many files have been found damaged since the start, including those that are gone.

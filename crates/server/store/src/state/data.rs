@@ -23,7 +23,20 @@ impl Data for State {
             return None;
         }
         let options = self.0.caching.options(Table::of(key));
-        self.0.damage.check(group, self.look_up(Key::Data(group, copy, key), options))?
+        self.check_read(group, self.look_up(Key::Data(group, copy, key), options))?
+    }
+
+    /// A scan asks no filter for its keys, and does not use the cache of numbers. That forgets the key.
+    fn get_uncached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        let mut found = None;
+        self.scan(group, copy, key, &[key, &[0]].concat(), &mut |_, value| {
+            found = Some(Bytes::copy_from_slice(value));
+            false
+        });
+        if Table::of(key) == Table::Numbers {
+            self.0.balances.set(&Key::Data(group, copy, key).encode(), None);
+        }
+        found
     }
 
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
@@ -57,40 +70,35 @@ impl Data for State {
     }
 
     fn is_unreadable(&self, group: GroupId) -> bool {
-        self.0.damage.is_unreadable(group)
+        self.0.marks.is_unreadable(group)
     }
 
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool) {
         match is_unreadable {
-            true => _ = self.0.damage.mark(group),
-            false => {
-                self.0.damage.forget(group);
-                let suspensions = &self.0.suspensions;
-                suspensions.copy_of(group).into_iter().for_each(|it| suspensions.lift(group, it));
-            }
+            true => _ = self.0.marks.note_unreadable(group),
+            false => self.0.marks.release(group),
         }
     }
 
     fn note_malformed(&self, group: GroupId, what: &'static str) {
-        if !self.is_unreadable(group) && self.0.damage.mark(group) {
+        if self.0.marks.note_unreadable(group) {
             tracing::error!(group, what, "this node's copy is malformed: check the memory");
         }
     }
 
     fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
-        self.is_unreadable(group) || self.is_stopped(group, copy)
+        self.is_unreadable(group) || self.0.marks.is_held(group, copy)
     }
 
     fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
-        self.freeze_if_at_landmark(group);
         self.0.buffer.wait_for_room();
         let (number, (current, record)) =
             (keys::number_of(group, applied.copy), self.current(group, applied));
         let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
         let (lost, mut is_condemned) = (self.lost_change(group, applied.copy, changes), false);
         self.write_buffer(group, |stripe| {
-            // It may have been surrendered or suspended while this waited. The log must then keep these entries.
-            is_condemned = self.is_stopped(group, applied.copy);
+            // It may have been surrendered or stopped while this waited. The log must then keep these entries.
+            is_condemned = self.0.marks.is_held(group, applied.copy);
             if is_condemned {
                 return;
             }
@@ -104,17 +112,6 @@ impl Data for State {
             return;
         }
         self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
-        if self.0.appointments.index_of(group).is_some_and(|index| index <= applied.position.index)
-        {
-            self.keep_appointments(group, applied);
-        }
-    }
-
-    fn awaited_index(&self, group: GroupId) -> Option<u64> {
-        let appointment = self.0.appointments.index_of(group);
-        let Some((at, landmarks)) = self.landmarks_ahead(group) else { return appointment };
-        // A snapshot may have taken the copy beyond its appointment, which must then hide no landmark.
-        landmarks.into_iter().chain(appointment).filter(|&it| it > at).min().or(Some(at))
     }
 
     fn spare_reserve(&self) {
@@ -129,7 +126,7 @@ impl Data for State {
         let replaced = self.applied(group).filter(|old| old.copy != applied.copy).map(|old| {
             let copy = old.copy;
             let reason = match old.replica == applied.replica {
-                true => self.fate_of_replaced(group, old, applied.copy),
+                true => self.fate_of_replaced(group, old, applied),
                 false => Reason::Removed,
             };
             Garbage { group, copy, reason }

@@ -53,8 +53,8 @@ impl State {
         let Some(copy) = self.applied(group).map(|it| it.copy) else { return };
         let faults = &self.0.faults;
         faults.is_armed.store(true, Relaxed);
-        let set = |key: &[u8], value| {
-            self.commit(group, [(Key::Data(group, copy, key).encode(), value)]);
+        let set = |key: &[u8], value: Option<Vec<u8>>| {
+            self.patch(group, copy, [(key, value.as_deref())]);
         };
         let section = match fault {
             Fault::Malform => section::OUTCOMES,

@@ -10,10 +10,12 @@ pub(super) enum Reason {
     Removed,
     /// It was never installed, or a snapshot has replaced it.
     Unused,
-    /// It is still arriving, and is not garbage yet. None of it has been purged.
-    Unfinished(Progress),
+    /// It was arriving under an earlier release, which kept no tally of it.
+    Abandoned(Origin, Vec<u8>),
     /// It has been replaced, but is not garbage yet.
     Shelved(Box<Shelved>),
+    /// It is still arriving, and is not garbage yet. None of it has been purged.
+    Unfinished(Progress),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,4 +47,6 @@ pub struct Origin {
 pub(super) struct Progress {
     pub(super) origin: Origin,
     pub(super) last_key: Vec<u8>,
+    /// The receiver's own, of the records up to that key.
+    pub(super) tally: Vec<u8>,
 }

@@ -5,7 +5,7 @@
 //! lower number than the log remembers. In return each flush is stamped with how far the log was synced.
 
 use super::{Key, State, caching::uncached, decode};
-use crate::{OpenError, Write};
+use crate::OpenError;
 use std::{
     sync::{
         Arc, OnceLock,
@@ -20,12 +20,12 @@ const STAMP_VERSION: u8 = 2;
 const FIRST_NUMBER: u64 = 1 << 48;
 
 pub(crate) type Callback = Box<dyn FnOnce() + Send>;
-type AfterCommit = Box<dyn Fn(Option<Write>, Callback) + Send + Sync>;
+type AfterCommit = Box<dyn Fn(Callback) + Send + Sync>;
 
 #[derive(Default)]
 pub(super) struct History {
     reached: AtomicU64,
-    /// Calls back after a commit of the log that has yet to begin, and holds the write if there is one.
+    /// Calls back after a commit of the log that has yet to begin.
     after_commit: Arc<OnceLock<AfterCommit>>,
 }
 
@@ -66,29 +66,19 @@ impl State {
     }
 
     /// Says how to have the log commit, once it runs.
-    pub(crate) fn vouch_with(
-        &self,
-        after_commit: impl Fn(Option<Write>, Callback) + Send + Sync + 'static,
-    ) {
+    pub(crate) fn vouch_with(&self, after_commit: impl Fn(Callback) + Send + Sync + 'static) {
         self.0.history.after_commit.get_or_init(|| Box::new(after_commit));
     }
 
     /// Calls `then` once all earlier writes are flushed, and the log has vouched for that. It is for
     /// writes that the log could not replay: until then, damage to their flush would pass for a tear.
-    pub(super) fn after_vouching(&self, then: impl FnOnce() + Send + 'static) {
+    pub fn after_vouching(&self, then: impl FnOnce() + Send + 'static) {
         let after_commit = Arc::clone(&self.0.history.after_commit);
         self.after_flush(Duration::ZERO, move || {
             if let Some(after_commit) = after_commit.get() {
-                after_commit(None, Box::new(then));
+                after_commit(Box::new(then));
             }
         });
-    }
-
-    /// Calls `then` once the log holds `write`, if it runs.
-    pub(super) fn commit_to_log(&self, write: Write, then: impl FnOnce() + Send + 'static) {
-        if let Some(after_commit) = self.0.history.after_commit.get() {
-            after_commit(Some(write), Box::new(then));
-        }
     }
 
     /// For start-up: a commit that the log must have.

@@ -4,6 +4,7 @@
 //! by its copy, and within that by the hash of its account. A group only points to a copy, so two
 //! groups could one day point to different ranges of the same one.
 
+use super::Mark;
 use quillmark_model::{CopyId, GroupId, section};
 
 pub(super) const TABLES: usize = 5;
@@ -24,7 +25,7 @@ pub(crate) enum Records {
     Logs,
     Entries,
     Current,
-    Verdicts,
+    Marks,
     Garbage,
 }
 
@@ -36,6 +37,8 @@ pub(crate) enum Key<'a> {
     Boot,
     /// The first of those by a release that finishes a repair after a restart.
     Upgrade,
+    /// That an earlier release has used it.
+    Inherited,
     /// What its last flush knew of the log.
     Generation,
     /// The last commit that the checkpoint includes.
@@ -48,12 +51,10 @@ pub(crate) enum Key<'a> {
     Entry(GroupId, u64),
     /// A group's current copy.
     Current(GroupId),
-    /// The copies of a group that the scrubber last found equal.
+    /// The copies of a group that the earlier release last found equal.
     Agreed(GroupId),
-    /// That a copy has been judged damaged.
-    Verdict(GroupId, CopyId),
-    /// A verdict that cannot be lifted, since the copy's keys are being deleted.
-    Surrender(GroupId, CopyId),
+    /// That a copy has this mark.
+    Mark(GroupId, CopyId, Mark),
     /// A copy that is not current: one being staged, or one that waits for cleanup.
     Garbage(GroupId, CopyId),
     /// A key within a copy.
@@ -99,7 +100,7 @@ impl Records {
             Records::Logs => &[Table::Meta as u8, 2],
             Records::Current => &[Table::Meta as u8, 3],
             Records::Entries => &[Table::Meta as u8, 4],
-            Records::Verdicts => &[Table::Meta as u8, 9],
+            Records::Marks => &[Table::Meta as u8, 9],
             Records::Garbage => &[Table::Garbage as u8, 0],
         }
     }
@@ -116,6 +117,7 @@ impl Key<'_> {
             Key::Store => named(b"store"),
             Key::Boot => named(b"boot"),
             Key::Upgrade => named(b"upgrade"),
+            Key::Inherited => named(b"inherited"),
             Key::Generation => named(b"generation"),
             Key::Checkpoint => named(b"checkpoint"),
             Key::Value(name) => Records::Values.key(name.as_bytes()),
@@ -125,10 +127,15 @@ impl Key<'_> {
             }
             Key::Current(group) => Records::Current.key(&group.to_be_bytes()),
             Key::Agreed(group) => named(&[&b"agreed"[..], &group.to_be_bytes()].concat()),
-            Key::Verdict(group, copy) => {
-                Records::Verdicts.key(&number_of(group, copy).to_be_bytes())
+            Key::Mark(group, copy, mark) => {
+                let kind: &[u8] = match mark {
+                    Mark::Condemned => &[],
+                    Mark::Surrendered => &[1],
+                    Mark::Stopped => &[2],
+                    Mark::Damaged => &[3],
+                };
+                Records::Marks.key(&[&number_of(group, copy).to_be_bytes()[..], kind].concat())
             }
-            Key::Surrender(group, copy) => [Key::Verdict(group, copy).encode(), vec![1]].concat(),
             Key::Garbage(group, copy) => {
                 Records::Garbage.key(&number_of(group, copy).to_be_bytes())
             }
@@ -143,8 +150,7 @@ impl Key<'_> {
             | Key::Entry(group, _)
             | Key::Current(group)
             | Key::Agreed(group)
-            | Key::Verdict(group, _)
-            | Key::Surrender(group, _)
+            | Key::Mark(group, ..)
             | Key::Garbage(group, _)
             | Key::Data(group, ..) => group,
             _ => 0,

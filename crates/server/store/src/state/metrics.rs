@@ -1,6 +1,6 @@
 //! The state store's gauges.
 
-use super::State;
+use super::{Mark, State};
 use quillmark_telemetry::{Counter, Telemetry};
 use std::sync::{Arc, atomic::Ordering};
 
@@ -33,14 +33,23 @@ impl State {
         });
         let help = "Lookups that sent a waiting request to the apply pool, to read the disk.";
         gauge("state_uncached_lookups_total", help, |state| state.0.lookups.uncached.get());
-        gauge("state_read_errors_total", "Reads for requests that met a bad block.", |state| {
+        gauge("state_read_errors_total", "Reads that met a bad block.", |state| {
             state.0.damage.read_errors.load(Ordering::Relaxed)
         });
         gauge("state_damaged_files", "Files found damaged since the start.", |state| {
             state.damaged_files() as u64
         });
-        gauge("state_shelved_copies", "Replaced copies that are kept as witnesses.", |state| {
-            state.0.shelf.len() as u64
+        gauge("scrub_damaged_total", "Copies here that have been found damaged.", |state| {
+            state.0.marks.found.load(Ordering::Relaxed)
+        });
+        gauge("damaged_copies", "Copies here that fail their proofs, and still serve.", |state| {
+            state.groups_marked(Mark::Damaged).len() as u64
+        });
+        gauge("state_shelved_copies", "Replaced copies that wait for an operator.", |state| {
+            state.shelved_groups().len() as u64
+        });
+        gauge("state_inherited", "Whether version 0.2 has used this store.", |state| {
+            state.is_inherited().into()
         });
         let help = "Sorted runs in the state store. They pile up when compaction is behind.";
         gauge("state_sorted_runs", help, |state| state.0.compaction.runs().into());

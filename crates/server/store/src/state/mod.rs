@@ -6,42 +6,37 @@
 //!
 //! Each part keeps its data in a field of [`State`], and adds its methods to that type in its own file.
 
-mod agreement;
-mod appointments;
 mod balances;
 mod buffer;
 mod caching;
-mod caveats;
 mod ceiling;
 mod chunk;
 mod cleanup;
 mod compaction;
-mod condemnation;
 mod damage;
 mod data;
 mod detour;
 mod faults;
-mod filter;
 mod flusher;
 mod garbage;
 mod history;
 mod ingest;
 mod keys;
+mod lapsed_repair;
+mod legacy;
 mod listener;
 mod manifest;
+mod marks;
 mod merge;
 mod metrics;
 mod purge;
-mod readings;
 mod reads;
 mod reclaimer;
 mod record;
 mod salvage;
 mod scans;
-mod shelf;
 mod snapshot;
 mod staging;
-mod suspension;
 mod table_writer;
 mod tables;
 mod tuning;
@@ -49,18 +44,16 @@ mod unfinished;
 mod warming;
 mod window;
 
-pub use caveats::{Caveat, Draft};
-pub use chunk::ChunkBuilder;
+pub use chunk::{ChunkBuilder, decode as decode_chunk};
 pub use faults::Fault;
 pub use garbage::Origin;
 pub(crate) use history::Callback;
 pub(crate) use keys::{Key, Records};
+pub use legacy::{Shelved, Shelving};
 pub(crate) use manifest::cut_torn_end;
-pub use readings::{Passage, Reading};
-pub use shelf::Shelved;
+pub use marks::Mark;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
-pub use suspension::Suspension;
 
 use crate::{
     Descriptors, OpenError, Options, Room,
@@ -69,15 +62,11 @@ use crate::{
     files,
     room::RoomWatch,
 };
-pub use appointments::AppointmentId;
-use appointments::Appointments;
 use balances::Balances;
 use buffer::{Buffer, Stripe};
 use caching::Caching;
-use caveats::Caveats;
 use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
-use condemnation::Condemnations;
 use damage::Damage;
 use dashmap::DashMap;
 use faults::Faults;
@@ -85,14 +74,14 @@ use flusher::Flusher;
 use garbage::Garbage;
 use history::History;
 use keys::COPY_PREFIX_BYTES;
+use legacy::Legacy;
+use marks::Marks;
 use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
-use readings::Readings;
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use shelf::Shelf;
 use staging::Arrivals;
 use std::{
     sync::{
@@ -101,7 +90,6 @@ use std::{
     },
     thread::JoinHandle,
 };
-use suspension::Suspensions;
 use warming::Warming;
 
 const READ: &str = "read the state store";
@@ -130,18 +118,14 @@ struct Inner {
     /// Each snapshot that reads ahead holds one, which is how they are counted.
     readers_ahead: Arc<()>,
     arrivals: Arrivals,
-    appointments: Appointments,
     compaction: Compaction,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
     warming: Warming,
     damage: Damage,
     faults: Faults,
-    condemnations: Condemnations,
-    suspensions: Suspensions,
-    caveats: Caveats,
-    readings: Readings,
-    shelf: Shelf,
+    marks: Marks,
+    legacy: Legacy,
     room: Arc<RoomWatch>,
     synced: AtomicU64,
     lookups: metrics::Lookups,
@@ -182,18 +166,14 @@ impl State {
             history: History::default(),
             readers_ahead: Arc::default(),
             arrivals: Arrivals::new(sizes.buffer_bytes / 4),
-            appointments: Appointments::default(),
             compaction,
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(sizes.delete_delay),
             warming: Warming::default(),
             damage: Damage::default(),
             faults: Faults::default(),
-            condemnations: Condemnations::default(),
-            suspensions: Suspensions::default(),
-            caveats: Caveats::default(),
-            readings: Readings::default(),
-            shelf: Shelf::default(),
+            marks: Marks::default(),
+            legacy: Legacy::new(sizes.shelving),
             room: Arc::new(RoomWatch::new(directory.disks()?, sizes.reserve_bytes)?),
             synced: AtomicU64::new(0),
             lookups: metrics::Lookups::default(),
@@ -289,6 +269,19 @@ impl State {
         });
     }
 
+    /// Sets records of a copy beneath the ledger, so that its head stays as it is.
+    pub fn patch<'a>(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        records: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) {
+        let encode = |(key, value): (_, Option<&[u8]>)| {
+            (Key::Data(group, copy, key).encode(), value.map(Vec::from))
+        };
+        self.set_together(group, records.into_iter().map(encode));
+    }
+
     fn write_buffer(&self, group: GroupId, write: impl FnOnce(&mut Stripe)) {
         self.0.buffer.write(group, write);
         if self.0.buffer.needs_flush() {
@@ -324,8 +317,8 @@ impl State {
             garbage.as_ref().map(|garbage| setting(Key::Garbage(group, garbage.copy), &garbage));
         self.commit(group, changes.into_iter().chain(listing));
         // Only now, or the old copy would pass for sound while it is still current.
-        self.0.damage.forget(group);
-        garbage.iter().for_each(|garbage| self.forget_verdict(group, garbage.copy));
+        garbage.iter().for_each(|garbage| self.forget_mark(group, garbage.copy));
+        self.0.marks.release(group);
         garbage.into_iter().for_each(|garbage| self.dispose_of(garbage));
     }
 

@@ -37,7 +37,7 @@ impl State {
                     Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
                     Direction::Descending => self.scan_last_page(group, &mut rest, visit),
                 };
-                if self.0.damage.check(group, scanned) != Some(true) {
+                if self.check_read(group, scanned) != Some(true) {
                     return;
                 }
             }

@@ -2,7 +2,7 @@
 
 use super::{
     Current, Key, READ, State,
-    buffer::{Changes, SortKey, Value, copied_bytes, copy_of},
+    buffer::{Changes, SortKey, Value, copy_of},
     caching::uncached,
     chunk::ChunkBuilder,
     cleanup::Pin,
@@ -22,18 +22,13 @@ use quillmark_model::{Applied, CopyId, Data, GroupId};
 use rocksdb::{Error, Snapshot};
 use std::{
     ops::Range,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
 
 /// Copying this many changes of each table holds the buffer's lock for about a millisecond.
 const MAX_LOCKED_CHANGES: usize = 2_000;
-/// A group's writer copies its changes in pages of this size, and gives up at what its clients would notice.
-/// Large values do not count. So it gives up only on so many changes that a late snapshot has them flushed.
-const PAGE_BYTES: usize = 256 << 10;
-const MAX_WRITER_BYTES: usize = 24 << 20;
-const CHANGE_OVERHEAD_BYTES: usize = 128;
 /// How much is read at once: a full group, or a little, for a scan that may want only one key.
 const AHEAD_BYTES: usize = 3 << 20;
 const GLANCE_BYTES: usize = 2 << 10;
@@ -56,7 +51,7 @@ pub struct SnapshotReader {
     /// The same, for a read that has to go round a bad block.
     moment: Moment,
     /// What the buffer held of the copy.
-    changes: LazyLock<Changes, Box<dyn FnOnce() -> Changes + Send>>,
+    changes: Changes,
     pin: Pin,
     applied: Applied,
     /// The key within the copy that the next chunk starts at.
@@ -64,8 +59,6 @@ pub struct SnapshotReader {
     /// By table.
     windows: Mutex<[Window; TABLES]>,
     permit: OnceLock<Arc<()>>,
-    /// Of the keys and values that [`SnapshotReader::read_on`] has handed over.
-    read_bytes: u64,
 }
 
 impl State {
@@ -78,59 +71,6 @@ impl State {
                 return Some(reader);
             }
         }
-    }
-
-    /// Only for the group's writer. The copy cannot change meanwhile, so its newest changes are copied a
-    /// page at a time, and those being flushed are left for the reader. `None` if there are too many.
-    pub(super) fn snapshot_between_writes(
-        &self,
-        group: GroupId,
-        applied: &Applied,
-    ) -> Option<SnapshotReader> {
-        let number = number_of(group, applied.copy);
-        let (pin, ranges) = (self.pin(number), ranges_of(number));
-        let (mut newer, mut bytes) = (Changes::new(), 0);
-        for mut rest in ranges.clone() {
-            loop {
-                let (stripe, limit) = (self.0.buffer.stripe(group), bytes + PAGE_BYTES);
-                let page = copy_of(stripe.active.ascending(borrowed(&rest)).take_while(|it| {
-                    let has_room = bytes < limit;
-                    bytes += CHANGE_OVERHEAD_BYTES + copied_bytes(it);
-                    has_room
-                }));
-                drop(stripe);
-                let Some(last) = page.keys().next_back() else { break };
-                rest.start = [&last.bytes[..], &[0]].concat();
-                newer.extend(page);
-                if bytes > MAX_WRITER_BYTES {
-                    return None;
-                }
-            }
-        }
-        // In this order, since changes only move on: from the active layer to the frozen one to RocksDB.
-        let flushing = self.0.buffer.stripe(group).frozen.clone();
-        let frozen = Frozen::new(self.clone(), |state| state.0.database.snapshot());
-        let changes = move || {
-            let older = flushing
-                .iter()
-                .flat_map(|layer| ranges.iter().map(|it| layer.ascending(borrowed(it))));
-            let mut changes = copy_of(older.flatten());
-            changes.extend(newer);
-            changes
-        };
-        let (next, (windows, permit)) = (Some(Vec::new()), Default::default());
-        let applied = applied.clone();
-        Some(SnapshotReader {
-            frozen,
-            moment: Moment::now(self),
-            changes: LazyLock::new(Box::new(changes)),
-            pin,
-            applied,
-            next,
-            windows,
-            permit,
-            read_bytes: 0,
-        })
     }
 
     /// A hot group may have most of the buffer. Once that is frozen, it is copied without the lock.
@@ -182,13 +122,12 @@ impl State {
         (applied.copy == copy).then_some(SnapshotReader {
             frozen,
             moment,
-            changes: LazyLock::new(Box::new(|| changes)),
+            changes,
             pin,
             applied,
             next,
             windows,
             permit,
-            read_bytes: 0,
         })
     }
 }
@@ -219,13 +158,12 @@ impl SnapshotReader {
         ahead + self.changes.iter().map(bytes).sum::<usize>()
     }
 
-    /// Roughly the room that another disk needs for the copy, once that has been read. What was read
-    /// may compress, and the files here may hold dead values, so it is the less of the two. May block.
+    /// Roughly the room that it takes on the disk, dead values included. May block.
     pub fn stored_bytes(&self) -> u64 {
         let ranges = ranges_of(self.pin.number());
         let ranges = ranges.each_ref().map(|it| rocksdb::Range::new(&it.start, &it.end));
         let sizes = self.frozen.borrow_owner().0.database.get_approximate_sizes(&ranges);
-        self.read_bytes.min(sizes.iter().sum::<u64>() + self.memory_bytes() as u64)
+        sizes.iter().sum::<u64>() + self.memory_bytes() as u64
     }
 
     /// Makes the next chunk start at `key`, or at the first key after it. It may go back.
@@ -257,10 +195,9 @@ impl SnapshotReader {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<bool, Unreadable> {
         let Some(first) = self.next.clone() else { return Ok(true) };
-        let (mut declined, mut bytes) = (None, 0);
+        let mut declined = None;
         let mut visit = |key: &[u8], value: &[u8]| {
             declined = (!visit(key, value)).then(|| key.to_vec());
-            bytes += if declined.is_none() { key.len() + value.len() } else { 0 };
             declined.is_none()
         };
         for table in Table::DATA.into_iter().filter(|&table| table >= Table::of(&first)) {
@@ -268,7 +205,7 @@ impl SnapshotReader {
                 break;
             }
         }
-        (self.next, self.read_bytes) = (declined, self.read_bytes + bytes as u64);
+        self.next = declined;
         Ok(self.next.is_none())
     }
 
@@ -291,7 +228,10 @@ impl SnapshotReader {
             if !window.covers(&start) {
                 let bytes = if window.end() == start { AHEAD_BYTES } else { first_bytes };
                 *window = Window::default();
-                *window = self.read_window(&start, &copy_end, bytes).map_err(Unreadable)?;
+                *window = self.read_window(&start, &copy_end, bytes).map_err(|error| {
+                    self.frozen.borrow_owner().0.damage.read_errors.fetch_add(1, Relaxed);
+                    Unreadable(error)
+                })?;
             }
             if !window.show(&start..&end, visit) {
                 return Ok(false);

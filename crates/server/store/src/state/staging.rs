@@ -77,6 +77,7 @@ pub struct Staging {
     chunks: Vec<Chunk>,
     bytes: usize,
     last_key: Option<Vec<u8>>,
+    tally: Vec<u8>,
     /// Whether the disk holds some of it, which this is still answerable for.
     is_on_disk: bool,
     timeout: Duration,
@@ -119,8 +120,20 @@ impl State {
     /// Starts a new copy of the group.
     pub fn stage(&self, group: GroupId) -> Staging {
         let (state, timeout) = (self.clone(), BATCH_TIMEOUT);
-        let (copy, chunks, bytes, last_key, is_on_disk, origin, writer) = Default::default();
-        Staging { state, group, copy, chunks, bytes, last_key, is_on_disk, timeout, origin, writer }
+        let (copy, chunks, bytes, last_key, tally, is_on_disk, origin, writer) = Default::default();
+        Staging {
+            state,
+            group,
+            copy,
+            chunks,
+            bytes,
+            last_key,
+            tally,
+            is_on_disk,
+            timeout,
+            origin,
+            writer,
+        }
     }
 
     pub(super) fn start_staging(&self) -> impl Iterator<Item = JoinHandle<()>> {
@@ -202,6 +215,7 @@ impl Staging {
 
     pub(super) fn going_on(mut self, copy: CopyId, progress: Progress) -> Staging {
         (self.copy, self.last_key, self.is_on_disk) = (copy.into(), Some(progress.last_key), true);
+        self.tally = progress.tally;
         self.resumable(progress.origin)
     }
 
@@ -232,12 +246,27 @@ impl Staging {
 
     /// Adds the next chunk from a [`SnapshotReader`](super::SnapshotReader). It may wait for the disk.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> Result<(), BadChunk> {
+        self.write_and_count(chunk, |_, _| Vec::new())
+    }
+
+    /// What `count` last returned, or nothing. It goes with [`Staging::last_key`], also across a restart.
+    pub fn tally(&self) -> &[u8] {
+        &self.tally
+    }
+
+    /// The same as [`Staging::write_chunk`], but `count` adds the chunk's records to the tally.
+    pub fn write_and_count(
+        &mut self,
+        chunk: &[u8],
+        count: impl FnOnce(&[u8], &[(&[u8], &[u8])]) -> Vec<u8>,
+    ) -> Result<(), BadChunk> {
         let pairs = chunk::decode(chunk)?;
         let keys = self.last_key().into_iter().chain(pairs.iter().map(|&(key, _)| key));
         if !keys.is_sorted_by(|one, next| one < next) {
             return Err(BadChunk);
         }
         self.last_key = pairs.last().map(|(key, _)| key.to_vec());
+        self.tally = count(&self.tally, &pairs);
         let tables = pairs.iter().map(|&(key, _)| Table::of(key)).minmax();
         let tables = tables.into_option().map(|(least, most)| least..=most).ok_or(BadChunk)?;
         let (state, bytes) = (self.state.clone(), chunk.len());
@@ -262,12 +291,12 @@ impl Staging {
     fn write_piece(&mut self) {
         self.await_writer();
         let (state, piece) = (self.state.clone(), self.take_piece());
-        let progress = self.origin.zip(self.last_key.clone());
+        let (progress, tally) = (self.origin.zip(self.last_key.clone()), self.tally.clone());
         self.is_on_disk = true;
         self.writer = Some(signal::spawn("staging", move || {
             let Piece { group, copy, .. } = piece;
             if let Some((origin, last_key)) = state.write_pieces(vec![piece]).and(progress) {
-                state.note_progress(group, copy, Progress { origin, last_key });
+                state.note_progress(group, copy, Progress { origin, last_key, tally });
             }
         }));
     }

@@ -1,6 +1,6 @@
 use crate::fixture::*;
 use quillmark_model::*;
-use quillmark_store::{Options, Write};
+use quillmark_store::{Mark, Options, Write};
 use std::time::{Duration, Instant};
 use tempfile::tempdir;
 
@@ -63,12 +63,15 @@ fn a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced
     node.fill(2, 100);
     node.flush();
     node.state.surrender(1, &applied(2), || ());
-    node.state.lift_verdict(1, copy, || ());
+    node.state.amend_mark(1, copy, |_| None);
     eventually(|| size(directory.path().join("state"), ".sst") < 500_000);
     drop(node);
 
     let node = Node::open(&directory);
-    assert!(node.recovered.groups[&1].is_condemned && node.state.is_surrendered(1, copy));
+    assert!(
+        node.recovered.groups[&1].is_condemned
+            && node.state.mark(1, copy) == Some(Mark::Surrendered)
+    );
     let replacement = node.stage(2, 1);
     node.state.install(1, &replacement);
     eventually(|| node.state.cleanups_pending() == 0);
@@ -111,23 +114,24 @@ fn a_surrender_that_comes_after_the_replacement_condemns_nothing() {
 }
 
 #[test]
-fn a_suspended_copy_gets_no_further_and_is_condemned_only_if_it_was_not_resumed_meanwhile() {
+fn a_stopped_copy_gets_no_further_until_its_mark_is_lifted_and_its_applier_has_resumed() {
     let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
     let node = Node::open(&directory);
     node.fill(1, 100);
-    let (first, stopped_at) = node.state.suspend(1, copy).unwrap();
-    node.state.write(1, &applied(3), &[]);
-    assert_eq!(node.state.applied(1), Some(stopped_at));
-    assert!(node.state.is_condemned(1, copy) && node.state.resumable_groups().contains(&1));
+    let takes_a_write = |index| {
+        node.state.write(1, &applied(index), &[]);
+        node.state.applied(1) == Some(applied(index))
+    };
+    let stop = || node.state.amend_mark(1, copy, |_| Some(Mark::Stopped));
+    assert!(stop() && !takes_a_write(3) && node.state.troubled_groups().contains(&1));
+    node.state.set_unreadable(1, false);
+    assert!(node.state.is_condemned(1, copy) && !takes_a_write(3));
 
+    node.state.amend_mark(1, copy, |_| None);
+    assert!(node.state.is_condemned(1, copy) && !takes_a_write(3));
     node.state.set_unreadable(1, false);
-    node.state.write(1, &applied(3), &[]);
-    let (second, stopped_at) = node.state.suspend(1, copy).unwrap();
-    assert_eq!(stopped_at, applied(3));
-    assert!(!node.state.condemn_suspended(1, first) && node.state.condemn_suspended(1, second));
-    node.state.set_unreadable(1, false);
-    assert!(node.state.is_condemned(1, copy) && node.state.resumable_groups().is_empty());
+    assert!(takes_a_write(3) && node.state.troubled_groups().is_empty());
 
     node.state.install(1, &node.stage(1, 1));
-    assert!(node.state.suspend(1, copy).is_none() && !node.state.holds_condemned(1));
+    assert!(!stop() && !node.state.holds_condemned(1));
 }

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quillmark_model::*;
-use quillmark_store::{OpenError, Write};
+use quillmark_store::{Mark, OpenError, Write};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -147,7 +147,8 @@ fn a_state_store_from_before_a_verdict_is_reported() {
     node.append(1, 3, 10);
     copy_running_state(&directory, &before);
     let (sender, stored) = mpsc::channel();
-    node.state.store_verdict(1, CopyId::BOOTSTRAP, move || sender.send(()).unwrap());
+    node.state.amend_mark(1, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped));
+    node.state.after_vouching(move || sender.send(()).unwrap());
     stored.recv_timeout(TIMEOUT).unwrap();
     drop(node);
     assert!(Node::open(copy_of(&directory).path()).recovered.groups[&1].is_condemned);

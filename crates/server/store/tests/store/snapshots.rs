@@ -1,6 +1,6 @@
 use crate::fixture::*;
 use quillmark_model::*;
-use quillmark_store::{BadChunk, Origin, Write};
+use quillmark_store::{BadChunk, Mark, Origin, Write};
 use std::sync::mpsc;
 use tempfile::{TempDir, tempdir};
 
@@ -110,16 +110,15 @@ fn a_restart_keeps_a_repair_at_the_index_of_the_copy_that_it_replaces() {
 }
 
 #[test]
-fn a_verdict_outlives_a_restart_but_not_its_copy() {
+fn a_mark_outlives_a_restart_but_not_its_copy() {
     let directory = tempdir().unwrap();
     let mut node = Node::open(&directory);
     (1..=3).for_each(|group| node.fill(group, 10));
     for group in 1..=3 {
-        node.state.condemn(group, CopyId::BOOTSTRAP);
-        node.state.store_verdict(group, CopyId::BOOTSTRAP, || ());
+        assert!(node.state.amend_mark(group, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped)));
     }
     node.state.install(2, &node.stage(1, 2));
-    node.state.lift_verdict(3, CopyId::BOOTSTRAP, || ());
+    node.state.amend_mark(3, CopyId::BOOTSTRAP, |_| Some(Mark::Damaged));
     assert!(node.state.is_condemned(3, CopyId::BOOTSTRAP));
     node.flush();
     drop(node);
@@ -128,6 +127,8 @@ fn a_verdict_outlives_a_restart_but_not_its_copy() {
     let found = [1, 2, 3].map(|group| node.recovered.groups[&group].is_condemned);
     assert_eq!(found, [true, false, false]);
     assert!(node.state.is_condemned(1, CopyId::BOOTSTRAP));
+    let marks = [1, 2, 3].map(|group| node.state.mark(group, CopyId::BOOTSTRAP));
+    assert_eq!(marks, [Some(Mark::Stopped), None, Some(Mark::Damaged)]);
 }
 
 #[test]

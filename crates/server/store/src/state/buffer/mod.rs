@@ -11,7 +11,6 @@ mod order;
 pub(super) use layer::{Change, in_order};
 
 use crate::signal::Signal;
-use arena::MAX_PACKED_BYTES;
 use layer::Layer;
 use parking_lot::{Mutex, MutexGuard};
 use quillmark_model::GroupId;
@@ -205,11 +204,6 @@ pub(super) fn copy_of<'a>(changes: impl Iterator<Item = (&'a [u8], Value)>) -> C
     let mut copied = Changes::new();
     copied.extend(changes.map(|(key, value)| (key.to_vec().into(), value)));
     copied
-}
-
-/// How many bytes it takes to copy a change. A large value is shared, and takes none.
-pub(super) fn copied_bytes((key, value): &(&[u8], Value)) -> usize {
-    key.len() + value.as_deref().map(<[u8]>::len).filter(|&it| it <= MAX_PACKED_BYTES).unwrap_or(0)
 }
 
 fn bytes_of<'a>(range: &Range<&'a SortKey>) -> Range<&'a [u8]> {

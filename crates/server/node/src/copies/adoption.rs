@@ -1,0 +1,169 @@
+//! Has each group that this node leads adopted, if it was stored before there were sums.
+
+use super::{
+    comes_true,
+    peers::is_gone,
+    report,
+    survey::{Names, Survey, expose},
+};
+use crate::Node;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use quillmark_copies::{
+    CopyReport,
+    adoption::{Vote, is_adopted, is_repair, vote},
+    adoption_in,
+};
+use quillmark_ledger::{Adoption, Head};
+use quillmark_model::{Data, GroupId, LogRecord, ReplicaId, Stored, World};
+use quillmark_replica::SnapshotOrder;
+use quillmark_wiring::snapshots;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep},
+};
+
+const AT_ONCE: usize = 16;
+const PAUSE: Duration = Duration::from_secs(1);
+/// What each group that is left adds to the pause between two rounds, which bounds their cost.
+const PAUSE_PER_GROUP: Duration = Duration::from_micros(200);
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a snapshot waits for a new leader's first entry of the present format.
+const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
+const EARLY_POLL: Duration = Duration::from_millis(200);
+/// The same copies are not read again for so long, once they have been found to differ.
+const DISPUTE_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+
+type Dispute = (Names, Instant);
+
+#[derive(Default)]
+pub(crate) struct Adoptions {
+    /// The groups whose copies here may not be adopted.
+    pending: Mutex<BTreeSet<GroupId>>,
+    disputes: Mutex<BTreeMap<GroupId, Dispute>>,
+}
+
+impl Adoptions {
+    /// For the groups that a starting node has found.
+    pub(crate) fn new<'a>(
+        groups: impl IntoIterator<Item = (&'a GroupId, &'a Stored)>,
+    ) -> Adoptions {
+        let is_pending = |(_, stored): &(_, &Stored)| {
+            let arriving = match &stored.record {
+                Some(LogRecord::Tail(tail)) => tail.restore.as_deref(),
+                _ => None,
+            };
+            !stored.applied.iter().chain(arriving).all(is_adopted)
+        };
+        let pending = groups.into_iter().filter(is_pending).map(|(&group, _)| group).collect();
+        Adoptions { pending: Mutex::new(pending), ..Adoptions::default() }
+    }
+
+    pub(crate) fn note(&self, group: GroupId) {
+        self.pending.lock().insert(group);
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.pending.lock().len()
+    }
+
+    pub(super) fn disputed(&self) -> Vec<GroupId> {
+        self.disputes.lock().keys().copied().collect()
+    }
+}
+
+pub(super) async fn run(node: Arc<Node>) {
+    loop {
+        sleep(PAUSE + PAUSE_PER_GROUP * node.copies.adoptions.count() as u32).await;
+        if node.loaded.load(Relaxed) {
+            let groups = node.copies.adoptions.pending.lock().clone();
+            let attempts = stream::iter(groups).map(|group| {
+                let node = node.clone();
+                tokio::spawn(async move { attempt(&node, group).await })
+            });
+            attempts.buffer_unordered(AT_ONCE).count().await;
+        }
+    }
+}
+
+/// For the sender of a snapshot: has its group adopted if need be. Says why `order` must wait, if it must.
+pub(crate) async fn before_sending(
+    node: &Node,
+    group: GroupId,
+    order: SnapshotOrder,
+) -> Result<(), &'static str> {
+    let unadopted = || block_in_place(|| node.state.applied(group)).filter(|it| !is_adopted(it));
+    if unadopted().is_none() {
+        return Ok(());
+    }
+    let until = Instant::now() + EARLY_TIMEOUT;
+    // An urgent one is for a group that has no other voter at hand.
+    while !order.is_urgent && attempt(node, group).await == Vote::Early && Instant::now() < until {
+        sleep(EARLY_POLL).await;
+    }
+    let Some(applied) = unadopted() else { return Ok(()) };
+    let view = node.view.load_full().ok_or("there is no map")?;
+    let wanted = &view.assignment(group).ok_or("there is no such group")?.wanted;
+    let may_go = is_repair(group, &applied.membership, order.to, wanted, |id| is_gone(&view, id));
+    may_go.then_some(()).ok_or("its group moves only for repair until it is adopted")
+}
+
+async fn attempt(node: &Node, group: GroupId) -> Vote {
+    let Adoptions { pending, disputes } = &node.copies.adoptions;
+    let own = block_in_place(|| report::describe(node, group)).filter(|it| !it.is_adopted);
+    let Some(own) = own else {
+        pending.lock().remove(&group);
+        disputes.lock().remove(&group);
+        return Vote::Needless;
+    };
+    if !own.leads {
+        disputes.lock().remove(&group);
+        return Vote::Short;
+    }
+    let mut survey = Survey::beside(node, group, own).await;
+    let names = survey.names();
+    let still_holds = |(known, at): &Dispute| *known == names && at.elapsed() < DISPUTE_TIMEOUT;
+    if disputes.lock().get(&group).is_some_and(still_holds) {
+        return Vote::Disputed;
+    }
+    match survey.decide(node, vote).await.unwrap_or(Vote::Early) {
+        Vote::Adopt(adoption) if propose(node, group, adoption, PROPOSAL_TIMEOUT).await => {
+            let may_differ =
+                |it: &&CopyReport| it.has_receipt && adoption_in(&it.adoption) != Some(adoption);
+            let all = survey.others.iter().chain([&survey.own]);
+            expose(node, group, all.filter(may_differ).map(|it| ReplicaId(it.replica)).collect());
+            Vote::Needless
+        }
+        Vote::Adopt(_) => Vote::Early,
+        Vote::Disputed => {
+            let copies = Vec::from_iter(survey.others.iter().chain([&survey.own]).map(describe));
+            tracing::error!(group, ?copies, "the copies differ, and nothing shows which is right");
+            disputes.lock().insert(group, (names, Instant::now()));
+            Vote::Disputed
+        }
+        vote => vote,
+    }
+}
+
+/// Shows which copies are alike.
+fn describe(report: &CopyReport) -> String {
+    let node = ReplicaId(report.replica).node();
+    format!("node {node} has {:08x}", xxhash_rust::xxh3::xxh3_64(&report.adoption) as u32)
+}
+
+/// Has the group propose `adoption` if it is led here, and returns whether this node's copy takes one in time.
+pub(super) async fn propose(
+    node: &Node,
+    group: GroupId,
+    adoption: Adoption,
+    patience: Duration,
+) -> bool {
+    snapshots::adopt(node, group, adoption);
+    let head = || Head::of(&block_in_place(|| node.state.applied(group))?);
+    comes_true(patience, || head().is_some_and(|it| it.adoptions > adoption.after)).await
+}

@@ -1,0 +1,165 @@
+//! `Admin.Mend`: an operator's way out for a group that has no sound copy.
+
+use super::{
+    adoption, borrow, check_group, in_background, marks, peers,
+    proof::{self, Pace},
+    refusal, report,
+    survey::{self, Survey},
+};
+use crate::Node;
+use futures::future::join_all;
+use quillmark_coordinator::is_damaged_record;
+use quillmark_copies::{
+    CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed, mend::objection,
+};
+use quillmark_ledger::{Adoption, Cursor};
+use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId};
+use quillmark_proto::{MendReply, MendRequest, mend_request::Step};
+use quillmark_store::SnapshotReader;
+use quillmark_wiring::snapshots;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep, timeout},
+};
+use tonic::Status;
+
+/// Ample time to see that a copy is catching up.
+const OBSERVATION: Duration = Duration::from_secs(3);
+/// How long the group is given to find a leader, and to take an adoption.
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(crate) async fn answer(node: &Arc<Node>, request: MendRequest) -> Result<MendReply, Status> {
+    let (group, shared) = (request.group, node.clone());
+    check_group(node, group)?;
+    match Step::try_from(request.step).map_err(|_| Status::invalid_argument("no such step"))? {
+        Step::Propose => {
+            let adoption = adoption_in(&request.adoption);
+            snapshots::adopt(
+                &**node,
+                group,
+                adoption.ok_or_else(|| Status::invalid_argument("no such adoption"))?,
+            );
+            Ok(MendReply::default())
+        }
+        step => in_background(node, async move { mend(&shared, group, step).await }).await,
+    }
+}
+
+async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Status> {
+    let prove = async || {
+        let proof = proof::prove(node, group, Pace::Awaited).await;
+        proof.ok_or_else(|| refusal(group, "this node has no copy, or has just replaced it"))
+    };
+    let own = prove().await?;
+    if own.finding() == Finding::Sound {
+        if step == Step::Accept && own.standing() != Standing::Serving {
+            block_in_place(|| marks::resume(node, group, &own, false));
+        }
+        return Ok(MendReply { copy: Some(own), ..MendReply::default() });
+    }
+    let earlier = Survey::beside(node, group, own).await;
+    if let borrow::Outcome::Mended(records) = borrow::mend(node, group, &earlier.others).await {
+        let copy = block_in_place(|| report::describe(node, group));
+        let copy = copy.map(|it| CopyReport { finding: Finding::Sound.into(), ..it });
+        return Ok(MendReply { copy, borrowed: records as u64, is_accepted: false });
+    } else if step == Step::Borrow {
+        return Ok(MendReply { copy: Some(earlier.own), ..MendReply::default() });
+    }
+
+    sleep(OBSERVATION).await;
+    let mut survey = Survey::beside(node, group, prove().await?).await;
+    if survey.own.finding() == Finding::Sound {
+        return Ok(MendReply { copy: Some(survey.own), ..MendReply::default() });
+    }
+    let awaited = awaited(node, group, &survey.own);
+    let rule = |own: &_, others: &[_]| objection(own, others, &earlier.others, &awaited);
+    if let Some(objection) = survey.decide(node, rule).await.flatten() {
+        return Err(refusal(group, objection));
+    }
+    tracing::warn!(group, "an operator has this node's copy accepted as it is");
+    let has_taken = accept(node, group, survey.own.clone()).await;
+    let own = prove().await?;
+    let is_accepted = has_taken && own.copy == survey.own.copy && own.finding() == Finding::Sound;
+    survey::expose(node, group, survey.others.iter().map(|it| ReplicaId(it.replica)).collect());
+    Ok(MendReply { copy: Some(own), borrowed: 0, is_accepted })
+}
+
+/// The other voters whose disks are not destroyed.
+fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
+    let (view, mut members) = (node.view.load(), survey::members(node, group));
+    let exists = |id| {
+        view.as_ref()
+            .is_none_or(|view| view.map().disk_of(id).is_some_and(|it| !view.is_destroyed(it)))
+    };
+    members.retain(|&id| id.0 != own.replica && own.voters.contains(&id.0) && exists(id));
+    members
+}
+
+/// Puts the copy that was proved as `own` in service, and has its group take its sums. Returns whether it did.
+async fn accept(node: &Node, group: GroupId, mut own: CopyReport) -> bool {
+    if matches!(own.standing(), Standing::Stopped | Standing::Condemned) {
+        block_in_place(|| marks::resume(node, group, &own, has_failed(&own)));
+    }
+    let (until, replica, copy) = (Instant::now() + PATIENCE, ReplicaId(own.replica), own.copy);
+    while Instant::now() < until && own.copy == copy {
+        if let Some(adoption) = adoption_in(&own.adoption) {
+            let adoption = Adoption { trusted: Some(replica), ..adoption };
+            let others = survey::members(node, group).into_iter().filter(|&id| id != replica);
+            join_all(others.map(|id| timeout(RETRY, propose_at(node, group, id, adoption)))).await;
+            if adoption::propose(node, group, adoption, RETRY).await {
+                return true;
+            }
+        } else if own.finding() == Finding::Sound {
+            return true;
+        } else if block_in_place(|| report::describe(node, group)).is_some_and(|it| it.has_receipt)
+        {
+            own = proof::prove(node, group, Pace::Awaited).await.unwrap_or_default();
+        } else {
+            sleep(RETRY).await;
+        }
+    }
+    false
+}
+
+async fn propose_at(node: &Node, group: GroupId, replica: ReplicaId, adoption: Adoption) {
+    let (step, adoption) = (Step::Propose.into(), encode_adoption(adoption));
+    let request = MendRequest { group, step, adoption };
+    peers::ask(node, replica, |it| async move { it.admin().mend(request).await }).await;
+}
+
+/// Accepts the copy of the metadata group's only voter, once each record passes its own checksum again.
+///
+/// The coordinator writes the nodes' map over a damaged one, but that leaves the damage in the sums, and
+/// no newcomer would take the copy.
+pub(super) async fn accept_if_written_over(node: &Node, group: GroupId) {
+    let is_alone = || node.state.applied(group).is_some_and(|it| it.membership.has_sole_voter());
+    let copy = block_in_place(|| {
+        (group == METADATA_GROUP && is_alone()).then(|| node.state.snapshot(group))
+    });
+    let Some(mut copy) = copy.flatten().filter(|it| block_in_place(|| passes_checksums(it))) else {
+        return;
+    };
+    let Some(own) = proof::read(node, group, &mut copy, Pace::Awaited, |_, _| ()).await else {
+        return;
+    };
+    let is_wanted = own.finding() == Finding::Unsound && own.voters == [own.replica];
+    let Some(adoption) = adoption_in(&own.adoption).filter(|_| is_wanted) else { return };
+    let adoption = Adoption { trusted: Some(ReplicaId(own.replica)), ..adoption };
+    if adoption::propose(node, group, adoption, OBSERVATION).await {
+        tracing::warn!("the metadata group's last copy has been written over, and is accepted");
+        survey::expose(node, group, survey::members(node, group));
+    }
+}
+
+/// May block.
+fn passes_checksums(copy: &SnapshotReader) -> bool {
+    let (mut cursor, mut is_sound) = (Cursor::at(0), true);
+    // A read that fails will fail again in the proof.
+    cursor.visit(&|start, end, visit| _ = copy.scan(start, end, visit), |_, key, value| {
+        is_sound = !is_damaged_record(key, value);
+        is_sound
+    });
+    is_sound && !cursor.has_met_damage()
+}

@@ -1,0 +1,163 @@
+//! What concerns only the groups that were stored before there were sums.
+//!
+//! A copy that was replaced by one that could not be proved is *shelved*. It is listed like garbage, in
+//! the very write that replaces it, but cleanup passes it over until an operator discards it.
+//!
+//! The earlier release also left records of each copy's descent. They are read, and never changed.
+
+use super::{
+    Key, Mark, SnapshotReader, State, decode,
+    garbage::{Garbage, Reason},
+    setting,
+};
+use crate::OpenError;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quillmark_model::{Applied, CopyId, GroupId, Position, ReplicaId};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+/// What the names of that release's values in the log begin with.
+const CAVEATS: &str = "caveats/";
+const READINGS: &str = "readings/";
+
+/// Whether a replica's old copy is shelved when it gets a new one, given both heads, and whether the old
+/// one is [condemned](Mark::Condemned).
+pub type Shelving = fn(&Applied, &Applied, bool) -> bool;
+
+/// A copy that is kept though it has been replaced.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shelved {
+    /// How far it had got.
+    pub applied: Applied,
+    caveats: Vec<Caveat>,
+}
+
+/// That release's note of a snapshot that went unchecked. Only its presence counts now.
+type Caveat = (u64, ReplicaId, ReplicaId, Vec<(Position, u128)>, u64);
+
+pub(super) struct Legacy {
+    shelving: Shelving,
+    shelf: Mutex<BTreeMap<(GroupId, CopyId), Shelved>>,
+    bearers: Mutex<BTreeSet<(GroupId, CopyId)>>,
+}
+
+impl Legacy {
+    pub(super) fn new(shelving: Shelving) -> Legacy {
+        Legacy { shelving, shelf: Mutex::default(), bearers: Mutex::default() }
+    }
+
+    /// The copy must already be listed.
+    pub(super) fn shelve(&self, group: GroupId, shelved: Shelved) {
+        self.shelf.lock().insert((group, shelved.applied.copy), shelved);
+    }
+}
+
+impl State {
+    /// The group's shelved copies, oldest first.
+    pub fn shelved(&self, group: GroupId) -> Vec<Shelved> {
+        let shelf = self.0.legacy.shelf.lock();
+        let all = shelf.range((group, CopyId(0))..=(group, CopyId(u64::MAX)));
+        all.map(|(_, shelved)| shelved.clone()).collect()
+    }
+
+    /// The group of each shelved copy.
+    pub fn shelved_groups(&self) -> Vec<GroupId> {
+        self.0.legacy.shelf.lock().keys().map(|it| it.0).collect()
+    }
+
+    /// Starts reading a copy, if it is shelved.
+    pub fn snapshot_shelved(&self, group: GroupId, copy: CopyId) -> Option<SnapshotReader> {
+        let applied =
+            || self.0.legacy.shelf.lock().get(&(group, copy)).map(|it| it.applied.clone());
+        loop {
+            // It is looked for again, since only the reader keeps cleanup away.
+            if let Some(reader) = self.try_snapshot(group, copy, Some(applied()?)) {
+                return applied().map(|_| reader);
+            }
+        }
+    }
+
+    /// Queues every shelved copy for cleanup.
+    pub fn discard_shelved(&self) {
+        let shelf = mem::take(&mut *self.0.legacy.shelf.lock());
+        for (group, copy) in shelf.into_keys() {
+            let garbage = Garbage { group, copy, reason: Reason::Unused };
+            self.commit(group, [setting(Key::Garbage(group, copy), &garbage)]);
+            self.0.cleanup.push(garbage);
+        }
+    }
+
+    /// Whether the copy shares a source with a snapshot that the earlier release could not check.
+    pub fn bears_caveat(&self, group: GroupId, copy: CopyId) -> bool {
+        self.0.legacy.bearers.lock().contains(&(group, copy))
+    }
+
+    /// The copies of `group` that the earlier release last found equal.
+    pub fn agreed_copies(&self, group: GroupId) -> Vec<(ReplicaId, CopyId)> {
+        self.read(Key::Agreed(group)).ok().flatten().unwrap_or_default()
+    }
+
+    /// Whether an earlier release has used this store.
+    pub(super) fn is_inherited(&self) -> bool {
+        self.read::<()>(Key::Inherited).is_ok_and(|it| it.is_some())
+    }
+
+    /// It has, and the directory is about to stop showing that.
+    pub(crate) fn note_inherited(&self) {
+        self.set(Key::Inherited, &());
+        self.flush();
+    }
+
+    /// What becomes of the `old` copy of a replica that gets a `new` one.
+    pub(super) fn fate_of_replaced(&self, group: GroupId, old: Applied, new: &Applied) -> Reason {
+        let mark = self.mark(group, old.copy);
+        let is_wanted = (self.0.legacy.shelving)(&old, new, mark == Some(Mark::Condemned));
+        if !is_wanted || mark == Some(Mark::Surrendered) {
+            return Reason::Unused;
+        }
+        tracing::warn!(group, "a replaced copy is shelved, as it may have the only right values");
+        Reason::Shelved(Box::new(Shelved { applied: old, caveats: Vec::new() }))
+    }
+
+    /// Takes that release's records out of the log's `values` at start-up.
+    pub(crate) fn resume_legacy(
+        &self,
+        values: &mut BTreeMap<String, Bytes>,
+    ) -> Result<(), OpenError> {
+        values.retain(|name, _| !name.starts_with(READINGS));
+        for (_, value) in values.extract_if(.., |name, _| name.starts_with(CAVEATS)) {
+            let (group, copy, _): (_, _, Vec<Caveat>) = decode(&value)?;
+            self.0.legacy.bearers.lock().insert((group, copy));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn example() -> Caveat {
+        (9, ReplicaId(1), ReplicaId(2), vec![(Position { index: 300, term: 4 }, 5)], 301)
+    }
+
+    #[test]
+    fn the_sample_of_a_copys_caveats_is_still_read() {
+        let sample = include_bytes!("../../tests/samples/caveats-1");
+        let found: (GroupId, CopyId, Vec<Caveat>) = decode(sample).unwrap();
+        assert_eq!(found, (7, CopyId(300), vec![example()]));
+    }
+
+    #[test]
+    fn the_sample_of_a_shelved_copy_is_still_read() {
+        let garbage: Garbage = decode(include_bytes!("../../tests/samples/shelved-1")).unwrap();
+        let Reason::Shelved(shelved) = garbage.reason else { panic!() };
+        assert_eq!((garbage.group, garbage.copy), (7, CopyId(300)));
+        assert_eq!((shelved.applied.replica, shelved.applied.position.index), (ReplicaId(2), 6));
+        assert_eq!(shelved.caveats, [example()]);
+    }
+}

@@ -1,0 +1,40 @@
+# Whoever takes a copy proves it
+
+**Status:** in use. It replaces [the scrubber's comparisons](33-scrubber.md), and the caveats, witnesses and shelves of [bug 98](bugs/98-laggard-gets-a-damaged-copy.md).
+
+A snapshot's receiver adds up what it stages, and takes it only if that equals the sums in its head. The scrubber only proves its own node's copies.
+The decisions are in `core/copies`, as functions over what each node says of its copy, and the node and the simulator both call them.
+
+## The problem
+
+A copy could not tell whether it was sound. So before a snapshot the sender's was compared with another at an agreed index, and where that was impossible the debt was tracked:
+by caveats, witnesses, landmarks, shelves, doubts and suspensions. Each fix added one of those, and seven bugs were still open: 164, 257, 259, 265, 268, 275 and 277, which lost data.
+The rules lived in the node, the store and the command, where the simulator could not reach them.
+
+## The choices
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| Who proves a snapshot? | The receiver alone. Its refusal has the sender prove its own copy. | The sender too, as it reads. After a resumed transfer it would have to read the first part again. The refusal costs one more reading, and only when something is wrong. |
+| A transfer that resumes after the receiver's restart | Its tally is stored with the last key. | Reading the staged part again, which for a large group outlasts the sender's patience. |
+| When does a damaged copy stop? | Once another voter's has just been proved, and only if there is room for a second copy. | At once. Three damaged copies would then stop a group that can still answer nearly everything. |
+| What if none arrives? | It resumes by itself. | An operator's order, as before. That was bugs 265 and 275. |
+| Is a failed proof stored? | Yes, as a mark that leaves the copy in service. | Memory only. A restart would silence the alert until the next pass, a day later. |
+| How does a rule get its proofs? | It is given reports without any, and names those that it needs. | Proving every copy first, which reads three where one is enough. |
+| A copy that is replaced before its group is adopted | It is shelved, and only an operator deletes it. A snapshot that is not urgent has its group adopted first, so this is rare. | Deleting it once it is found equal, which would keep the old machinery for one upgrade. |
+| Retiring a node that cannot say what it has shelved | Refused until its disk is declared destroyed, but only in a cluster that version 0.2 has run. | Refusing everywhere. A new cluster can have no shelved copy. |
+
+A stopped copy that is let go stays *held* in the store until its applier has started afresh. Otherwise a write that the store had refused could pass for one that it took.
+
+## Wrong guesses
+
+- **That any voter with a sound copy can send it.** A stopped copy first waited a minute whenever one was in sight. But a replica that a move has voted out learns of that late, or never.
+  With all three staying copies stopped for its sake, the group served nothing for that minute: bug 275 again, only shorter. The test for 275 found it. A copy now waits that long only for a leader, and otherwise 5 s.
+- **That a lost write always leaves a trace.** If the next write to that key is drafted before the first is stored, it never reads the older version, and overwrites it. The copy is then right, and proves so.
+
+## What is left
+
+- With the same damage on two copies, they agree on a wrong answer until one of them is proved.
+- A repair deletes the copy of a node that was given up on, even if the group is not adopted. Version 0.2 did the same.
+- A copy that is shelved after its node's retirement has begun holds up nothing. It stays in that node's directory.
+- A damaged mark is lifted only by a sound proof, so a copy that nothing can replace is read again and again, for at most a quarter of the time.
