@@ -5,7 +5,8 @@
 
 It takes transfers to be made as clients/python/examples/transfer.py makes them. A missing entry may
 have been deleted, and not lost. So it pays only a credit that its payee has marked under `due/`,
-unless --none-deleted vouches that no entry under `transfer/` has ever been deleted.
+with the mark that its payer has under `sent/`, unless --none-deleted vouches that no entry under
+`transfer/` has ever been deleted.
 
 Running a command that it prints twice does no harm. It names whatever it cannot mend, and then exits 1.
 So does the shell, which also does if a command has failed.
@@ -46,11 +47,11 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("--none-deleted", action="store_true")
 none_deleted = parser.parse_args().none_deleted
 
-lone_legs, lone_old_legs, marks, problems = {}, {}, set(), []
+lone_legs, lone_old_legs, marks, debited_marks, problems = {}, {}, {}, set(), []
 for record in records():
     account, key = record.get("account"), record.get("key", "")
     if key.startswith("due/"):
-        marks.add((account, key))
+        marks[account, key] = record.get("value")
     elif key.startswith("transfer/"):
         payer, payee, amount = order_in(record)
         names_accounts = all(isinstance(it, str) and "\0" not in it for it in (payer, payee))
@@ -63,6 +64,8 @@ for record in records():
         credit = f"received/{account}/{key[len('sent/'):]}" if key.startswith("sent/") else key
         if lone_old_legs.pop((credit, str(payee)), None) is None:
             lone_old_legs[credit, str(payee)] = record
+    elif key.startswith("sent/") and record.get("value"):
+        debited_marks.add((account, record["value"]))
 problems += [(it, "it is a lone leg by version 0.2 of transfer.py") for it in lone_old_legs.values()]
 
 commands = []
@@ -70,10 +73,11 @@ for (key, payer, payee, amount), leg in lone_legs.items():
     # No floor: the debit was allowed once, and the deposit that covered it may be missing too.
     account, delta = (payee, amount) if leg["account"] == payer else (payer, -amount)
     operations = ["expect-missing", key, "put", key, leg["value"], "add", "balance", str(delta)]
-    mark = "due/" + key.removeprefix("transfer/")
-    is_due = account == payee and (payee, mark) in marks
+    due = "due/" + key.removeprefix("transfer/")
+    mark = marks.get((payee, due))
+    is_due = account == payee and (payer, mark) in debited_marks
     if is_due:
-        operations += ["expect", mark, "1", "delete", mark]
+        operations += ["expect", due, mark, "delete", due]
     command = shlex.join(["quillmark", "execute", "--", account, *operations])
     if is_due or none_deleted:
         commands.append(command)

@@ -20,7 +20,7 @@ Only the last was built. The others were judged on paper.
 | Running totals for each pair of accounts | 3 | They would tell after any restore, but only for transfers that kept them, and they do not say which transfer is missing. Too much for an example. |
 | The payee is marked before the debit, and the credit takes the mark away | 4 | Chosen. |
 
-With the mark, it is a key's presence that allows a credit, so no deletion can cause one. The payer also keeps an empty `sent/ID`, since with both entries gone a repeat would look like a new transfer.
+With the mark, it is a key's presence that allows a credit, so no deletion can cause one. The payer also keeps `sent/ID`, since with both entries gone a repeat would look like a new transfer.
 
 Twelve senders repeated and abandoned transfers for 28 s, while all entries were deleted as they appeared and each node was killed in turn. All six balances matched the 2,021 debits.
 
@@ -29,5 +29,5 @@ Twelve senders repeated and abandoned transfers for 28 s, while all entries were
 - One more write, and one more rehearsal, which keeps a debited transfer from being marked again. A debit that fails after its rehearsal leaves a mark, which pays nothing by itself.
 - A backup cuts groups seconds apart, and a mark lasts milliseconds. So most lone legs of a real restore have none, and the script only names them.
   `--none-deleted` mends them all, on the operator's word. Only transfers that are atomic, in backups cut at one moment, would remove that question.
-- One race remains, found by reading. A `send` that stalls after its rehearsal, while a second run makes the same transfer and the payee's entry is deleted, marks the payee again.
-  A random mark that the debit records would close it. The manual says instead how old an entry must be.
+- The first form had a race, since every mark was the same. A `send` that stalled after its rehearsal, while a second run made the same transfer and the payee's entry was deleted,
+  marked the payee again, and paid 60 for 30. So a mark is now random, and the debit records it. Such a run still leaves a mark, which pays nothing. It costs one more read.

@@ -1316,6 +1316,10 @@ With one acknowledged write in ten sent again, seven of the tests that use `put`
 Three tests of `finish_transfers.py` now pass it `--none-deleted`, and demand what they did before: `the_example_finishes_transfers_that_have_only_one_leg`,
 `the_script_mends_the_examples_transfers_whichever_leg_a_restore_has_lost` and `the_scripts_commands_fail_as_a_whole_if_any_leg_is_not_made`.
 
+**Second reading,** of the transfers' tests. The old test of a lost credit was wrong, since a deleted entry leaves the same keys. The new one stages that state unchanged, and demands more: no payment, and then exactly one.
+The three that pass `--none-deleted` keep their stagings and assertions. The default mode, which they no longer run, has `nothing_is_paid_again_whichever_entries_have_been_deleted` and `a_credit_that_is_due_is_paid_once_though_its_entry_goes_before_the_payers_note`. All are as strict.
+Since marks became random, the test of a lost credit gives the payee the mark that its payer has recorded, in place of `1`.
+
 ## A restored cluster joins a series only by order
 
 Five tests restore a cluster and then back it up to the same series. They now pass [`--take-over`](../52-backup-locations.md) to `restore`, and demand what they did before:
@@ -1356,9 +1360,6 @@ Three things hold for all of them:
 | The five unit tests of `evidence.rs`, its generated histories, and those of `progress.rs` and `digests/answers.rs` | None | They tested the rules for suspects, witnesses and lining copies up, which are deleted. |
 
 The other tests of `backup_busy.rs`, and all of `backup_faults.rs` and `listing.rs`, are as they were. The helper `garble_balance` now waits for the three copies with `export --node`, so that its tests can be run against 79fb89a9.
-
-**Second reading,** of the transfers' tests. The old test of a lost credit was wrong, since a deleted entry leaves the same keys. The new one stages that state unchanged, and demands more: no payment, and then exactly one.
-The three that pass `--none-deleted` keep their stagings and assertions. The default mode, which they no longer run, has `nothing_is_paid_again_whichever_entries_have_been_deleted` and `a_credit_that_is_due_is_paid_once_though_its_entry_goes_before_the_payers_note`. All are as strict.
 
 ## Drafts and receipts in place of corroboration
 

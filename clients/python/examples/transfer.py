@@ -5,7 +5,8 @@
 
 A request is atomic within one account only. So the payee is first marked as due a credit. The debit
 then notes what is owed, and anyone may finish that later, as often as they like: the credit takes the
-mark away, and cannot run without it. Both legs put the same entry, which describes the whole transfer.
+mark away, and cannot run without it. A mark is random, and counts only if the debit has recorded it.
+Both legs put the same entry, which describes the whole transfer.
 
 A missing entry proves nothing, since old ones may be deleted. Where only that would speak for a
 payment, this program pays nothing and says so. Each payer has IDs of its own, and keeps each under
@@ -17,6 +18,7 @@ This is the convention of docs/backup.md, so examples/finish_transfers.py mends 
 import hashlib
 import json
 import os
+import secrets
 import sys
 from urllib.parse import quote
 
@@ -43,6 +45,11 @@ def name_of(transfer: str, payer: str) -> str:
     """No two transfers have the same, whatever their payers and IDs contain."""
     name = f"{quote(payer, safe='')}/{quote(transfer, safe='')}"
     return name if len(ENTRY + name) <= KEY_BYTES else hashlib.sha256(name.encode()).hexdigest()
+
+
+def sent_key(transfer: str, payer: str) -> str:
+    fits = len((SENT + transfer).encode()) <= KEY_BYTES
+    return SENT + (transfer if fits else name_of(transfer, payer))
 
 
 def entry_of(payer: str, payee: str, amount: int) -> str:
@@ -75,13 +82,16 @@ def rehearse(client: Client, account: str, entry: str, operations: list[Op]) -> 
         return False
 
 
-def mark_as_due(client: Client, name: str, entry: str, payee: str, amount: int) -> bool:
-    """Returns whether the payee has had the credit already, and is therefore not marked."""
-    operations = leg(name, entry, amount)
+def mark_as_due(client: Client, name: str, entry: str, payee: str, amount: int) -> bytes | None:
+    """Returns the mark, which may be another run's. There is none if the credit has been made."""
+    operations, mark = leg(name, entry, amount), secrets.token_hex(8).encode()
+    marking = [operations[0], ops.expect(DUE + name, None), ops.put(DUE + name, mark)]
     try:
         rehearse(client, payee, entry, operations)
-        return run_once(client, payee, entry, [operations[0], ops.put(DUE + name, "1")])
+        return None if run_once(client, payee, entry, marking) else mark
     except Aborted as aborted:
+        if aborted.op == 1:  # A rehearsal only puts there.
+            return aborted.current
         raise Impossible(f"the credit would fail: {aborted}") from None
 
 
@@ -91,16 +101,17 @@ def debit(client: Client, transfer: str, payer: str, payee: str, amount: int) ->
     if "\0" in payer + payee:
         raise Impossible("no command line could name that account, to mend it after a restore")
     name, entry = name_of(transfer, payer), entry_of(payer, payee, amount)
-    sent = SENT + (transfer if len((SENT + transfer).encode()) <= KEY_BYTES else name)
+    sent = sent_key(transfer, payer)
     guard, *change = leg(name, entry, -amount, floor=0)
     traces = [ops.expect(sent, None), ops.expect(OWED + name, None)]
-    operations = [guard, *traces, *change, ops.put(sent, ""), ops.put(OWED + name, entry)]
+    operations = [guard, *traces, *change]
     try:
-        # A transfer that has been debited must never be marked again.
+        # A transfer that has been debited needs no new mark.
         if rehearse(client, payer, entry, operations):
             return
-        if not mark_as_due(client, name, entry, payee, amount):
-            run_once(client, payer, entry, operations)
+        if mark := mark_as_due(client, name, entry, payee, amount):
+            notes = [ops.put(sent, mark), ops.put(OWED + name, mark + entry.encode())]
+            run_once(client, payer, entry, [*operations, *notes])
         elif client.get(payer, ENTRY + name) != entry.encode():  # Or another run has just made both.
             raise CannotTell(payer)
     except Aborted as aborted:
@@ -110,11 +121,11 @@ def debit(client: Client, transfer: str, payer: str, payee: str, amount: int) ->
         raise Impossible(why) from None
 
 
-def credit(client: Client, name: str, entry: str, payee: str, amount: int) -> None:
+def credit(client: Client, name: str, entry: str, payee: str, amount: int, mark: bytes) -> None:
     guard, *change = leg(name, entry, amount)
-    mark = [ops.expect(DUE + name, "1"), ops.delete(DUE + name)]
+    unmark = [ops.expect(DUE + name, mark), ops.delete(DUE + name)]
     try:
-        run_once(client, payee, entry, [guard, *mark, *change])
+        run_once(client, payee, entry, [guard, *unmark, *change])
     except Aborted as aborted:
         if aborted.op == 1:
             raise CannotTell(payee) from None
@@ -128,8 +139,9 @@ def finish(client: Client, payer: str) -> dict[str, Exception]:
         for key, value in owed:
             name, start = key.decode(errors="replace").removeprefix(OWED), key + b"\0"
             try:
-                order, entry = json.loads(value), value.decode()
-                credit(client, name, entry, order["to"], order["amount"])
+                mark, brace, rest = value.partition(b"{")
+                order, entry = json.loads(brace + rest), (brace + rest).decode()
+                credit(client, name, entry, order["to"], order["amount"], mark)
                 client.execute(payer, [ops.delete(key)])
             except (Error, Impossible, KeyError, TypeError, ValueError) as error:
                 stuck[name] = error
@@ -150,7 +162,8 @@ def main(client: Client, arguments: list[str]) -> bool:
             name, entry = name_of(transfer, payer), entry_of(payer, payee, int(amount))
             # That nothing is noted as owed proves nothing: a restore may have lost the credit since.
             try:
-                credit(client, name, entry, payee, int(amount))
+                mark = client.get(payer, sent_key(transfer, payer)) or b""
+                credit(client, name, entry, payee, int(amount), mark)
                 stuck.pop(name, None)
                 is_done = True
             except (Error, Impossible) as error:

@@ -141,6 +141,30 @@ async fn a_credit_that_is_due_is_paid_once_though_its_entry_goes_before_the_paye
 }
 
 #[tokio::test]
+async fn a_send_that_stalls_while_another_finishes_its_transfer_pays_nothing_again() {
+    let cluster = Cluster::start(3).await;
+    set_balance(&cluster, "alice", "100").await;
+    let send = ["send", "1", "alice", "bob", "30"];
+    let mut stalled = python("clients/python/tests/stalled_transfer.py");
+    let outcome = run(stalled.arg(cluster.address(1)).args(send)).await;
+    assert_eq!(balance(&cluster, "bob").await, 30);
+    outcome.fails_with("cannot tell");
+    transfer(&cluster, &send).await.fails_with("cannot tell");
+    mend_as_documented(&cluster).await.fails_with("cannot tell");
+    assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
+}
+
+#[tokio::test]
+async fn a_send_goes_on_with_the_mark_that_an_earlier_one_has_left() {
+    let cluster = Cluster::start(3).await;
+    set_balance(&cluster, "alice", "100").await;
+    cluster.client.put("bob", "due/alice/1", "17").await.unwrap();
+    transfer(&cluster, &["send", "1", "alice", "bob", "30"]).await.succeeds();
+    assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
+    assert_eq!(cluster.client.get("bob", "due/alice/1").await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn a_repeated_transfer_makes_a_credit_that_a_restore_has_lost_only_if_it_is_marked() {
     let cluster = Cluster::start(3).await;
     set_balance(&cluster, "alice", "100").await;
@@ -152,7 +176,8 @@ async fn a_repeated_transfer_makes_a_credit_that_a_restore_has_lost_only_if_it_i
     transfer(&cluster, &send).await.fails_with("cannot tell");
     assert_eq!(balance(&cluster, "bob").await, 0);
     // As if it had been cut between the mark and the credit.
-    cluster.client.put("bob", "due/alice/1", "1").await.unwrap();
+    let mark = cluster.client.get("alice", "sent/1").await.unwrap().unwrap();
+    cluster.client.put("bob", "due/alice/1", mark).await.unwrap();
     for _ in 0..2 {
         transfer(&cluster, &send).await.succeeds();
         assert_eq!((balance(&cluster, "alice").await, balance(&cluster, "bob").await), (70, 30));
