@@ -7,12 +7,12 @@ mod task;
 
 pub(crate) use answers::{Answer, Answers, PREPAID_REPLY_BYTES};
 pub(crate) use task::Question;
-pub use task::{DraftOrder, Drafted, Outcome, Reading, Readout, Task};
+pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 
 use crate::{Budget, SnapshotOrder};
 use evaluate::{NotInMemory, Reach};
-use quillmark_ledger::{Cache, Draft, Stack};
-use quillmark_model::{Applied, Data, GroupId};
+use quillmark_ledger::{Cache, Draft, Stack, receipt_of};
+use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
 
 /// A task that stores more than this leaves the last of the store's buffer to those that do not.
 const MAX_SMALL_WRITE_BYTES: usize = 2 << 10;
@@ -59,6 +59,13 @@ impl Applier {
             assert!(self.run(context, &task, Reach::Disk, emit).is_ok(), "a task may use the disk");
         }
         self.account(cached_bytes, context.budget);
+    }
+
+    /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.
+    pub fn opinion(&self, replica: ReplicaId) -> Option<Opinion> {
+        let head = self.drafts.last().map(|draft| &draft.applied).or(self.stored.as_deref());
+        let head = head.filter(|head| head.replica == replica && !self.is_condemned)?;
+        Some(Opinion { receipt: receipt_of(head).ok()??, is_agreed: self.drafts.is_empty() })
     }
 
     /// Runs `task` if that takes no waiting, and says whether it did. It never passes on an order.
@@ -119,6 +126,11 @@ impl Applier {
                 budget.finish_applying(bytes);
                 if reach == Reach::Disk && bytes > MAX_SMALL_WRITE_BYTES {
                     data.spare_reserve();
+                }
+            }
+            Task::Tell(envelope) => {
+                if let opinion @ Some(_) = self.opinion(envelope.from) {
+                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }));
                 }
             }
             Task::Discard => self.discard(),

@@ -21,7 +21,7 @@ mod status;
 mod turn;
 mod writes;
 
-pub use apply::{Applier, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
+pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 pub use budget::{Budget, Limits};
 pub use consensus::{is_loadable, memory_of};
 pub use replica::{Replica, redirect};

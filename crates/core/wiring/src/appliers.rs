@@ -1,9 +1,9 @@
 //! Where the tasks that a replica could not run in its own turn are run, and where their outcomes go.
 
-use crate::{Handling, Io, Mail, snapshots};
+use crate::{Handling, Io, Mail, peers::send, snapshots};
 use quillmark_coordinator::Event;
-use quillmark_model::{Data, GroupId};
-use quillmark_replica::{Applier, Context, Input, Outcome, Task};
+use quillmark_model::{Body, Data, Envelope, GroupId, Opinion, Urgency};
+use quillmark_replica::{Applier, Beside, Context, Input, Outcome, Task};
 
 /// Runs a group's tasks, and waits whenever `data` does. Returns the size of the replies that they made.
 pub fn apply(
@@ -22,7 +22,15 @@ pub fn apply(
     applier.turn(context, tasks, &mut |outcome| {
         reply_bytes += outcome.reply_bytes();
         match outcome {
-            Outcome::Drafted(it) => _ = io.post([Mail::signal(group, Input::Drafted(it.into()))]),
+            Outcome::Drafted(drafted) => {
+                let handling = match drafted.beside {
+                    Beside::Sync => Handling::Idle,
+                    Beside::Replication => Handling::Answer,
+                    Beside::Nothing => Handling::Prompt,
+                };
+                io.post([Mail { handling, ..Mail::signal(group, Input::Drafted(drafted.into())) }]);
+            }
+            Outcome::Tell(envelope) => send(io, [(envelope, Urgency::Quiet)]),
             Outcome::Readout(it) => _ = io.post([Mail::signal(group, Input::Readout(it.into()))]),
             Outcome::Unreadable(id) => snapshots::condemn(io, group, id),
             Outcome::SendSnapshot(order) => io.send_snapshot(group, order),
@@ -30,6 +38,23 @@ pub fn apply(
         }
     });
     reply_bytes
+}
+
+/// Gives an acknowledgement the receipt of the draft that was made during its sync. If that is not
+/// ready, returns the task that sends it afterwards: an acknowledgement never waits for a cold read.
+pub(crate) fn add_receipt(io: &impl Io, envelope: &mut Envelope) -> Option<Mail<Task>> {
+    let Envelope { group, from, to, term, body: Body::AppendAccepted { index }, .. } = *envelope
+    else {
+        return None;
+    };
+    let covers = |it: &Opinion| it.receipt.position.index >= index;
+    if !envelope.opinion.as_ref().is_some_and(covers) {
+        io.with_idle_applier(group, |applier, _| {
+            envelope.opinion = applier.opinion(from).or(envelope.opinion);
+        });
+    }
+    let late = || Task::Tell(Envelope::new(group, from, to, term, Body::Receipt).into());
+    (!envelope.opinion.as_ref().is_some_and(covers)).then(|| mail((group, late())))
 }
 
 /// Entries are bounded by the node's budget, and so are reads.

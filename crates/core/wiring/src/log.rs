@@ -1,12 +1,20 @@
 //! What goes to the log, and what follows once it is durable.
 
-use crate::{AfterSync, Handling, Io, Mail, peers::send};
+use crate::{AfterSync, Handling, Io, Mail, appliers::add_receipt, peers::send};
 use quillmark_coordinator::Event;
 use quillmark_model::{Body, Envelope, GroupId, Urgency};
 use quillmark_replica::Input;
 
 /// These jobs are durable. Those of one group, and all values, must come in the order written.
-pub fn synced(io: &impl Io, done: Vec<AfterSync>) {
+pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
+    let messages = done.iter_mut().filter_map(|waiting| match waiting {
+        AfterSync::Replica { then_send, .. } => Some(then_send),
+        AfterSync::Coordinator(_) => None,
+    });
+    let late: Vec<_> = messages.flatten().filter_map(|it| add_receipt(io, it)).collect();
+    if !late.is_empty() {
+        io.post_tasks(late);
+    }
     // Before any message goes, so that no answer to one can overtake this.
     io.post(done.iter().filter_map(|waiting| match waiting {
         AfterSync::Replica { group, then_send, urgency } => {

@@ -37,16 +37,17 @@ pub fn take_turn<I: Io>(
 
 /// Passes on the effects of any number of turns. Only their counters are left, for the caller.
 pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
+    // First, because one of the tasks may report that a removed replica has sent its last reply.
+    reply(io, effects.replies.drain(..));
+    // Before the log, whose sync must find the drafts made or queued.
+    if !effects.tasks.is_empty() {
+        io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
+    }
     if !effects.writes.is_empty() {
         io.write(effects.writes.drain(..).map(job));
     }
     if !effects.messages.is_empty() {
         send(io, effects.messages.drain(..));
-    }
-    // First, because one of the tasks may report that a removed replica has sent its last reply.
-    reply(io, effects.replies.drain(..));
-    if !effects.tasks.is_empty() {
-        io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
     }
     if !effects.spool_tasks.is_empty() {
         io.spool(effects.spool_tasks.drain(..));

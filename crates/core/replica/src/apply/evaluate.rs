@@ -28,7 +28,7 @@ pub(super) fn draft(
     reach: Reach,
     budget: &Budget,
 ) -> Result<Option<(Draft, Drafted)>, NotInMemory> {
-    let &DraftOrder { index, ref entry, generation, is_careful, is_awaited } = order;
+    let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
     let Some(decoded) = Command::decode(entry) else {
         // The copy cannot go on without it, and a snapshot takes the place of both.
         stack.data.note_malformed(stack.group, "an entry of its log");
@@ -51,7 +51,10 @@ pub(super) fn draft(
         Command::Adopt(adoption) => (false, adoption.trusted),
     };
     let replica = draft.applied.replica;
-    Ok(Some((draft, Drafted { replica, index, generation, findings, is_sweep, trusted, answers })))
+    Ok(Some((
+        draft,
+        Drafted { replica, index, generation, beside, findings, is_sweep, trusted, answers },
+    )))
 }
 
 /// On the leader, each read's deadline is judged by `unix_micros` just before it would run. A follower

@@ -4,7 +4,7 @@ use super::Answers;
 use crate::{SnapshotOrder, consensus::memory_of};
 use bytes::Bytes;
 use quillmark_ledger::Findings;
-use quillmark_model::{Applied, Entry, MapVersion, Position, ReplicaId};
+use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId};
 
 /// Work for an [`Applier`](super::Applier). A group's tasks must run in order.
 pub enum Task {
@@ -21,6 +21,8 @@ pub enum Task {
     },
     /// Drop the drafts that were not to be stored.
     Discard,
+    /// Have this message sent, with the receipt of the last draft.
+    Tell(Box<Envelope>),
     /// Work out some reads.
     Read(Box<Reading>),
     /// Passed on once the store holds everything before it, and names its receiver as a member.
@@ -55,6 +57,8 @@ pub enum Outcome {
     Readout(Readout),
     /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
     Unreadable(ReplicaId),
+    /// See [`Task::Tell`].
+    Tell(Envelope),
     /// See [`Task::SendSnapshot`].
     SendSnapshot(SnapshotOrder),
     /// See [`Task::Enforced`].
@@ -81,6 +85,18 @@ pub struct DraftOrder {
     pub(crate) is_careful: bool,
     /// Whether clients wait for its replies here.
     pub(crate) is_awaited: bool,
+    pub(crate) beside: Beside,
+}
+
+/// What a draft is made beside. That says how soon its replica needs to hear of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Beside {
+    /// A follower's sync. The acknowledgement takes the receipt from the applier, or else [`Task::Tell`] follows it.
+    Sync,
+    /// A leader's replication. It counts towards [`Replica::answers_needed`](crate::Replica::answers_needed).
+    Replication,
+    /// Nothing.
+    Nothing,
 }
 
 /// What came of an entry on this copy.
@@ -88,6 +104,8 @@ pub struct Drafted {
     pub(crate) replica: ReplicaId,
     pub(crate) index: u64,
     pub(crate) generation: u32,
+    /// As it was ordered.
+    pub beside: Beside,
     pub(crate) findings: Findings,
     /// Whether it is without requests, and so ends any plan for a sweep.
     pub(crate) is_sweep: bool,

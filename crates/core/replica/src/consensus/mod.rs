@@ -119,6 +119,11 @@ impl Consensus {
         self.raft.raft_log.applied == self.last_index()
     }
 
+    /// Whether an entry has yet to be taken for the disk, and is not known to be committed.
+    pub(crate) fn is_fresh(&self, index: u64) -> bool {
+        index >= self.raft.raft_log.unstable.offset && index > self.committed()
+    }
+
     /// An entry that is in memory, whether or not it has been taken for the disk.
     pub(crate) fn entry(&self, index: u64) -> Option<Entry> {
         let unstable = &self.raft.raft_log.unstable;

@@ -1,6 +1,7 @@
 //! How many acknowledgements a leader needs before it is worth a turn.
 //!
-//! Of the three that a write brings, only the second commits it. This decides only how soon mail is
+//! Of the three that a write brings, only the second commits it, and the leader's own draft counts as another.
+//! This decides only how soon mail is
 //! read, and so does not bear on safety.
 
 use super::Member;
@@ -15,7 +16,8 @@ impl<T> Member<T> {
             return 0;
         }
         let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
-        (voters.len() / 2 + 1).saturating_sub(holders.count()).max(1) as u8
+        let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count()).max(1);
+        acknowledgements as u8 + u8::from(self.drafted() <= consensus.handed())
     }
 
     /// Whether it leads, has sent all that it has to everyone, and has nothing else to do.

@@ -10,7 +10,7 @@ use super::{
     agreement::{Agreement, Retry, Slot, Source},
 };
 use crate::{
-    DraftOrder, Drafted, Outcome, Task, Turn,
+    Beside, DraftOrder, Drafted, Outcome, Task, Turn,
     apply::{Answer, PREPAID_REPLY_BYTES},
     consensus::memory_of,
 };
@@ -65,7 +65,9 @@ impl<T> Member<T> {
                 Outcome::Drafted(drafted) => self.take_draft(drafted, turn),
                 Outcome::Readout(readout) => self.take_readout(readout, turn),
                 Outcome::Unreadable(_) => self.condemn(turn),
-                Outcome::SendSnapshot(_) | Outcome::Enforced(_) => unreachable!("these are queued"),
+                Outcome::Tell(_) | Outcome::SendSnapshot(_) | Outcome::Enforced(_) => {
+                    unreachable!("these are queued")
+                }
             }
         }
     }
@@ -102,8 +104,9 @@ impl<T> Member<T> {
         let Some(agreement) = self.lasting.agreement.as_mut().filter(|_| is_current) else {
             return;
         };
-        self.owes_receipt |=
-            drafted.findings.receipt.is_some() && !agreement.is_settled_elsewhere(drafted.index);
+        self.owes_receipt |= drafted.beside == Beside::Nothing
+            && drafted.findings.receipt.is_some()
+            && !agreement.is_settled_elsewhere(drafted.index);
         if drafted.answers.bytes > PREPAID_REPLY_BYTES {
             self.lasting.pace.spend(drafted.answers.bytes, turn);
         }
@@ -123,7 +126,9 @@ impl<T> Member<T> {
         if others.is_empty() {
             return None;
         }
-        let is_due = earlier.is_some_and(|it| it.at <= turn.now);
+        // The others learn that they differ only from this copy's receipt, which it has just made again.
+        let has_redrafted = self.owes_receipt && agreement.redraft.is_some();
+        let is_due = has_redrafted || earlier.is_some_and(|it| it.at <= turn.now);
         for &other in others.iter().filter(|_| is_due) {
             for body in [consensus.notice(other, self.lasting.retention.settled), Body::AskReceipt]
             {
@@ -165,10 +170,22 @@ impl<T> Member<T> {
             self.agreement().push(Slot { position, bytes, is_careful, drafted: None });
             let (generation, is_awaited) =
                 (self.lasting.generation, self.requests.awaits(position));
-            self.run(
-                Task::Draft(DraftOrder { index, entry, generation, is_careful, is_awaited }),
-                turn,
-            );
+            let beside = match self.consensus.is_fresh(index) && !is_careful {
+                true if self.consensus.is_leader() => Beside::Replication,
+                true => Beside::Sync,
+                false => Beside::Nothing,
+            };
+            static MODE: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
+                std::env::var("QM_DRAFT").map_or(2, |it| it.parse().unwrap())
+            });
+            let is_inline = *MODE == 0 || *MODE == 1 && self.consensus.is_leader();
+            let beside = if *MODE == 0 { Beside::Nothing } else { beside };
+            let order = DraftOrder { index, entry, generation, is_careful, is_awaited, beside };
+            if is_inline {
+                self.run(Task::Draft(order), turn)
+            } else {
+                turn.hand_to_applier(Task::Draft(order))
+            }
         }
     }
 
@@ -187,6 +204,11 @@ impl<T> Member<T> {
         }
         self.consensus.agree(index, receipt);
         turn.budget.begin_applying(bytes);
+        static STORE: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("QM_STORE").is_ok());
+        if *STORE && self.consensus.is_leader() {
+            return turn.hand_to_applier(Task::Store { index, bytes });
+        }
         self.run(Task::Store { index, bytes }, turn);
     }
 

@@ -233,7 +233,8 @@ impl<T> Member<T> {
         if is_from_leader {
             self.lasting.election.follow(from, turn.world);
             let body = Body::AppendAccepted { index: applied.position.index };
-            held.push(Envelope::new(turn.group, self.id(), from, term, body));
+            let envelope = Envelope::new(turn.group, self.id(), from, term, body);
+            held.push(Envelope { opinion: self.opinion(), ..envelope });
         }
         let first_index = applied.position.index + 1;
         let entries = (first_index..).map_while(|index| self.consensus.entry(index)).collect();

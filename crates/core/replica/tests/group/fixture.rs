@@ -364,6 +364,7 @@ impl Group {
             Outcome::Readout(readout) => returned.push(Input::Readout(readout.into())),
             Outcome::SendSnapshot(order) => self.orders.push(order),
             Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
+            Outcome::Tell(envelope) => self.in_flight.push_back(envelope),
             Outcome::Enforced(_) => {}
         });
         returned.into_iter().for_each(|input| self.turn(node, Some(input)));
@@ -380,6 +381,14 @@ impl Group {
                 Some(folded) => folded.absorb(record),
                 None => own.record = Some(record),
             }
+            let applier = own.applier.get_mut();
+            let with_receipt = |it: Envelope| match it.body {
+                Body::AppendAccepted { .. } => {
+                    Envelope { opinion: applier.opinion(it.from).or(it.opinion), ..it }
+                }
+                _ => it,
+            };
+            let then_send: Vec<_> = then_send.into_iter().map(with_receipt).collect();
             self.in_flight.extend(then_send);
             self.turn(node, Some(Input::Persisted));
         }

@@ -28,6 +28,11 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
         node.transport.flush();
         yield_now().await;
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
+        static NO_BEAT: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("QM_NO_BEAT").is_ok());
+        if *NO_BEAT {
+            continue;
+        }
         thread::sleep(beat.next(writing.elapsed()).saturating_sub(began.elapsed()));
     }
 }
