@@ -136,7 +136,7 @@ impl Group<'_> {
         }
         ensure!(
             has_sound || is_adopted,
-            "group {name} has no sums yet. It gets them by itself if its copies are equal. Otherwise \
+            "group {name} has no sums yet. It gets them by itself if its copies are in service, and equal. Otherwise \
              compare them (`quillmark export --group {name} --node N`), and name the right one: \
              `quillmark cluster mend {name} --accept --node N`"
         );
@@ -191,12 +191,14 @@ async fn inspect(node: NodeConnection) -> Result<Response<Inspection>, Status> {
 }
 
 fn describe(node: u32, reply: &MendReply) -> String {
+    let is_condemned = reply.copy.as_ref().is_some_and(|it| it.standing() == Standing::Condemned);
     let outcome = match reply.copy.as_ref().map(CopyReport::finding) {
         _ if reply.is_accepted => "has been accepted as it is",
         Some(Finding::Sound) if reply.borrowed > 0 => {
             &format!("has been mended, with {} records from the others", reply.borrowed)
         }
         Some(Finding::Sound) => "is sound",
+        Some(Finding::Unadopted) if is_condemned => "can be read, but version 0.2 has condemned it",
         Some(Finding::Unadopted) => "can be read, and has no sums",
         Some(Finding::Unreadable) => "cannot be read",
         _ => "is damaged, and nothing that the others have mends it",

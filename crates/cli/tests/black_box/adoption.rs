@@ -2,7 +2,7 @@
 
 use crate::{
     formats::{exported_from, start_on_sample},
-    harness::{Cluster, Filling, GROUPS, until},
+    harness::{Cluster, GROUPS, quillmark, run, until},
     scrub::{alter, await_all_alike, hashes, total},
 };
 use quillmark_proto::group_of;
@@ -48,11 +48,12 @@ async fn a_copy_that_is_replaced_before_its_group_is_adopted_is_shelved_until_it
     };
     cluster.pause(laggard).await;
     await_missed(&cluster, 1).await;
-    let filling = Filling::write(&cluster, group, 1).await;
+    let add = format!("add alice count 1 --timeout 30s --address {}", cluster.address(leader));
+    run(&mut quillmark(&add)).await.succeeds();
     cluster.pause(third).await;
     await_missed(&cluster, 2).await;
     cluster.nodes.resume(laggard).unwrap();
-    Filling::write(&cluster, group, 1).await;
+    run(&mut quillmark(&add)).await.succeeds();
     assert_eq!(cluster.copy(laggard, group).await.shelved, 1);
 
     cluster.kill(third).await;
@@ -62,7 +63,7 @@ async fn a_copy_that_is_replaced_before_its_group_is_adopted_is_shelved_until_it
     cluster.restart_all().await;
     until("all are adopted", async || total(&cluster, "unadopted_copies").await == 0).await;
     await_all_alike(&cluster, &NODES, group).await;
-    filling.verify(&cluster).await;
+    assert_eq!(cluster.shell("get alice count").await.succeeds(), "2\n");
     assert_eq!(cluster.shell(&format!("{export} --shelved")).await.stdout(), old);
     cluster.shell(&retire(laggard)).await.fails_with(&format!("discard-shelved {laggard}"));
     cluster.shell(&format!("cluster discard-shelved {laggard} --yes")).await.succeeds();
