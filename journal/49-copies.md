@@ -26,15 +26,32 @@ The rules lived in the node, the store and the command, where the simulator coul
 
 A stopped copy that is let go stays *held* in the store until its applier has started afresh. Otherwise a write that the store had refused could pass for one that it took.
 
+## What was shown
+
+Each of these tests in `black_box/wrong_values.rs` was run once against 79fb89a9, and passes now.
+
+| Bug | On 79fb89a9 |
+|---|---|
+| `get` with a damaged leader | It did not give 100. |
+| 164 | A copy stayed shelved. |
+| 257 | The group stayed at two copies. |
+| 259 | The learner kept its copy. That test damages the learner, since no earlier release can be linked. |
+| 265, 275 | The group did not answer within 30 s. |
+| 268 | The guarded write ended as `OUTCOME_UNKNOWN`. |
+| 277 | `get` did not give 100. |
+
 ## Wrong guesses
 
 - **That any voter with a sound copy can send it.** A stopped copy first waited a minute whenever one was in sight. But a replica that a move has voted out learns of that late, or never.
   With all three staying copies stopped for its sake, the group served nothing for that minute: bug 275 again, only shorter. The test for 275 found it. A copy now waits that long only for a leader, and otherwise 5 s.
 - **That a lost write always leaves a trace.** If the next write to that key is drafted before the first is stored, it never reads the older version, and overwrites it. The copy is then right, and proves so.
+- **That a head shows at start-up whether its group needs adoption.** After a kill, a group's first writes may be only in the log, and its head then looks like a new group's. Such groups were passed over until the scrubber met them.
+  A run that upgraded a live cluster of 79fb89a9 showed it. A copy with no receipt now stays listed until it has stored its log.
 
 ## What is left
 
 - With the same damage on two copies, they agree on a wrong answer until one of them is proved.
 - A repair deletes the copy of a node that was given up on, even if the group is not adopted. Version 0.2 did the same.
 - A copy that is shelved after its node's retirement has begun holds up nothing. It stays in that node's directory.
+- A member that gets its group's first old entries only after the upgrade, and then leads before the group is adopted, learns of that from its scrubber or from a move.
 - A damaged mark is lifted only by a sound proof, so a copy that nothing can replace is read again and again, for at most a quarter of the time.

@@ -142,7 +142,8 @@ fn assemble(
     let bulk_runtime = start_runtime("snapshot", threads(2))?;
     let snapshots = Snapshots::new(bulk_runtime.clone());
     let expected_groups = settings.replicas() as usize;
-    let copies = Copies::new(Adoptions::new(&groups));
+    let is_inherited = store.state().is_inherited();
+    let copies = Copies::new(Adoptions::new(groups.iter().filter(|_| is_inherited)));
     let node = Arc::new_cyclic(|this| Node {
         this: this.clone(),
         budget: Budget::new(Limits {

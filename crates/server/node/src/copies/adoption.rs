@@ -49,16 +49,17 @@ pub(crate) struct Adoptions {
 }
 
 impl Adoptions {
-    /// For the groups that a starting node has found.
+    /// For the groups that a starting node has found in a store that version 0.2 has used.
     pub(crate) fn new<'a>(
         groups: impl IntoIterator<Item = (&'a GroupId, &'a Stored)>,
     ) -> Adoptions {
         let is_pending = |(_, stored): &(_, &Stored)| {
-            let arriving = match &stored.record {
-                Some(LogRecord::Tail(tail)) => tail.restore.as_deref(),
-                _ => None,
+            let (arriving, has_entries) = match &stored.record {
+                Some(LogRecord::Tail(tail)) => (tail.restore.as_deref(), !tail.entries.is_empty()),
+                _ => (None, false),
             };
-            !stored.applied.iter().chain(arriving).all(is_adopted)
+            let head = arriving.or(stored.applied.as_ref()).map(quillmark_copies::describe);
+            may_need_adoption(&head.unwrap_or_default(), has_entries)
         };
         let pending = groups.into_iter().filter(is_pending).map(|(&group, _)| group).collect();
         Adoptions { pending: Mutex::new(pending), ..Adoptions::default() }
@@ -98,8 +99,13 @@ pub(crate) async fn before_sending(
     order: SnapshotOrder,
 ) -> Result<(), &'static str> {
     let unadopted = || block_in_place(|| node.state.applied(group)).filter(|it| !is_adopted(it));
-    if unadopted().is_none() {
-        return Ok(());
+    match unadopted().map(|it| Head::of(&it)) {
+        None => return Ok(()),
+        Some(None) => {
+            node.copies.prove_soon(group);
+            return Err("its head is bad");
+        }
+        Some(Some(_)) => {}
     }
     let until = Instant::now() + EARLY_TIMEOUT;
     // An urgent one is for a group that has no other voter at hand.
@@ -113,15 +119,20 @@ pub(crate) async fn before_sending(
     may_go.then_some(()).ok_or("its group moves only for repair until it is adopted")
 }
 
+/// A copy that was never written needs none, unless entries of version 0.2 are yet to be replayed on it.
+fn may_need_adoption(copy: &CopyReport, has_entries: bool) -> bool {
+    copy.index > 0 && !copy.is_adopted || has_entries && !copy.has_receipt
+}
+
 async fn attempt(node: &Node, group: GroupId) -> Vote {
     let Adoptions { pending, disputes } = &node.copies.adoptions;
-    let own = block_in_place(|| report::describe(node, group)).filter(|it| !it.is_adopted);
-    let Some(own) = own else {
+    let own = block_in_place(|| report::describe(node, group)).unwrap_or_default();
+    if !may_need_adoption(&own, own.logged > own.index) {
         pending.lock().remove(&group);
         disputes.lock().remove(&group);
         return Vote::Needless;
-    };
-    if !own.leads {
+    }
+    if !own.leads || own.is_adopted {
         disputes.lock().remove(&group);
         return Vote::Short;
     }

@@ -102,7 +102,7 @@ impl State {
     }
 
     /// Whether an earlier release has used this store.
-    pub(super) fn is_inherited(&self) -> bool {
+    pub fn is_inherited(&self) -> bool {
         self.read::<()>(Key::Inherited).is_ok_and(|it| it.is_some())
     }
 
