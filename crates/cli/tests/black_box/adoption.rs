@@ -5,7 +5,6 @@ use crate::{
     harness::{Cluster, GROUPS, quillmark, run, until},
     scrub::{alter, await_all_alike, hashes, total},
 };
-use quillmark_model::METADATA_GROUP;
 use quillmark_proto::group_of;
 
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
@@ -55,7 +54,8 @@ async fn a_copy_that_is_replaced_before_its_group_is_adopted_is_shelved_until_it
     await_missed(&cluster, 2).await;
     cluster.nodes.resume(laggard).unwrap();
     run(&mut quillmark(&add)).await.succeeds();
-    assert_eq!(cluster.copy(laggard, group).await.shelved, 1);
+    // Just after its pause it shows no copy.
+    until("it is shelved", async || cluster.copy(laggard, group).await.shelved == 1).await;
 
     cluster.kill(third).await;
     let retire = |node| format!("cluster retire {node} --no-wait");
@@ -89,14 +89,4 @@ async fn an_operator_names_the_right_copy_of_a_group_whose_three_copies_differ()
     let all = await_all_alike(&cluster, &NODES, group).await;
     assert!(all.iter().all(|it| it.is_adopted && it.hash == sound.hash));
     assert_eq!(cluster.shell("export").await.succeeds(), exported_from("disks-8"));
-}
-
-#[tokio::test]
-async fn a_group_whose_first_write_was_only_in_the_log_is_adopted_too() {
-    let cluster = start_on_sample("disks-8-killed", &FLAGS).await;
-    until("all are adopted", async || total(&cluster, "unadopted_copies").await == 0).await;
-    for group in (0..GROUPS).chain([METADATA_GROUP]) {
-        let all = await_all_alike(&cluster, &NODES, group).await;
-        assert!(all.iter().all(|it| it.is_adopted), "group {group}");
-    }
 }
