@@ -1390,7 +1390,7 @@ The replica's tests, before and after. The verdicts are a second reading, by som
 | The ledger's `an_entry_that_cannot_be_decoded_is_no_batch` | Entries of the new format | **Looser:** the checksum caught three of five cases, and the decoder of the second format went untested. **Mended:** it runs both. |
 | The simulator's check that a removed replica serves nothing | Made when a turn was taken, and only for replies | **Looser:** it had been made when the replies left, and for entries applied in a turn. **Mended.** Refusals that the ledger makes are still not counted. |
 | The simulator's routine messages | Also the metadata group's reads and their checksums | As strict. They go with the confirmations that were routine already. |
-| `acknowledge-before-sync`, `keep-stale-index` and `read-without-quorum` | Moved to the new code | They plant the same bugs. |
+| `acknowledge-before-sync`, `keep-stale-index` and `read-without-quorum` | Moved to the new code | They plant the same bugs, and each is caught. But a second copy's check now hides most stale reads: 1,500 seeds missed the third, and only a staged test of the simulator caught it. `a_deposed_leader_tells_nothing_though_a_follower_that_lags_finds_the_same` now stages the stale read itself. |
 
 ## Copies that are proved
 

@@ -2,7 +2,7 @@
 
 use crate::{
     agreement::{with_a_balance_of_100, with_damage},
-    fixture::{A_WHILE, Group, id, written_once},
+    fixture::{A_WHILE, Group, envelope, id, written_once},
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_model::{Body, Envelope};
@@ -100,6 +100,30 @@ fn a_read_is_tried_again_if_its_question_is_lost_or_overtaken_by_writes() {
         group.deliver_all();
         assert_eq!((told(&mut group), &group.proofs), (vec![Ok("2".into())], &vec![]));
     }
+}
+
+#[test]
+fn a_deposed_leader_tells_nothing_though_a_follower_that_lags_finds_the_same() {
+    let mut group = written_once();
+    group.receive(envelope(1, 2, 1, Body::TimeoutNow));
+    group.write(2);
+    // Node 3 hears of no commit, and so stores nothing more.
+    while let Some(mut envelope) = group.in_flight.pop_front() {
+        if let Body::Append { commit, .. } | Body::Notice { commit, .. } = &mut envelope.body {
+            *commit = 0;
+        }
+        if envelope.to != id(1) {
+            group.receive(envelope);
+        }
+    }
+    assert_eq!(told(&mut group), [Ok("2".into())]);
+    get(&mut group, &["key"]);
+    let late =
+        group.deliver(|it| matches!(it.body, Body::Read { .. } | Body::ReadChecksums { .. }));
+    assert_eq!(told(&mut group), []);
+    group.in_flight.extend(late);
+    group.deliver_all();
+    assert_eq!(told(&mut group), [Err(Reason::NotLeader)]);
 }
 
 #[test]
