@@ -1,7 +1,9 @@
 //! Works out what an entry would make of a copy, without storing it.
 
 use crate::{
-    Batch, Cache, Command, Decoded, Ledger, Oversized, format,
+    Batch, Cache, Command, Decoded, Ledger, Oversized,
+    filter::Filter,
+    format,
     head::{self, BadHead},
     overlay::Overlay,
 };
@@ -17,6 +19,7 @@ pub struct Draft {
     pub applied: Applied,
     /// Ascending by key.
     pub changes: Vec<Change>,
+    pub(crate) filter: Filter,
 }
 
 /// What else comes of an entry.
@@ -146,7 +149,10 @@ impl Desk<'_> {
         if is_signed || !head.summary.is_empty() || matches!(command, Command::Writes(_)) {
             applied.summary = summary.into();
         }
-        (Draft { applied, changes }, Findings { receipt, sweep_after, backdate })
+        (
+            Draft { applied, filter: Filter::of(&changes), changes },
+            Findings { receipt, sweep_after, backdate },
+        )
     }
 }
 

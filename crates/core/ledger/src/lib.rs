@@ -11,6 +11,7 @@ mod command;
 mod contents;
 mod distant;
 mod draft;
+mod filter;
 mod forgotten;
 mod format;
 mod head;

@@ -3,7 +3,13 @@
 use crate::{Draft, Sums, scanned::Scanned};
 use bytes::Bytes;
 use quillmark_model::{Change, CopyId, Data, GroupId};
-use std::{cell::RefCell, collections::BTreeMap, iter, ops::Bound};
+use std::{
+    cell::{LazyCell, RefCell},
+    collections::BTreeMap,
+    iter,
+    ops::Bound,
+};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// New values by key. `None` is a deletion.
 pub(crate) type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
@@ -67,7 +73,11 @@ impl<'a> Overlay<'a> {
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Bytes> {
-        let in_draft = |Draft { changes, .. }: &'a Draft| {
+        let hash = LazyCell::new(|| xxh3_64(key));
+        let in_draft = |Draft { changes, filter, .. }: &'a Draft| {
+            if !self.is_careful && !filter.may_contain(|| *hash) {
+                return None;
+            }
             changes.binary_search_by(|(it, _)| it[..].cmp(key)).ok().map(|at| &changes[at].1)
         };
         match self.edits.changes.get(key).or_else(|| self.drafts.iter().rev().find_map(in_draft)) {

@@ -5,6 +5,7 @@ use crate::{
     Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Dormant,
     writes::Writes,
 };
+use quillmark_ledger::Command;
 use quillmark_model::{
     Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
 };
@@ -212,6 +213,8 @@ impl<T> Member<T> {
         }
         let later = (position.index + 1..).map_while(|index| self.consensus.entry(index));
         let kept = if reaches { later.collect() } else { Vec::new() };
+        // No snapshot would ever get past it. A restart reads it from the log again.
+        assert!(kept.iter().all(Command::is_intact), "an entry has been damaged in memory");
         (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
         self.lasting.forget_drafts();
         self.requests.abandon(snapshot.from.node(), turn);
