@@ -323,7 +323,7 @@ fn a_learner_that_alone_holds_the_last_write_is_not_passed_over() {
         simulation.run_for(20 * MILLISECOND);
         simulation.network.filters.clear();
         simulation.withhold(group, move |it| [1, laggard].contains(&it.to.node()));
-        // Nothing later may be committed while the write is being corroborated.
+        // Nothing later may be committed while the write awaits its second receipt.
         simulation.stop_before(group, holder, |it| {
             it.outgoing.is_empty() && it.voters.iter().any(|id| id.node() == 1)
         });
