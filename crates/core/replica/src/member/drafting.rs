@@ -206,7 +206,7 @@ impl<T> Member<T> {
         turn.budget.begin_applying(bytes);
         static STORE: std::sync::LazyLock<bool> =
             std::sync::LazyLock::new(|| std::env::var("QM_STORE").is_ok());
-        if *STORE && self.consensus.is_leader() {
+        if *STORE {
             return turn.hand_to_applier(Task::Store { index, bytes });
         }
         self.run(Task::Store { index, bytes }, turn);
