@@ -28,7 +28,14 @@ pub enum Vote {
 }
 
 /// It takes equal copies on all voters, or on two that are independent. `own` is the leader's report.
-pub fn vote(own: &CopyReport, others: &[CopyReport]) -> Ruling<Vote> {
+///
+/// A voter that `is_gone` is not waited for. Its replacement would only be a copy of the leader's, and
+/// cannot be made while [another voter is leaving too](is_repair).
+pub fn vote(
+    own: &CopyReport,
+    others: &[CopyReport],
+    is_gone: impl Fn(ReplicaId) -> bool,
+) -> Ruling<Vote> {
     let all = || others.iter().chain([own]);
     if own.is_adopted {
         return Ok(Vote::Needless);
@@ -45,7 +52,9 @@ pub fn vote(own: &CopyReport, others: &[CopyReport]) -> Ruling<Vote> {
     {
         return Ok(Vote::Adopt(adoption));
     }
-    if present.len() < own.voters.len() {
+    let is_awaited =
+        |&id: &u64| present.iter().all(|it| it.replica != id) && !is_gone(ReplicaId(id));
+    if own.voters.iter().any(is_awaited) {
         return Ok(Vote::Short);
     }
     Ok(match commonest(&present)? {
@@ -109,6 +118,10 @@ mod tests {
     use quillmark_ledger::Sums;
     use quillmark_proto::CopyName;
 
+    fn vote(own: &CopyReport, others: &[CopyReport]) -> Ruling<Vote> {
+        super::vote(own, others, |_| false)
+    }
+
     fn adoption(contents: u8) -> Adoption {
         let mut surplus = Sums::default();
         surplus.add(b"akey", &[contents]);
@@ -157,6 +170,12 @@ mod tests {
     fn copies_of_any_descent_are_adopted_once_all_voters_are_equal() {
         assert_eq!(vote(&offspring(1, 7), &[offspring(2, 7)]), Ok(Vote::Short));
         assert_eq!(vote(&offspring(1, 7), &[offspring(2, 7), offspring(3, 7)]), adopt(7));
+    }
+
+    #[test]
+    fn a_voter_that_is_gone_is_not_waited_for() {
+        let beside = |other| super::vote(&offspring(1, 7), &[other], |it| it == id(3));
+        assert_eq!([offspring(2, 7), offspring(2, 8)].map(beside), [adopt(7), Ok(Vote::Disputed)]);
     }
 
     #[test]

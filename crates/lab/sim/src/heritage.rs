@@ -19,7 +19,10 @@ impl Simulation {
 
     /// For a group's leader.
     pub(crate) fn hold_vote(&mut self, node: NodeId, group: GroupId) {
-        match self.rule_on(node, group, vote) {
+        let view = self.process(node).view.clone().expect("replicas act only on a map");
+        match self
+            .rule_on(node, group, |own, others| vote(own, others, |id| view.map().needs_repair(id)))
+        {
             Some(Vote::Adopt(adoption)) => {
                 trace!(self, "node {node} asks group {group} for {adoption:?}");
                 self.counts.note("adoptions: proposed");

@@ -26,6 +26,11 @@ impl Simulation {
         trace!(self, "node {node} surrenders its copy of group {}", group as i64);
         self.counts.note("copies: surrendered");
         self.check_is_spare(group, &own);
+        let sound = self
+            .members(group)
+            .into_iter()
+            .filter(|&id| id != own.replica && self.is_sound(group, id));
+        assert!(sound.count() >= 2, "a copy of group {group} was given up beside a damaged one");
         self.process(node).data.condemn(group, own.copy);
         self.oracle.copies.note_damage(group, &own);
         self.process(node).data.damage(group);

@@ -8,6 +8,7 @@ use quillmark_copies::{
 };
 use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
+use quillmark_wiring::snapshots::{condemn, resume};
 use std::collections::BTreeSet;
 
 impl Simulation {
@@ -106,6 +107,8 @@ impl Simulation {
             self.counts.note("copies: mended with borrowed records");
             let changes = Vec::from_iter(loans.into_iter().map(|it| (it.key.into(), it.lent)));
             self.process(node).data.write(group, &applied, &changes);
+            // No draft may outlast that.
+            self.wire(node, |io| [condemn, resume].map(|tell| tell(io, group, applied.replica)));
             self.prove_copy(node, group);
         }
     }
