@@ -49,3 +49,9 @@ fn the_promises_hold_through_a_rolling_restart_with_a_node_dead() {
     let (code, report) = chaos("rolling-restart", 5);
     assert_eq!(code, Some(0), "{report}");
 }
+
+#[test]
+fn answers_exports_and_backups_are_right_though_copies_are_damaged() {
+    let (code, report) = chaos("damage,kill,isolate", 4);
+    assert_eq!(code, Some(0), "{report}");
+}

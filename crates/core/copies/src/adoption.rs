@@ -29,7 +29,7 @@ pub enum Vote {
 
 /// It takes equal copies on all voters, or on two that are independent. `own` is the leader's report.
 ///
-/// A voter that `is_gone` is not waited for. Its replacement would only be a copy of the leader's, and
+/// A voter that `is_gone`, and is to be replaced, is not waited for. Its replacement would only be a copy of the leader's, and
 /// cannot be made while [another voter is leaving too](is_repair).
 pub fn vote(
     own: &CopyReport,

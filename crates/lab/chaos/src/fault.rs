@@ -46,6 +46,8 @@ pub enum Fault {
     StalledDisk,
     /// A sync fails.
     FailedSync,
+    /// Some of a node's copies are damaged as by bad memory, and no read reports it.
+    Damage,
     /// A node comes back with an empty data directory.
     Wipe,
     /// A node comes back with an earlier copy of its data directory.

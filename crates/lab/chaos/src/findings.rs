@@ -27,6 +27,8 @@ pub enum Violation {
     StaleAnswer,
     #[strum(to_string = "wrong values")]
     WrongValue,
+    #[strum(to_string = "wrong exports or backups")]
+    WrongExtract,
     #[strum(to_string = "non-linearizable accounts")]
     NotLinearizable,
     #[strum(to_string = "accounts left undecided")]

@@ -5,7 +5,7 @@
 use crate::account::{Account, Action, State};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -85,6 +85,17 @@ pub(crate) struct Page {
     pub(crate) more: bool,
 }
 
+/// One account, as an export or a backup has it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Extract {
+    pub(crate) account: Account,
+    /// When the command did.
+    pub(crate) began: Micros,
+    pub(crate) ended: Micros,
+    pub(crate) state: State,
+    pub(crate) entries: Vec<u64>,
+}
+
 impl Attempt {
     pub(crate) fn answer(&self) -> Option<&Answer> {
         if let Outcome::Answered(answer) = &self.outcome { Some(answer) } else { None }
@@ -95,37 +106,36 @@ impl Attempt {
     }
 }
 
-/// The files that hold a run's records.
+/// The files that hold a run's records and extracts.
 pub(crate) struct History {
     directory: PathBuf,
-    shards: Vec<Mutex<BufWriter<File>>>,
+    records: Shards,
+    extracts: Shards,
 }
 
 impl History {
     pub(crate) fn create(directory: PathBuf) -> Result<History> {
         fs::create_dir_all(&directory)?;
-        let create = |shard| Ok(Mutex::new(BufWriter::new(File::create(path(&directory, shard))?)));
-        let shards = (0..SHARDS).map(create).collect::<Result<_>>()?;
-        Ok(History { directory, shards })
+        let records = Shards::create(&directory, "shard")?;
+        Ok(History { records, extracts: Shards::create(&directory, "extracts")?, directory })
     }
 
-    /// Panics if the disk fails, since a history with holes proves nothing.
     pub(crate) fn append(&self, record: &Record) {
-        let mut shard = self.shards[(record.account.group % SHARDS) as usize].lock();
-        postcard::to_io(record, &mut *shard).expect("the history must be writable");
+        self.records.append(record.account.group, record);
+    }
+
+    pub(crate) fn append_extract(&self, extract: &Extract) {
+        self.extracts.append(extract.account.group, extract);
     }
 
     /// Every record of the groups that leave this remainder when divided by [`SHARDS`].
     pub(crate) fn read(&self, shard: u64) -> Result<Vec<Record>> {
-        self.shards[shard as usize].lock().flush()?;
-        let bytes = fs::read(path(&self.directory, shard))?;
-        let (mut records, mut rest) = (Vec::new(), &bytes[..]);
-        while !rest.is_empty() {
-            let (record, after) = postcard::take_from_bytes(rest).context("damaged history")?;
-            records.push(record);
-            rest = after;
-        }
-        Ok(records)
+        self.records.read(shard)
+    }
+
+    /// Likewise.
+    pub(crate) fn read_extracts(&self, shard: u64) -> Result<Vec<Extract>> {
+        self.extracts.read(shard)
     }
 
     /// Writes one group's records as text, for a person to study.
@@ -140,6 +150,34 @@ impl History {
     }
 }
 
-fn path(directory: &Path, shard: u64) -> PathBuf {
-    directory.join(format!("shard-{shard}.bin"))
+struct Shards(Vec<(PathBuf, Mutex<BufWriter<File>>)>);
+
+impl Shards {
+    fn create(directory: &Path, name: &str) -> Result<Shards> {
+        let create = |shard| {
+            let path = directory.join(format!("{name}-{shard}.bin"));
+            let file = Mutex::new(BufWriter::new(File::create(&path)?));
+            Ok((path, file))
+        };
+        (0..SHARDS).map(create).collect::<Result<_>>().map(Shards)
+    }
+
+    /// Panics if the disk fails, since a history with holes proves nothing.
+    fn append(&self, group: u64, item: &impl Serialize) {
+        let mut file = self.0[(group % SHARDS) as usize].1.lock();
+        postcard::to_io(item, &mut *file).expect("the history must be writable");
+    }
+
+    fn read<T: DeserializeOwned>(&self, shard: u64) -> Result<Vec<T>> {
+        let (path, file) = &self.0[shard as usize];
+        file.lock().flush()?;
+        let bytes = fs::read(path)?;
+        let (mut items, mut rest) = (Vec::new(), &bytes[..]);
+        while !rest.is_empty() {
+            let (item, after) = postcard::take_from_bytes(rest).context("damaged history")?;
+            items.push(item);
+            rest = after;
+        }
+        Ok(items)
+    }
 }

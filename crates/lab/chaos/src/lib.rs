@@ -4,7 +4,7 @@
 //!
 //! 1. Every group is read and written once.
 //! 2. `clients` send load and `mover` moves replicas, while `faults` hurts the nodes and `watch`
-//!    questions those that replicas were removed from.
+//!    questions those that replicas were removed from. In a run with damage, `extracts` takes exports and backups.
 //! 3. The faults end. Every group must take a write again, and every account is listed in full.
 //! 4. `check` holds the `history` against the promises.
 
@@ -15,6 +15,7 @@ extern crate anstream;
 mod account;
 mod check;
 mod clients;
+mod extracts;
 mod fault;
 mod faults;
 mod findings;
@@ -35,6 +36,7 @@ pub use report::{Report, Verdict};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clients::{load, sweeps};
+use extracts::Extractor;
 use faults::Nemesis;
 use run::Run;
 use std::{path::Path, sync::Arc, time::Instant};
@@ -92,7 +94,16 @@ async fn run_in(options: &Options, arsenal: Arsenal, directory: &Path) -> Result
         let error = anyhow!("{silent} groups took no write, before any fault");
         return Err(error.context(Violation::GroupUnavailable));
     }
+    let extractor = match &options.subject {
+        Subject::Local { binary, .. } if arsenal.faults.contains(&Fault::Damage) => {
+            Some(tokio::spawn(Extractor::new(run.clone(), binary, directory).keep_taking()))
+        }
+        _ => None,
+    };
     let seconds = storm(&run, options, nemesis.as_mut()).await?;
+    if let Some(extractor) = extractor {
+        extractor.await??.demand_both().await?;
+    }
     run.say("writing to every group again, and listing every account");
     sweeps::audit(&run).await;
     going.send_replace(false);

@@ -20,9 +20,9 @@ impl Simulation {
     /// For a group's leader.
     pub(crate) fn hold_vote(&mut self, node: NodeId, group: GroupId) {
         let view = self.process(node).view.clone().expect("replicas act only on a map");
-        match self
-            .rule_on(node, group, |own, others| vote(own, others, |id| view.map().needs_repair(id)))
-        {
+        let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
+        let is_gone = |id| view.map().needs_repair(id) && !wanted.contains(&id);
+        match self.rule_on(node, group, |own, others| vote(own, others, is_gone)) {
             Some(Vote::Adopt(adoption)) => {
                 trace!(self, "node {node} asks group {group} for {adoption:?}");
                 self.counts.note("adoptions: proposed");

@@ -5,8 +5,10 @@
 //! - `versions` and `values` check the order that the nodes claim. That takes no search.
 //! - `search` looks for a valid order itself, trusting no version, where that is affordable. `sightings`
 //!   spares it the orders that cannot be valid.
+//! - `extracts` judges the exports and backups that were confirmed.
 
 mod audit;
+mod extracts;
 mod requests;
 mod search;
 mod sightings;
@@ -20,8 +22,8 @@ pub(crate) use terms::Setting;
 
 use crate::{
     Findings, Violation,
-    account::ACCOUNTS_PER_GROUP,
-    history::{History, Record, SHARDS},
+    account::{ACCOUNTS_PER_GROUP, Account},
+    history::{Extract, History, Record, SHARDS},
 };
 use anyhow::Result;
 use terms::Verdict;
@@ -35,8 +37,9 @@ pub(crate) fn check_history(history: &History, setting: &Setting) -> Result<Find
         for shard in (first..SHARDS).step_by(THREADS as usize) {
             let mut records = history.read(shard)?;
             records.sort_unstable_by_key(|record| (record.account.group, record.number));
+            let extracts = history.read_extracts(shard)?;
             for group in records.chunk_by(|one, next| one.account.group == next.account.group) {
-                check_group(group, setting, &mut findings);
+                check_group(group, &extracts, setting, &mut findings);
             }
         }
         Ok(findings)
@@ -52,7 +55,12 @@ pub(crate) fn check_history(history: &History, setting: &Setting) -> Result<Find
     })
 }
 
-fn check_group(records: &[Record], setting: &Setting, findings: &mut Findings) {
+fn check_group(
+    records: &[Record],
+    extracts: &[Extract],
+    setting: &Setting,
+    findings: &mut Findings,
+) {
     let verdict = &mut Verdict { group: records[0].account.group, findings };
     let mut events = Vec::new();
     for record in records {
@@ -72,5 +80,9 @@ fn check_group(records: &[Record], setting: &Setting, findings: &mut Findings) {
         let unanswered: Vec<_> = unanswered.iter().filter(|it| it.slot == slot).copied().collect();
         values::check(&events, &unanswered, &gaps, verdict);
         search::check(&events, &unanswered, verdict);
+        let account = Account { group: verdict.group, slot };
+        for extract in extracts.iter().filter(|it| it.account == account) {
+            extracts::check(extract, &events, &unanswered, verdict);
+        }
     }
 }

@@ -1,8 +1,12 @@
 //! Plants one bug at a time in a correct history, and expects the checks to name it.
 
+mod extracts;
+
 use super::{Setting, check_group};
 use crate::account::{Account, Action, State};
-use crate::history::{Answer, Attempt, Call, Found, Micros, Outcome, Page, Record, Refused};
+use crate::history::{
+    Answer, Attempt, Call, Extract, Found, Micros, Outcome, Page, Record, Refused,
+};
 use crate::{Findings, Violation, Violation::*, removals::Removal};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -21,6 +25,7 @@ struct Store {
 struct Scene {
     store: Store,
     records: Vec<Record>,
+    extracts: Vec<Extract>,
     setting: Setting,
 }
 
@@ -81,7 +86,7 @@ impl Scene {
 
     fn violations_without_audit(self) -> Vec<Violation> {
         let mut findings = Findings::default();
-        check_group(&self.records, &self.setting, &mut findings);
+        check_group(&self.records, &self.extracts, &self.setting, &mut findings);
         findings.violations.into_keys().collect()
     }
 }

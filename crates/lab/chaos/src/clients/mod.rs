@@ -7,7 +7,7 @@ pub(crate) mod nodes;
 mod pipeline;
 pub(crate) mod routing;
 pub(crate) mod sweeps;
-mod wire;
+pub(crate) mod wire;
 
 pub(crate) use conversation::{Plan, converse};
 pub(crate) use names::Names;

@@ -136,6 +136,18 @@ fn parse_entry(entry: &Entry) -> Option<u64> {
     (entry.value == entry_value(number)).then_some(number)
 }
 
+/// Adds one key of an account to what is known of it. `None` if no client can have written that.
+pub(crate) fn take_record(record: &Entry, state: &mut State, entries: &mut Vec<u64>) -> Option<()> {
+    let value = Some(&record.value);
+    match str::from_utf8(&record.key).ok()? {
+        BALANCE => state.balance = parse_number(value)?,
+        HOLDER => state.holder = parse_number(value)?,
+        LAST => state.last = parse_number(value)?,
+        _ => entries.push(parse_entry(record)?),
+    }
+    Some(())
+}
+
 /// A missing key counts as 0.
 fn parse_number<T: FromStr + Default>(value: Option<&Bytes>) -> Option<T> {
     value.map_or(Some(T::default()), |text| str::from_utf8(text).ok()?.parse().ok())

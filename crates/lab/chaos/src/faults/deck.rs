@@ -50,6 +50,10 @@ impl Deck {
         Some(fault)
     }
 
+    pub(super) fn has(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
+    }
+
     /// Any one of the faults that suit.
     pub(super) fn any(&self, suits: fn(Fault) -> bool, random: &mut SmallRng) -> Option<Fault> {
         let suitable: Vec<_> = self.faults.iter().copied().filter(|&it| suits(it)).collect();

@@ -79,6 +79,10 @@ impl Nemesis {
                 self.doomed.insert(node);
                 return Ok(self.set_disk(node, 0, true).await);
             }
+            Fault::Damage => {
+                self.is_mending = true;
+                return Ok(self.damage_copies(node).await);
+            }
             Fault::Wipe => {
                 self.cluster.kill(node).await?;
                 self.cluster.wipe(node).await?;

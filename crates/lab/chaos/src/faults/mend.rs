@@ -90,14 +90,8 @@ impl Nemesis {
 
     async fn await_retirement(&mut self, node: u32) -> Result<()> {
         let end = Instant::now() + self.run.patience();
-        // It may wait for an operator to give up a shelved copy that nothing can be compared with.
-        let mut discard_at = Some(Instant::now() + self.run.patience() / 2);
         while !self.has_state(node, &["retired"]).await {
             self.notice_exits();
-            if discard_at.take_if(|at| *at < Instant::now()).is_some() {
-                self.run.say(format_args!("  discarding what node {node} has shelved"));
-                self.cluster.command(&format!("cluster discard-shelved {node} --yes")).await?;
-            }
             if Instant::now() > end {
                 let state = self.check_whole().await.err().map(|error| format!("{error:#}"));
                 self.run.report(Violation::Stuck, format!("node {node} never retired: {state:?}"));
@@ -117,7 +111,7 @@ impl Nemesis {
         Ok(self.cluster.kill(node).await?)
     }
 
-    /// Holds new moves back and waits until nothing is moving or waiting. Reports a violation, and
+    /// Holds new moves back and waits until nothing is moving, waiting or damaged. Reports a violation, and
     /// returns false, if that takes too long.
     pub(crate) async fn await_whole(&mut self) -> bool {
         let run = self.run.clone();
@@ -142,7 +136,7 @@ impl Nemesis {
                 }
             }
         }
-        (self.rebuilding, self.loss) = (false, None);
+        (self.rebuilding, self.is_mending, self.loss) = (false, false, None);
         run.lost_disks.lock().clear();
         true
     }
@@ -151,7 +145,7 @@ impl Nemesis {
         self.members.iter().all(|&id| self.cluster.pid(id).is_some())
     }
 
-    async fn check_whole(&self) -> Result<()> {
+    async fn check_whole(&mut self) -> Result<()> {
         let mut versions = Vec::new();
         for &id in &self.members {
             let node = self.run.nodes.get(id).context("a member has no address")?;
@@ -163,6 +157,6 @@ impl Nemesis {
             versions.push(status.map_version);
         }
         ensure!(versions.iter().all(|it| *it == versions[0]), "maps differ: {versions:?}");
-        Ok(())
+        self.check_mended().await
     }
 }

@@ -1,6 +1,7 @@
 //! Hurting a local cluster, in episodes of one or two faults that are then mended.
 
 mod absence;
+mod damage;
 mod deck;
 mod inject;
 mod mend;
@@ -8,9 +9,10 @@ mod operator;
 
 use crate::{Fault, Violation, run::Run, subject::REPAIR_AFTER};
 use anyhow::Result;
+use damage::Damaged;
 use deck::Deck;
 use quillmark_launcher::{Error, LocalCluster};
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -49,7 +51,8 @@ impl Fault {
     }
 
     fn may_overlap(self) -> bool {
-        !self.loses_data() && !matches!(self, Fault::Add | Fault::Drain | Fault::RollingRestart)
+        !self.loses_data()
+            && !matches!(self, Fault::Add | Fault::Drain | Fault::RollingRestart | Fault::Damage)
     }
 }
 
@@ -70,6 +73,10 @@ pub(crate) struct Nemesis {
     retiring: Option<u32>,
     /// The nodes that were told to fail a sync, and so may exit.
     doomed: BTreeSet<u32>,
+    /// The copies that have been damaged, by group, until each is seen to be gone.
+    damaged: BTreeMap<u64, Damaged>,
+    /// Whether any has been since the cluster was last seen whole.
+    is_mending: bool,
     /// Whether data was lost since the cluster was last seen whole.
     rebuilding: bool,
     /// When the episode that is under way began.
@@ -106,6 +113,8 @@ impl Nemesis {
             wiped: None,
             retiring: None,
             doomed: BTreeSet::new(),
+            damaged: BTreeMap::new(),
+            is_mending: false,
             rebuilding: false,
             hurt_since: None,
             loss: None,
@@ -132,11 +141,24 @@ impl Nemesis {
         let mut victims = self.members.clone();
         victims.shuffle(&mut self.random);
 
-        if fault.loses_data() && self.rebuilding && !self.await_whole().await {
+        // Damage shows little by itself, so it also goes ahead of other faults, and outlasts its episode.
+        let adds_damage = self.deck.has(Fault::Damage)
+            && fault != Fault::Damage
+            && !fault.loses_data()
+            && self.random.random_ratio(2, 3);
+        let must_wait = match fault {
+            _ if fault.loses_data() => self.rebuilding || self.is_mending,
+            _ => self.rebuilding && (adds_damage || fault == Fault::Damage),
+        };
+        if must_wait && !self.await_whole().await {
             return Ok(());
         }
         self.finish_replacement().await?;
         self.hurt_since = Some(Instant::now());
+        if adds_damage {
+            let node = *victims.choose(&mut self.random).expect("there are nodes");
+            self.inject(Fault::Damage, node).await?;
+        }
         let took_place = self.inject(fault, victims[0]).await?;
         if let Some(second) = second {
             self.wait(0..1000).await;
