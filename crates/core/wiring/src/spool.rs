@@ -4,6 +4,7 @@
 //! passes each to [`deliver`], as fast as it has room. The follower answers as it does any append.
 
 use crate::{Handling, Io, Mail};
+use quillmark_ledger::Command;
 use quillmark_model::{Body, Envelope, Excerpt, GroupId, NodeId, ReplicaId, Stamp, World};
 use quillmark_replica::{Delivery, EntriesOrder, Input, memory_of};
 use std::iter;
@@ -17,7 +18,8 @@ pub fn may_send(io: &impl Io, group: GroupId, order: EntriesOrder) -> bool {
 
 /// The appends that carry out `order`, of about `bytes` each. There are none if a snapshot is needed.
 ///
-/// Each comes with the index that it reaches. They end at the first gap in `excerpts`.
+/// Each comes with the index that it reaches. They end at the first gap in `excerpts`, or before
+/// an entry that has been damaged, which no follower would take.
 pub fn appends(
     group: GroupId,
     order: EntriesOrder,
@@ -30,7 +32,7 @@ pub fn appends(
     let unbroken = selected.take_while(move |excerpt| {
         let follows = next == Some(excerpt.previous.index);
         next = Some(excerpt.last().index);
-        follows
+        follows && excerpt.entries.iter().all(Command::is_intact)
     });
     let split = move |mut excerpt: Excerpt| {
         let probe = order.is_probe.then(|| excerpt.clone());

@@ -45,6 +45,7 @@ impl Simulation {
             Damage::Record => self.damage_record(node, group, None),
             Damage::Store(flaw) => self.damage_record(node, group, Some(flaw)),
             Damage::Head => self.damage_head(node, group),
+            Damage::Spool => self.damage_spool(node, group),
             Damage::Condemn | Damage::Resume if self.view_of(replica).is_none() => {}
             Damage::Condemn => {
                 self.process(node).data.set_unreadable(group, true);

@@ -6,6 +6,7 @@ use crate::{
 };
 use quillmark_copies::adoption::is_adopted;
 use quillmark_model::{Applied, Body, Envelope, GroupId, NodeId, Opinion};
+use std::mem;
 
 impl Simulation {
     pub(crate) fn damage_in_transit(&mut self, from: NodeId, packet: &mut Packet) {
@@ -21,6 +22,16 @@ impl Simulation {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn damage_spool(&mut self, node: NodeId, group: GroupId) {
+        let mut spool = mem::take(&mut self.process(node).spool);
+        let excerpts = spool.0.iter_mut().filter(|it| it.0 == group);
+        let mut entries = Vec::from_iter(excerpts.flat_map(|it| &mut it.1.entries));
+        if let Some(place) = self.rng.pick_from(0..entries.len()) {
+            entries[place].data = self.garbled(&entries[place].data);
+        }
+        self.process(node).spool = spool;
     }
 
     fn damage_message(&mut self, from: NodeId, envelope: &mut Envelope) {

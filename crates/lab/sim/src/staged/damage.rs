@@ -121,3 +121,18 @@ fn a_follower_that_has_stored_more_than_its_leader_and_then_finds_its_head_bad_i
         simulation.recover_unaided();
     }
 }
+
+#[test]
+fn a_laggard_catches_up_though_an_entry_in_the_spool_is_damaged() {
+    for seed in 0..SEEDS {
+        let adjust = |it: &mut Scenario| (it.limits.group_log_bytes, it.spool_bytes) = (0, 1 << 20);
+        let mut simulation = Simulation::vulnerable(seed, adjust);
+        let [leader, _, laggard] = simulation.nodes_of(0)[..] else { unreachable!() };
+        simulation.begin_absence(Absence::Down(laggard));
+        assert!((0..20).all(|_| simulation.takes_write(0, 0, SECOND)));
+        simulation
+            .await_state("entries are spooled", |it| it.running(leader).unwrap().spool.bytes() > 0);
+        simulation.damage(leader, 0, Damage::Spool);
+        simulation.recover_unaided();
+    }
+}

@@ -12,6 +12,8 @@ pub(crate) enum Damage {
     /// The store is wrong about a record now and then.
     Store(Flaw),
     Head,
+    /// An entry that is kept for a laggard is wrong from now on.
+    Spool,
     /// For a while, what a node sends may be damaged on its way.
     Transit(Cargo),
     /// No damage, but an order to replace a copy, or to give that up. Either must be harmless.
@@ -28,7 +30,7 @@ pub(crate) enum Cargo {
 
 impl Damage {
     /// Some come twice, to be drawn more often.
-    pub(crate) const ALL: [Damage; 14] = [
+    pub(crate) const ALL: [Damage; 15] = [
         Damage::Record,
         Damage::Record,
         Damage::Record,
@@ -38,6 +40,7 @@ impl Damage {
         Damage::Store(Flaw::OneRead),
         Damage::Store(Flaw::OneWrite),
         Damage::Head,
+        Damage::Spool,
         Damage::Transit(Cargo::Entry),
         Damage::Transit(Cargo::Receipt),
         Damage::Transit(Cargo::Snapshot),
@@ -53,6 +56,7 @@ impl Damage {
             Damage::Store(Flaw::OneRead) => "damage: one read",
             Damage::Store(Flaw::OneWrite) => "damage: between a draft and the store",
             Damage::Head => "damage: a head",
+            Damage::Spool => "damage: an entry in the spool",
             Damage::Transit(Cargo::Entry) => "damage: an entry on its way",
             Damage::Transit(Cargo::Receipt) => "damage: a receipt on its way",
             Damage::Transit(Cargo::Snapshot) => "damage: a snapshot on its way",
