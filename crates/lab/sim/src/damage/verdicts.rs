@@ -66,6 +66,8 @@ impl Simulation {
 
     fn bad_copy(&self, group: GroupId) -> Option<Applied> {
         let data = &self.running(VICTIM)?.data;
-        data.applied(group).filter(|it| data.is_condemned(group, it.copy))
+        // A copy that has only been stopped can resume, and so excuses nothing.
+        let is_for_good = !self.scenario.has_damage() || data.has_verdict(group);
+        data.applied(group).filter(|it| is_for_good && data.is_condemned(group, it.copy))
     }
 }
