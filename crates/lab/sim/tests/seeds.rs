@@ -73,6 +73,47 @@ fn five_hundred_seeds_replace_their_bad_copies() {
 }
 
 #[test]
+fn a_thousand_seeds_with_damage_give_no_wrong_answer_and_heal_unaided() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_DAMAGE.start;
+    let report = quillmark_sim::run_all(first..first + 1_000, threads);
+    assert_eq!(report.failures, []);
+    for name in [
+        "adoptions: proposed",
+        "backups: confirmed",
+        "backups: refused",
+        "copies: mended with borrowed records",
+        "copies: resumed",
+        "copies: stopped",
+        "copies: surrendered",
+        "damage: a cache",
+        "damage: a filter",
+        "damage: a head",
+        "damage: a receipt on its way",
+        "damage: a snapshot on its way",
+        "damage: added keys",
+        "damage: an entry in the spool",
+        "damage: an entry on its way",
+        "damage: an order to condemn",
+        "damage: an order to resume",
+        "damage: between a draft and the store",
+        "damage: changed values",
+        "damage: dropped keys",
+        "damage: flipped bits",
+        "damage: older versions",
+        "damage: one read",
+        "disasters: disks lost",
+        "lulls: groups served during an absence",
+        "replicas: snapshots refused",
+    ] {
+        assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
+    }
+    // These seeds are excused from healing, so they must stay rare. About 8 are expected.
+    let excused = report.counts.get("seeds: ended with no sound copy that has the writes");
+    assert!(excused <= 25, "{excused} seeds ended early");
+}
+
+#[test]
 fn three_hundred_seeds_lose_nothing_by_a_surrender() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_SURRENDERS.start;
@@ -120,7 +161,7 @@ fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group(
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..10 {
+    for seed in (0..10).chain(quillmark_sim::SEEDS_WITH_DAMAGE.take(10)) {
         assert_eq!(quillmark_sim::run(seed), quillmark_sim::run(seed));
     }
 }
