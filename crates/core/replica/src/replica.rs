@@ -131,13 +131,6 @@ impl<T> Replica<T> {
         }
     }
 
-    /// The last stored entry that is durable in the log here. `None` unless the occupant is awake, for only then can
-    /// it be ahead of its disk.
-    pub fn secured(&self) -> Option<u64> {
-        let Occupant::Awake(member) = &self.occupant else { return None };
-        Some(member.secured())
-    }
-
     /// Whether an earlier turn found that the occupant has forgotten nothing.
     pub fn is_vouched(&self) -> bool {
         self.vouched
@@ -163,7 +156,9 @@ impl<T> Replica<T> {
             Occupant::Parked(parked) => parked.id(),
             _ => return,
         };
-        if turn.world.own_replica(turn.group) == Some(id) {
+        if turn.world.own_replica(turn.group) == Some(id)
+            || !turn.world.proves_dropped(turn.group, id)
+        {
             return;
         }
         match mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
@@ -190,6 +185,12 @@ impl<T> Replica<T> {
     }
 
     fn handle(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
+        if matches!(input, Input::Enforce(_))
+            && self.status().id.is_some_and(|id| turn.world.own_replica(turn.group) != Some(id))
+        {
+            // It was spared by a damaged map. The barrier comes again once that has been replaced.
+            return;
+        }
         match (input, &mut self.occupant) {
             (Input::Persisted, occupant) => {
                 if let Some((replica, last)) = self.writes.finish(turn)
@@ -225,15 +226,15 @@ impl<T> Replica<T> {
                 member.restore(*snapshot, &mut self.writes, turn)
             }
             (Input::Review, Occupant::Awake(member)) => member.review(),
-            (Input::SnapshotEnded(to), Occupant::Awake(member)) => {
-                member.snapshot_ended(to, turn.now)
-            }
+            (Input::SnapshotEnded(to), Occupant::Awake(member)) => member.snapshot_ended(to, turn),
             (Input::EntriesEnded(to, delivery), Occupant::Awake(member)) => {
                 member.entries_ended(to, delivery, turn)
             }
             (Input::Witnessed(round), Occupant::Awake(member)) => member.witnessed(round),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
+            // It is about the copy that is being replaced, since nobody has seen the new one.
+            (Input::Condemn(_), _) if self.writes.is_restoring() => {}
             (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
                 member.condemn(turn)
             }

@@ -141,9 +141,10 @@ impl Laggard {
         }
     }
 
-    pub(super) fn snapshot_ended(&mut self, now: Moment) {
-        if matches!(self.wait, Wait::Snapshot { .. }) {
-            (self.wait, self.voice) = (Wait::Answer(self.back_off(now)), Voice::Unheard);
+    /// A follower that asked for it may have put its copy back in service since, and only a probe shows that.
+    pub(super) fn snapshot_ended<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
+        if self.probe_in_place_of_snapshot(consensus, turn).is_some() {
+            self.voice = Voice::Unheard;
         }
     }
 
@@ -342,8 +343,8 @@ impl Laggard {
         }
         let (from, to, term) = (consensus.id(), self.id, consensus.term());
         let is_urgent = self.blocks_group(consensus, turn);
-        let (is_move, inherited) = (!consensus.membership().votes(to), consensus.inherited());
-        let order = SnapshotOrder { from, to, term, is_urgent, is_move, inherited };
+        let is_move = !consensus.membership().votes(to);
+        let order = SnapshotOrder { from, to, term, is_urgent, is_move };
         turn.hand_to_applier(Task::SendSnapshot(order));
         self.wait = Wait::Snapshot { is_urgent };
     }

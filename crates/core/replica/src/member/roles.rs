@@ -118,9 +118,13 @@ impl<T> Member<T> {
             (self.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
                 && turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Settling)
         };
+        // No snapshot has come of several orders. This copy may be damaged, and so be sent to nobody.
+        let is_unsupplied =
+            |id| self.lasting.followers.is_mute(id) && self.consensus.is_beyond_reach(id);
         let live = |id| id == self.id() || turn.is_present(id) && !is_silent(id);
+        let helps = |id| id == self.id() || live(id) && !is_unsupplied(id);
         self.consensus.is_losing_vote()
-            || (!membership.has_quorum(live)
+            || (!membership.has_quorum(helps)
                 && membership
                     .members()
                     .any(|id| id != self.id() && membership.votes(id) && live(id)))

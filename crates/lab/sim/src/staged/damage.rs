@@ -136,3 +136,22 @@ fn a_laggard_catches_up_though_an_entry_in_the_spool_is_damaged() {
         simulation.recover_unaided();
     }
 }
+
+#[test]
+fn a_damaged_leader_that_reaches_only_a_laggard_makes_way_for_one_that_can_supply_it() {
+    for seed in 0..SEEDS {
+        let adjust = |it: &mut Scenario| (it.limits.group_log_bytes, it.spool_bytes) = (0, 0);
+        let mut simulation = Simulation::vulnerable(seed, adjust);
+        let [leader, follower, laggard] = simulation.nodes_of(0)[..] else { unreachable!() };
+        simulation.starve(0, laggard);
+        assert!((0..20).all(|_| simulation.takes_write(0, 0, SECOND)));
+        simulation.run_for(SECOND);
+        simulation.spoil(leader, section::NUMBERS, None, Some("101"));
+        // It cannot borrow that record either.
+        simulation.begin_absence(Absence::Cut(vec![(leader, follower), (follower, leader)]));
+        simulation.prove_own_copy(leader, 0);
+        simulation.network.filters.clear();
+        assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT));
+        simulation.recover_unaided();
+    }
+}
