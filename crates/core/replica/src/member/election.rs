@@ -34,6 +34,8 @@ const HOLD: Duration = Duration::from_millis(500);
 /// How long a leader that is being moved away may be silent before it is asked if it still leads, and
 /// how often one that has stood down says so.
 const DEPARTURE_POLL: Duration = Duration::from_secs(2);
+/// How long a leader that has made way lets the others try.
+const MAKING_WAY: Duration = Duration::from_secs(2);
 
 /// Whether a client is waiting for a leader.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +70,8 @@ pub(super) struct Election {
     is_contested: bool,
     /// Whether it has led or stood since it last followed anyone. Others may still believe in it.
     has_stood: bool,
+    /// Whether it has resigned though it could win again, and has not campaigned since.
+    is_making_way: bool,
 }
 
 impl Election {
@@ -105,6 +109,11 @@ impl Election {
     /// This member leads, or asks for real votes.
     pub(super) fn stand(&mut self) {
         self.has_stood = true;
+    }
+
+    /// This member resigns, and its log would win the next election too.
+    pub(super) fn make_way(&mut self, now: Moment) {
+        (self.is_making_way, self.attempted_at, self.campaign_at) = (true, now, None);
     }
 
     /// This member has become a candidate at its leader's request.
@@ -158,6 +167,10 @@ impl Election {
             }
             (self.campaign_at, self.slot) = (None, None);
             return self.watch_departure(consensus, turn);
+        }
+        self.is_making_way &= turn.now - self.attempted_at < MAKING_WAY;
+        if self.is_making_way {
+            return Some(self.attempted_at + MAKING_WAY);
         }
         let is_vote_synced = consensus.is_candidate() && disk_idle && !consensus.has_unwritten();
         if is_vote_synced && self.vote_sync_millis.is_none() {

@@ -245,6 +245,9 @@ impl<T> Member<T> {
         }
         if self.consensus.is_leader() && self.must_resign(turn) {
             self.resign(turn);
+        } else if self.consensus.is_leader() && self.must_make_way(turn) {
+            self.resign(turn);
+            self.lasting.election.make_way(turn.now);
         }
         let timer = if self.consensus.is_leader() {
             self.lead(reviewing, turn)

@@ -118,16 +118,24 @@ impl<T> Member<T> {
             (self.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
                 && turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Settling)
         };
-        // No snapshot has come of several orders. This copy may be damaged, and so be sent to nobody.
-        let is_unsupplied =
-            |id| self.lasting.followers.is_mute(id) && self.consensus.is_beyond_reach(id);
         let live = |id| id == self.id() || turn.is_present(id) && !is_silent(id);
-        let helps = |id| id == self.id() || live(id) && !is_unsupplied(id);
         self.consensus.is_losing_vote()
-            || (!membership.has_quorum(helps)
+            || (!membership.has_quorum(live)
                 && membership
                     .members()
                     .any(|id| id != self.id() && membership.votes(id) && live(id)))
+    }
+
+    /// Whether a voter is missing, and those at hand need snapshots that keep failing. This copy may be
+    /// damaged, and they may reach the missing voter, whose copy is not.
+    pub(super) fn must_make_way(&self, turn: &Turn<'_, T>) -> bool {
+        let (id, membership) = (self.id(), self.consensus.membership());
+        let is_unsupplied =
+            |other| self.lasting.followers.is_mute(other) && self.consensus.is_beyond_reach(other);
+        let is_present = |other| other == id || turn.is_present(other);
+        !membership.has_quorum(|it| is_present(it) && !is_unsupplied(it))
+            && membership.has_quorum(is_present)
+            && membership.members().any(|it| membership.votes(it) && !is_present(it))
     }
 
     pub(super) fn resign(&mut self, turn: &mut Turn<'_, T>) {

@@ -68,7 +68,7 @@ impl Extractor {
     /// Likewise.
     async fn back_up(&mut self) -> Result<bool> {
         let series = self.directory.join("backups");
-        if self.backups % SERIES_LENGTH == 0 && series.exists() {
+        if self.backups.is_multiple_of(SERIES_LENGTH) && series.exists() {
             // A node may still be writing for a backup that has failed.
             _ = fs::remove_dir_all(&series);
         }

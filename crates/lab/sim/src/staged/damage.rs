@@ -147,7 +147,6 @@ fn a_damaged_leader_that_reaches_only_a_laggard_makes_way_for_one_that_can_suppl
         assert!((0..20).all(|_| simulation.takes_write(0, 0, SECOND)));
         simulation.run_for(SECOND);
         simulation.spoil(leader, section::NUMBERS, None, Some("101"));
-        // It cannot borrow that record either.
         simulation.begin_absence(Absence::Cut(vec![(leader, follower), (follower, leader)]));
         simulation.prove_own_copy(leader, 0);
         simulation.network.filters.clear();
