@@ -80,7 +80,10 @@ impl Simulation {
             for group in self.scenario.all_groups().filter(|it| !lost.contains(it)) {
                 let deadline = self.event_queue.now() + TIMEOUT;
                 while let Err(complaint) = self.is_as_good_as_new(group) {
-                    assert!(self.event_queue.now() < deadline, "beside a bad copy, {complaint}");
+                    if self.event_queue.now() >= deadline {
+                        self.trace_copies();
+                        panic!("beside a bad copy, {complaint}");
+                    }
                     self.run_for(POLL);
                 }
                 self.counts.note("groups: recovered beside one that is stranded");

@@ -10,6 +10,8 @@ pub(super) struct Agreement {
     slots: SmallVec<[Slot; 1]>,
     /// Of entries that are not stored yet.
     opinions: SmallVec<[(Source, Opinion); 2]>,
+    /// The receipt of the last draft that is being made again.
+    pub(super) superseded: Option<Receipt>,
     /// Drafts are careful until this entry is stored.
     pub(super) careful_through: u64,
     /// When the drafts are next to be made again, if they are still contradicted.
@@ -62,6 +64,12 @@ impl Agreement {
         self.slots.is_empty() && self.opinions.is_empty() && self.ask.is_none()
     }
 
+    /// Whether its drafts have been contradicted, or have long lacked a second receipt. They may then wait
+    /// for any time, as if the group had no majority.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.redraft.is_some() || self.ask.is_some_and(|it| it.count > 0)
+    }
+
     /// The last entry that has gone to the applier.
     pub(super) fn last(&self) -> Option<Position> {
         self.slots.last().map(|slot| slot.position)
@@ -75,6 +83,12 @@ impl Agreement {
     /// The receipt of the last draft.
     pub(super) fn latest(&self) -> Option<Receipt> {
         self.returned().iter().rev().find_map(Slot::receipt)
+    }
+
+    /// What to tell the others. A leader asks for their receipts just as it drafts again, and they would
+    /// never learn that they differ if it had none to show then.
+    pub(super) fn told(&self) -> Option<Receipt> {
+        self.superseded.into_iter().chain(self.latest()).max_by_key(|it| it.position.index)
     }
 
     pub(super) fn receipt_at(&self, index: u64) -> Option<Receipt> {
@@ -145,6 +159,7 @@ impl Agreement {
     pub(super) fn take_through(&mut self, index: u64) -> SmallVec<[Slot; 1]> {
         self.opinions.retain(|(_, it)| it.receipt.position.index > index);
         self.ask = None;
+        self.superseded.take_if(|it| it.position.index <= index);
         self.redraft.take_if(|_| index >= self.careful_through);
         let count = self.slots.iter().take_while(|slot| slot.position.index <= index).count();
         self.slots.drain(..count).collect()

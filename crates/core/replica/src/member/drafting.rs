@@ -42,6 +42,7 @@ impl<T> Member<T> {
     pub(super) fn work_out(&mut self, turn: &mut Turn<'_, T>) {
         let last = self.lasting.agreement.as_ref().and_then(|it| it.last());
         if last.is_some_and(|position| !self.consensus.holds(position)) {
+            self.agreement().superseded = None;
             self.start_over(turn);
         }
         self.order_drafts(turn);
@@ -84,7 +85,7 @@ impl<T> Member<T> {
     /// What goes with this member's messages.
     pub(crate) fn opinion(&self) -> Option<Opinion> {
         let salvaged = || self.lasting.salvaged.as_ref().map(|guesses| guesses[0]);
-        match self.lasting.agreement.as_ref().and_then(|it| it.latest()).or_else(salvaged) {
+        match self.lasting.agreement.as_ref().and_then(|it| it.told()).or_else(salvaged) {
             Some(receipt) => Some(Opinion { receipt, is_agreed: false }),
             None => self.consensus.receipt().map(|receipt| Opinion { receipt, is_agreed: true }),
         }
@@ -227,6 +228,7 @@ impl<T> Member<T> {
         {
             agreement.careful_through = agreement.careful_through.max(contradiction.index);
             agreement.redraft = Some(Retry::after(agreement.redraft, turn.now));
+            agreement.superseded = agreement.told();
             turn.effects.contradicted.push(turn.group);
         } else {
             return;

@@ -332,6 +332,8 @@ impl<T> Member<T> {
         let is_hot = || self.lasting.pace.urgency(turn.now) == Urgency::Hot;
         let may_sleep = self.is_idle() && !(self.consensus.is_leader() && is_hot());
         let drafted = self.drafted();
+        let is_in_doubt = self.lasting.is_condemned
+            || self.lasting.agreement.as_ref().is_some_and(|it| it.is_in_doubt());
         let Lasting { election, followers, retention, is_condemned, .. } = &mut self.lasting;
         let cut = if self.consensus.is_leader() {
             followers.cut(&self.consensus, retention.has_spool(), turn.budget)
@@ -339,6 +341,7 @@ impl<T> Member<T> {
             retention.follower_cut(&self.consensus, turn)
         };
         let is_stranded = |consensus: &Consensus, turn: &Turn<'_, T>| match consensus.is_leader() {
+            _ if is_in_doubt => true,
             true => !consensus.membership().has_quorum(|id| turn.is_present(id)),
             false => election.live_leader(turn.world).is_none(),
         };

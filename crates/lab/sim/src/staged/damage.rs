@@ -4,19 +4,23 @@ use super::SEEDS;
 use crate::{
     event_queue::SECOND,
     lulls::SERVICE_TIMEOUT,
+    oracle::Deposit,
     scenario::Scenario,
     simulation::Simulation,
     world::{Absence, Damage},
 };
+use quillmark_copies::Standing;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Data, NodeId, section};
+use quillmark_replica::Limits;
+use quillmark_revival::Recovery;
 
 const FLAWS: [Option<Flaw>; 5] =
     [None, Some(Flaw::Filter), Some(Flaw::Cache), Some(Flaw::OneRead), Some(Flaw::OneWrite)];
 
 impl Simulation {
     /// Three nodes with one group, which every copy has stored some writes of.
-    pub(super) fn vulnerable(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
+    fn vulnerable(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
         let mut simulation = Simulation::calm_with(seed, 3, 1, |it| {
             it.damages = Damage::ALL.into();
             adjust(it);
@@ -27,7 +31,7 @@ impl Simulation {
     }
 
     /// Changes or drops the first record of a section of group 0.
-    pub(super) fn spoil(
+    fn spoil(
         &mut self,
         node: NodeId,
         section: u8,
@@ -40,7 +44,19 @@ impl Simulation {
         self.impose(node, 0, flaw, (key, value.map(Into::into)));
     }
 
-    pub(super) fn is_read_anywhere(&mut self) -> bool {
+    fn restart_with_head(&mut self, node: NodeId, spoil: impl Fn(&mut [u8])) {
+        let data = self.process(node).data.clone();
+        let mut applied = data.applied(0).unwrap();
+        let mut summary = applied.summary.to_vec();
+        spoil(&mut summary);
+        applied.summary = summary.into();
+        self.oracle.copies.note_damage(0, &applied);
+        data.write(0, &applied, &[]);
+        self.machine(node).disk.flushed = data;
+        self.crash(node);
+    }
+
+    fn is_read_anywhere(&mut self) -> bool {
         let read = self.begin_operation(0, None, SERVICE_TIMEOUT);
         (0..SERVICE_TIMEOUT / SECOND).any(|_| {
             self.nodes_of(0).into_iter().for_each(|node| self.attempt(read, node));
@@ -105,17 +121,9 @@ fn a_follower_that_has_stored_more_than_its_leader_and_then_finds_its_head_bad_i
             (index_on(&simulation, leader), simulation.process(leader).data.clone());
         assert!(simulation.takes_write(0, 0, SECOND));
         simulation.await_state("the follower has stored it", |it| index_on(it, follower) > before);
-        let data = simulation.process(follower).data.clone();
-        let mut applied = data.applied(0).unwrap();
-        let mut summary = applied.summary.to_vec();
-        summary[applied.summary.len() - from_end] ^= 1;
-        applied.summary = summary.into();
-        simulation.oracle.copies.note_damage(0, &applied);
-        data.write(0, &applied, &[]);
-        for (node, flushed) in [(follower, data), (leader, flushed)] {
-            simulation.machine(node).disk.flushed = flushed;
-            simulation.crash(node);
-        }
+        simulation.restart_with_head(follower, |summary| summary[summary.len() - from_end] ^= 1);
+        simulation.machine(leader).disk.flushed = flushed;
+        simulation.crash(leader);
         simulation.run_for(SECOND);
         assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT));
         simulation.recover_unaided();
@@ -152,5 +160,46 @@ fn a_damaged_leader_that_reaches_only_a_laggard_makes_way_for_one_that_can_suppl
         simulation.network.filters.clear();
         assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT));
         simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn entries_of_a_group_without_a_sound_copy_leave_the_others_room_for_large_writes() {
+    let limits = Limits { retained_bytes: 48 << 10, entry_bytes: 64 << 10, ..Limits::default() };
+    for seed in 0..SEEDS {
+        let mut simulation =
+            Simulation::vulnerable(seed, |it| (it.groups, it.limits) = (4, limits));
+        let leader = simulation.nodes_of(0)[0];
+        // No copy has the right balance to lend.
+        for (node, balance) in [(1, "101"), (2, "102"), (3, "103")] {
+            simulation.spoil(node, section::NUMBERS, None, Some(balance));
+        }
+        let deposit = Deposit { amount: 1, padding: 40_000, has_id: true };
+        for _ in 0..2 {
+            let write = simulation.begin_operation(0, Some(deposit), SECOND);
+            simulation.attempt(write, leader);
+        }
+        simulation.run_for(5 * SECOND);
+        assert!(simulation.process(leader).budget.entry_bytes() > limits.entry_bytes);
+        assert!((1..4).all(|group| simulation.takes_write(group, 10_000, SECOND)));
+    }
+}
+
+#[test]
+fn a_sole_survivor_builds_nothing_on_a_bad_head() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::vulnerable(seed, |_| {});
+        simulation.lose(&[1, 2]);
+        // Its version.
+        simulation.restart_with_head(3, |summary| summary[1] ^= 1);
+        simulation.run_for(SECOND);
+        simulation.declare_graves();
+        let mut recovery = Recovery::default();
+        for _ in 0..50 {
+            simulation.take_step(&mut recovery);
+            simulation.run_for(SECOND / 5);
+        }
+        assert!(simulation.latest_membership(3, 0).unwrap().voters.len() < 3, "it was not revived");
+        assert_eq!(simulation.describe_copy(3, 0).unwrap().standing(), Standing::Stopped);
     }
 }
