@@ -130,8 +130,11 @@ impl<T> Member<T> {
     /// damaged, and they may reach the missing voter, whose copy is not.
     pub(super) fn must_make_way(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
-        let is_unsupplied =
-            |other| self.lasting.followers.is_mute(other) && self.consensus.is_beyond_reach(other);
+        // One that says it has nothing is damaged itself, and may resume with all its log.
+        let lags = |other| {
+            self.consensus.is_beyond_reach(other) && self.consensus.presumed_matched(other) > 0
+        };
+        let is_unsupplied = |other| self.lasting.followers.is_mute(other) && lags(other);
         let is_present = |other| other == id || turn.is_present(other);
         !membership.has_quorum(|it| is_present(it) && !is_unsupplied(it))
             && membership.has_quorum(is_present)
