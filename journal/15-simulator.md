@@ -34,6 +34,7 @@ placement code from a seed, in virtual time, with models of the threads, the dis
   and [a clone](42-ordered-boots.md) may start while the original is paused.
 - **Recovery is demanded in stages:** leaders and moves without any client, then a write and a read
   in each group, then equal copies, an empty budget and silence, and last an edit to the map.
+- **Copies are damaged** in seeds of their own, which [another entry](48-simulated-damage.md) describes.
 - **Orders that chance seldom finds are staged,** in `src/staged/`, under the same oracle.
 
 The oracle holds every restarted replica to [the recovery rule](04-recovery-rule.md), whether or not its disk forgot anything:
@@ -111,7 +112,7 @@ Those runs were of the first version. Since faults were combined, a seed costs a
 
 ## Planted bugs
 
-Each is a patch in `crates/lab/sim/planted/`. The script tries 500 seeds, then the staged tests, and then all the seeds. [The last full run](checks/release-checks.md#planted-bugs) had 40.
+Each is a patch in `crates/lab/sim/planted/`. The script tries 500 seeds, 500 with damage, then the staged tests, and then all the seeds. [The last full run](checks/release-checks.md#planted-bugs) had 40.
 Of the first 28, a seed within the first 100 catches 16, and a mark that overtakes the log's queue takes about 700.
 
 Eight are caught by staged tests: `ignore-own-log`, `excuse-two-members`, `mark-while-silent`, `ignore-voted-out`, `no-floor-without-vote`,

@@ -58,6 +58,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 44. [Thread priorities](44-thread-priorities.md). The poller, the log and reserved workers displace bulk threads, and outweigh them.
 45. [Three hops](45-three-hops.md). Followers that tell the client were built, and did not clearly win.
 46. [Sharing the disk](46-sharing-the-disk.md). During a wave, merges and the freeing of old tables wait for moves.
+48. [Simulated damage](48-simulated-damage.md). An undamaged ledger judges every copy and answer, and one excuse is allowed.
 49. [Proved copies](49-copies.md). Whoever takes a copy proves it, and gives up its own only then.
 50. [Mending](50-mending.md). A copy that nothing can replace borrows records until it adds up.
 51. [Proved backups](51-proved-backups.md). The blocks that are stored must add up to their group's sums, so one reading is enough.

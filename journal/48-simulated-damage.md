@@ -1,0 +1,75 @@
+# Damage in the simulator
+
+**Status:** in use. Seeds from 800,000,000 damage copies, caches, results and messages, and an undamaged ledger judges what comes of that.
+
+## The problem
+
+[The simulator](15-simulator.md) only ever marked a copy as unreadable or condemned, on one node. It never changed a value, and the rules for snapshots and
+scrubbing were in the node, where it could not run them. So it passed 300,000 seeds while a whole family of bugs gave wrong balances and lost data.
+
+With the faults below, 1,358 of 2,000 seeds failed on 6885a498, just before drafts and receipts:
+
+| Seeds | First failure |
+|---|---|
+| 722 | A copy that no fault had touched was wrong. It had stored a wrong result, or inherited damage. |
+| 395 | A client got a wrong answer. |
+| 179 | Two members committed different entries at one index. |
+| 43 | The metadata group gave a coordinator a wrong answer. |
+| 19 | A group stopped serving, or never settled. |
+
+## The faults
+
+Each may strike any node and any group, the metadata group too, amid all the older faults.
+
+| Where | What |
+|---|---|
+| A stored record | A new value, a flipped bit, an older version, a dropped key, or an added key |
+| The store | The same in every `get` (a filter), in every `get` until the key is written (a cache), in one `get` or scan, or in what the next write stores |
+| A stored head | A flipped bit in its summary, half of the time followed by a restart |
+| The spool | A flipped bit in an entry |
+| On its way | An entry, a receipt, a read's requests or checksums, a snapshot's records or head, or a backup's |
+| No damage | An order to stop any copy, or to resume it |
+
+One seed in ten also has a full node that surrenders copies. One in ten begins with data that has no sums, and must adopt it. One in ten loses most disks
+and runs `cluster recover`, with bad caches and filters only.
+
+## Choices
+
+- **A second ledger, rather than comparing copies.** The oracle used to take the first copy that it saw at an index for right. It now runs each committed log on a copy of its own,
+  and compares heads and a full hash, so that the sums do not judge themselves. The account's model, which shares no code with the ledger, still judges that copy and every answer to a client.
+- **Record what was touched.** A copy that no fault has touched must be right, whatever it came from. That one check covers snapshots, wrong results and lost copies. A bad cache or one wrong read touches
+  nothing. A touched copy may be wrong, but must not then prove itself.
+- **A key that can be dropped or put back belongs to one node.** The same damage on two copies is the stated limit. Other nodes give that key only values that are new.
+- **One excuse.** A group need not serve, or heal, if no sound voter at hand has a log that reaches what any copy has stored. Three seeds in four spare a group's last sound copy, and the
+  rest do so four times in five. A copy that has merely stopped excuses nothing.
+- **The node's rules, with the simulator's timing.** Reports are gathered in no time, and acted on up to half a second later. The node's pacing is not run.
+
+## What it found
+
+Each has a staged test, or a test in its crate, unless it says otherwise. A seed means something only on the commit before its fix.
+
+| Seeds that failed | What happened | Fix |
+|---|---|---|
+| 1 of 1,000 | **A wrong answer.** The leader's filter missed a key, and the request that went to the follower had a flipped bit in that key's name. Both found nothing. | A read's checksum covers its request. |
+| 3 of 1,000 | A membership whose mark was damaged passed for one of the older format, and a follower committed it. | One of that format may have no bytes left over. |
+| 17 of 3,000 | A follower had stored more than its leader, restarted, and found its head bad. With the third member away, the leader could get no second receipt, and the follower took no older snapshot. | It offers two guesses at its receipt: the one that it stored, and the one that the rest of its head calls for. |
+| 2 of 4,000 | A group without sums had lost one voter while another was leaving. It could not move until it was adopted, nor be adopted until a replacement had voted. | A voter that is gone, and to be replaced, is not waited for. |
+| Staged | An entry that was damaged in the spool was sent, dropped and sent again for ever. | The laggard gets a snapshot. |
+| 1 of 5,000 | A damaged leader reached only a laggard, to which it could send no snapshot. The laggard stayed loyal, though it reached the sound third member. | The leader resigns, and stays out of the election for 2 s. |
+| 1 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. |
+
+### Wrong guesses
+
+- For the bad head, the first plan was to take the older snapshot along with the entries that follow it. But recovery and checkpoints both assume that a replica's stored index never goes back.
+- For the leader that makes way, resigning was not enough: it had the longest log, and won again within 2 ms. Stopping its copy did not help either, since a stopped leader with no successor goes on leading.
+  The rule at first also fired for a follower that was itself damaged, and so took the lead from a sound copy that was about to be needed.
+- Counting the entries as stranded cured only the leader. It asked for receipts in the very turn in which it discarded its drafts, so its followers never learned that they differed.
+
+## Limits
+
+- **A stored head's position and membership are not damaged.** When they were, about 1 seed in 50 failed: a restarted replica builds its log on them before anything has checked the head.
+  The node then fails at every start, or acknowledges entries that it lacks. Dropping such a replica as lost would be worse, since a bad head does not show which part of it is bad,
+  and two replicas that dropped their logs could lose a write in silence. A checksum of those two fields alone would tell the cases apart.
+- Terms and indexes in messages are not damaged, nor is the head of a group that was never written. Only the link's checksum covers those.
+- Stored records are not damaged before a group is adopted, nor on a sole survivor. Nothing could prove them.
+- No operator gives `cluster mend --accept`. A backup is one proved reading of a copy, and shares only the proof with the real one.
