@@ -39,7 +39,7 @@ enum Mode {
     Run,
     /// Read the first groups out, as snapshots
     Send,
-    /// Remove every other group, and wait for the space
+    /// Remove some groups, and wait for their cleanup
     Remove,
 }
 
@@ -70,6 +70,9 @@ struct Arguments {
     /// Seconds for each line of the report
     #[arg(long, default_value_t = 60)]
     window: u64,
+    /// Remove one group in this many
+    #[arg(long, default_value_t = 2)]
+    one_in: usize,
     // Gains figures for data that is replaced, which journal/08-second-store.md has. Off because a
     // ledger mostly appends. Turn it on to measure what compaction frees, and at what cost.
     /// Replace entries instead of adding them. The fill needs it too

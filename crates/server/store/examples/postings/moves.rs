@@ -26,12 +26,12 @@ pub(crate) fn send(state: &State, groups: u64) {
 /// Gives up after `--seconds`.
 pub(crate) fn remove(state: &State, groups: u64, arguments: &Arguments) {
     let (started, before, full) = (Instant::now(), Usage::now(), size(&arguments.directory));
-    (0..groups).step_by(2).for_each(|group| state.destroy(group));
+    (0..groups).step_by(arguments.one_in).for_each(|group| state.destroy(group));
     while state.cleanups_pending() > 0 && started.elapsed().as_secs() < arguments.seconds {
         thread::sleep(Duration::from_millis(250));
     }
     let freed = ByteSize(full.saturating_sub(size(&arguments.directory)));
-    let (removed, time) = (groups.div_ceil(2), started.elapsed());
+    let (removed, time) = (groups.div_ceil(arguments.one_in as u64), started.elapsed());
     println!("removed {removed} groups, {freed} freed in {time:.1?}: {}", cost(before, removed));
 }
 

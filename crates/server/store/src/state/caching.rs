@@ -2,7 +2,7 @@
 //!
 //! On a full node, any one part of a filter is probed only every few seconds. The blocks of numbers
 //! that are read meanwhile would push it out. So few of those are let in. The numbers
-//! that are in use are kept by themselves, in `balances`.
+//! that fit are kept by themselves, in `balances`.
 
 use super::keys::{TABLES, Table};
 use rocksdb::{ReadOptions, ReadTier};

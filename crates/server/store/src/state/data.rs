@@ -136,6 +136,7 @@ impl Data for State {
             .then(|| deletion(Key::Garbage(group, applied.copy)));
         self.retire(group, unlisting.into_iter().chain([self.current(group, applied)]), replaced);
         self.check_new_copy(group, applied.copy);
+        self.0.warming.note_arrival(group, applied.copy);
     }
 
     /// A replica that has no copy is cleaned up like any other, so call this once per replica.

@@ -18,3 +18,4 @@ mod salvage;
 mod snapshot_reads;
 mod snapshots;
 mod unapplied;
+mod warming;

@@ -20,7 +20,10 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
 };
 
@@ -53,6 +56,7 @@ pub(super) struct Buffer {
     max_bytes: usize,
     active_bytes: AtomicUsize,
     frozen_bytes: AtomicUsize,
+    releases: AtomicUsize,
     /// Writers wait here while it is full.
     emptied: Signal<()>,
 }
@@ -71,8 +75,8 @@ pub(super) struct Stripe {
 impl Buffer {
     pub(super) fn new(max_bytes: usize) -> Buffer {
         let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
-        let (active_bytes, frozen_bytes, emptied) = Default::default();
-        Buffer { stripes, max_bytes, active_bytes, frozen_bytes, emptied }
+        let (active_bytes, frozen_bytes, releases, emptied) = Default::default();
+        Buffer { stripes, max_bytes, active_bytes, frozen_bytes, releases, emptied }
     }
 
     pub(super) fn close(&self) {
@@ -149,8 +153,14 @@ impl Buffer {
         frozen
     }
 
+    /// It rises after RocksDB has taken a flush in, and before any stripe lets go of those writes.
+    pub(super) fn releases(&self) -> usize {
+        self.releases.load(SeqCst)
+    }
+
     /// Drops what was frozen, which RocksDB must now hold.
     pub(super) fn release(&self, frozen: Vec<Arc<Layer>>) {
+        self.releases.fetch_add(1, SeqCst);
         for mut stripe in self.stripes.iter().map(Mutex::lock) {
             stripe.frozen = None;
         }

@@ -1,0 +1,66 @@
+use crate::fixture::*;
+use bytes::Bytes;
+use quillmark_model::*;
+use tempfile::tempdir;
+
+fn key(account: u32) -> Vec<u8> {
+    [&[section::NUMBERS][..], &account.to_be_bytes()].concat()
+}
+
+fn set_balances(node: &Node, group: GroupId, accounts: u32, balance: &'static str) {
+    let changes = Vec::from_iter((0..accounts).map(|it| (key(it), Some(balance.into()))));
+    node.state.write(group, &applied(2), &changes);
+}
+
+/// How many accounts have this balance in memory. None may have another.
+fn in_memory(node: &Node, group: GroupId, accounts: u32, balance: &'static str) -> u32 {
+    let copy = node.state.applied(group).unwrap().copy;
+    let cached = (0..accounts).filter_map(|it| node.state.get_cached(group, copy, &key(it)));
+    cached.inspect(|it| assert_eq!(*it, Some(Bytes::from(balance)))).count() as u32
+}
+
+#[test]
+fn once_it_has_warmed_up_a_store_knows_every_balance_without_reading_the_disk() {
+    let (directory, groups) = (tempdir().unwrap(), 1..=40);
+    let node = Node::open(&directory);
+    groups.clone().for_each(|group| set_balances(&node, group, 2_000, "7"));
+    node.flush();
+    drop(node);
+
+    let node = Node::open(&directory);
+    eventually(|| !node.state.is_warming());
+    assert_eq!(groups.map(|group| in_memory(&node, group, 2_000, "7")).sum::<u32>(), 80_000);
+}
+
+#[test]
+fn the_balances_of_a_copy_that_arrives_are_loaded() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    set_balances(&node, 1, 5_000, "7");
+    node.state.install(2, &node.stage(1, 2));
+    eventually(|| in_memory(&node, 2, 5_000, "7") == 5_000);
+}
+
+#[test]
+fn loading_brings_back_no_balance_that_is_deleted_meanwhile() {
+    const ACCOUNTS: u32 = 60_000;
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    (1..=8).for_each(|group| set_balances(&node, group, ACCOUNTS, "7"));
+    node.flush();
+    drop(node);
+
+    // Some deletions are flushed while the loading goes on, and some stay in the buffer.
+    let node = Node::open(&directory);
+    let doomed = || (0..ACCOUNTS).step_by(1_000).map(key);
+    for group in (1..=8).rev() {
+        node.state.write(group, &applied(3), &Vec::from_iter(doomed().map(|it| (it, None))));
+        if group > 4 {
+            node.flush();
+        }
+    }
+    eventually(|| !node.state.is_warming());
+    for group in 1..=8 {
+        assert!(doomed().all(|it| node.state.get(group, CopyId::BOOTSTRAP, &it).is_none()));
+    }
+}
