@@ -1,6 +1,7 @@
 //! Compiles the little that must be said to RocksDB in C++.
 
-const SOURCES: [&str; 2] = ["src/state/compaction/steering.cc", "src/state/tables.cc"];
+const SOURCES: [&str; 3] =
+    ["src/state/compaction/steering.cc", "src/state/tables.cc", "src/state/version.cc"];
 
 fn main() {
     let rocksdb = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");

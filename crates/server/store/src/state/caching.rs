@@ -5,7 +5,7 @@
 //! that fit are kept by themselves, in `balances`.
 
 use super::keys::{TABLES, Table};
-use rocksdb::{ReadOptions, ReadTier};
+use rocksdb::ReadOptions;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Roughly what an entry's filter, and a number, take in the cache.
@@ -19,15 +19,12 @@ pub(super) struct Caching {
     is_crowded: AtomicBool,
     filling: ReadOptions,
     passing: ReadOptions,
-    /// Fails rather than read a file.
-    pub(super) cached_only: ReadOptions,
 }
 
 impl Caching {
     pub(super) fn new(capacity: usize) -> Caching {
-        let (is_crowded, filling, mut cached_only): (_, _, ReadOptions) = Default::default();
-        cached_only.set_read_tier(ReadTier::BlockCache);
-        Caching { capacity: capacity as u64, is_crowded, filling, passing: uncached(), cached_only }
+        let (is_crowded, filling) = Default::default();
+        Caching { capacity: capacity as u64, is_crowded, filling, passing: uncached() }
     }
 
     /// Takes in how many keys each table has.

@@ -43,8 +43,11 @@ impl Data for State {
         if self.0.faults.hides(group, copy, key) {
             return Some(None);
         }
-        let found = self.look_up(Key::Data(group, copy, key), &self.0.caching.cached_only);
-        found.inspect_err(|_| self.0.lookups.uncached.add(1)).ok()
+        let found = self.look_up_cached(Key::Data(group, copy, key));
+        if found.is_none() {
+            self.0.lookups.uncached.add(1);
+        }
+        found
     }
 
     fn scan(

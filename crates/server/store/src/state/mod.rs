@@ -41,6 +41,7 @@ mod table_writer;
 mod tables;
 mod tuning;
 mod unfinished;
+mod version;
 mod warming;
 mod window;
 
@@ -90,6 +91,7 @@ use std::{
     },
     thread::JoinHandle,
 };
+use version::Latest;
 use warming::Warming;
 
 const READ: &str = "read the state store";
@@ -103,7 +105,8 @@ pub(crate) type Setting = (Vec<u8>, Option<Vec<u8>>);
 pub struct State(Arc<Inner>);
 
 struct Inner {
-    database: DB,
+    database: Arc<DB>,
+    latest: Latest,
     options: rocksdb::Options,
     flush_options: rocksdb::Options,
     /// Whether tables bypass the page cache.
@@ -153,8 +156,10 @@ impl State {
         listener::stop_if_manifest_fails(&mut options);
         let buffer = Buffer::new(sizes.buffer_bytes);
         let compaction = Compaction::new(filters, sizes, buffer.flush_bytes() as u64);
+        let database = Arc::new(DB::open(&options, directory.state())?);
         let state = State(Arc::new(Inner {
-            database: DB::open(&options, directory.state())?,
+            latest: Latest::new(&database),
+            database,
             options,
             flush_options: tuning::flush_options(),
             is_direct,

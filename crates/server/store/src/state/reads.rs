@@ -45,6 +45,22 @@ impl State {
     }
 
     pub(super) fn look_up(&self, key: Key, options: &ReadOptions) -> Result<Option<Bytes>, Error> {
+        self.look_up_in(key, |encoded| {
+            let value = self.0.database.get_pinned_opt(encoded, options)?;
+            Ok(value.as_deref().map(Bytes::copy_from_slice))
+        })
+    }
+
+    /// `None` if that needs the disk. It never waits for RocksDB.
+    pub(super) fn look_up_cached(&self, key: Key) -> Option<Option<Bytes>> {
+        self.look_up_in(key, |encoded| self.0.latest.get_cached(encoded).ok_or(())).ok()
+    }
+
+    fn look_up_in<E>(
+        &self,
+        key: Key,
+        files: impl FnOnce(&[u8]) -> Result<Option<Bytes>, E>,
+    ) -> Result<Option<Bytes>, E> {
         let encoded = key.encode();
         let balances = is_number(&encoded).then_some(&self.0.balances);
         if let Some(value) = balances.and_then(|it| it.get(&encoded)) {
@@ -54,11 +70,11 @@ impl State {
             return Ok(value.map(Bytes::copy_from_slice));
         }
         self.0.lookups.all.add(1);
-        let value = self.0.database.get_pinned_opt(&encoded, options)?;
+        let value = files(&encoded)?;
         if let (Some(balances), Some(value)) = (balances, &value) {
             balances.set(&encoded, Some(value));
         }
-        Ok(value.as_deref().map(Bytes::copy_from_slice))
+        Ok(value)
     }
 
     /// Shows `visit` the keys in `range`, as amended by `changes`. Returns whether it saw them all.

@@ -64,3 +64,28 @@ fn loading_brings_back_no_balance_that_is_deleted_meanwhile() {
         assert!(doomed().all(|it| node.state.get(group, CopyId::BOOTSTRAP, &it).is_none()));
     }
 }
+
+#[test]
+fn a_lookup_in_memory_gives_the_latest_value_or_gives_up_whatever_flushes_and_merges_do() {
+    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
+    let node = Node::open(&directory);
+    let entry = |number: u32| [&[section::ENTRIES][..], &number.to_be_bytes()].concat();
+    let (mut latest, mut gave_up) = (vec![None; 2_000], 0);
+    for round in 0..30_u32 {
+        let value = (round % 3 != 2).then(|| Bytes::from(vec![round as u8; round as usize]));
+        let numbers = Vec::from_iter((0..300).map(|_| rand::random_range(0..2_000)));
+        let changes = Vec::from_iter(numbers.iter().map(|&it| (entry(it), value.clone())));
+        numbers.iter().for_each(|&it| latest[it as usize] = value.clone());
+        node.state.write(1, &applied(2), &changes);
+        node.flush();
+        for (number, value) in (0..).zip(&latest) {
+            let key = entry(number);
+            let found = node.state.get_cached(1, copy, &key).unwrap_or_else(|| {
+                gave_up += 1;
+                node.state.get(1, copy, &key)
+            });
+            assert_eq!(found, *value);
+        }
+    }
+    assert!((1..6_000).contains(&gave_up), "{gave_up} of 60,000 needed the disk");
+}

@@ -26,7 +26,7 @@ use super::{
     keys::{TABLES, Table},
 };
 use crate::{
-    error::{OrFatal, fatal},
+    error::fatal,
     signal::{self, Signal},
 };
 use parking_lot::Mutex;
@@ -198,7 +198,7 @@ impl State {
         let compaction = &self.0.compaction;
         let _listing = compaction.listing.lock();
         let mut tables = <[Vec<File>; TABLES]>::default();
-        let files = self.0.database.live_files().or_fatal(READ).into_iter().map(File::from);
+        let files = self.0.latest.renew(&self.0.database).into_iter();
         for file in files.filter(|file| !is_prop(file)) {
             let table = file.first.first().and_then(|&table| tables.get_mut(usize::from(table)));
             table.unwrap_or_else(|| fatal(READ, "a file is of no known table")).push(file);
