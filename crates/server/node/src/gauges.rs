@@ -26,7 +26,7 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("spool_lost_bytes_total", "Entries dropped that such a member lacked", |node| {
         node.spool.lost_bytes()
     });
-    watch("cleanups_pending", "Removed replicas whose data is still on disk", |node| {
+    watch("cleanups_pending", "Removed replicas that await cleanup", |node| {
         node.state.cleanups_pending() as u64
     });
     watch("unadopted_copies", "Copies from version 0.2 that have no sums yet", |node| {

@@ -15,6 +15,8 @@ pub struct Options {
     pub sync_delay: Duration,
     /// Injected into the deletion of each removed replica.
     pub delete_delay: Duration,
+    /// How long a removed replica may stay in files that hold mostly other data.
+    pub max_lingering: Duration,
     /// How many syncs of the log may overlap. A store keeps the number that it was made with.
     pub log_lanes: u64,
     /// The size of one log file.
@@ -61,6 +63,8 @@ impl Options {
             // journal/14-overlapping-syncs.md and journal/03-removal-and-cleanup.md.
             sync_delay: Duration::ZERO,
             delete_delay: Duration::ZERO,
+            // A full node's data turns over twice in that time, so merges get there first.
+            max_lingering: Duration::from_secs(3 * 24 * 3600),
             log_lanes: 3,
             log_file_bytes: checkpoint_bytes / 8,
             checkpoint_bytes,

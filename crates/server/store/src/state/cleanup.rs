@@ -3,7 +3,7 @@
 //! The queue is durable: a copy is listed as garbage in the very write that retires it. Once that is
 //! flushed, the files that hold its keys are dropped or rewritten without them, for many copies at
 //! a time. Only then is it taken off the list. One that a damaged file may still hold is *stuck*,
-//! and is tried again.
+//! and is tried again. One whose files hold mostly other data is left `lingering`.
 
 use super::{
     Key, READ, Records, State,
@@ -81,7 +81,7 @@ impl Cleanup {
 }
 
 impl State {
-    /// How many copies are not yet durably deleted.
+    /// How many copies are neither durably deleted, nor left to linger.
     pub fn cleanups_pending(&self) -> usize {
         self.0.cleanup.pending.load(Relaxed)
     }
@@ -115,13 +115,16 @@ impl State {
                 self.0.arrivals.left_over.lock().push((group, copy, progress));
             }
             garbage => self.dispose_of(garbage),
-        })
+        })?;
+        self.drop_copies(&BTreeSet::new());
+        Ok(())
     }
 
     /// Queues or shelves a copy that is listed already.
     pub(super) fn dispose_of(&self, garbage: Garbage) {
         match garbage.reason {
             Reason::Shelved(shelved) => self.0.legacy.shelve(garbage.group, *shelved),
+            Reason::Lingering(leftover) => self.0.lingering.add(garbage, leftover),
             _ => self.0.cleanup.push(garbage),
         }
     }
@@ -168,7 +171,8 @@ impl State {
         if cleanup.ready.wait_for(purger.retry, |ready| !ready.is_empty())?.is_empty() {
             let is_retry = !purger.stuck.is_empty() || self.has_damaged_file();
             purger.retry = if is_retry { LAST_RETRY.min(2 * purger.retry) } else { FIRST_RETRY };
-            return if is_retry { self.purge_batch(Vec::new(), purger) } else { Some(()) };
+            let is_due = is_retry || self.is_lingering_over();
+            return if is_due { self.purge_batch(Vec::new(), purger) } else { Some(()) };
         }
         let began = Instant::now();
         while {
@@ -187,20 +191,28 @@ impl State {
     /// Deletes `batch` and the copies that were stuck, and takes those that are gone off the list.
     fn purge_batch(&self, mut batch: Vec<Garbage>, purger: &mut Purger) -> Option<()> {
         let numbers = |copies: &[Garbage]| BTreeSet::from_iter(copies.iter().map(Garbage::number));
+        let unwanted = &numbers(&batch) | &numbers(&purger.stuck);
+        let (put_off, resumed) = self.put_off(&mut batch, &unwanted)?;
+        self.0.cleanup.pending.fetch_add(resumed, Relaxed);
+        self.finish_after_flush(put_off);
         let stuck = self.purge(&numbers(&batch), &numbers(&purger.stuck))?;
         batch.append(&mut purger.stuck);
         purger.stuck.extend(batch.extract_if(.., |it| stuck.contains(&it.number())));
-        if batch.is_empty() {
-            return Some(());
-        }
         for &Garbage { group, copy, .. } in &batch {
             self.delete(Key::Garbage(group, copy));
         }
-        let state = self.clone();
-        self.after_flush(LAST_FLUSH_TIMEOUT, move || {
-            state.0.cleanup.pending.fetch_sub(batch.len(), Relaxed);
-        });
+        self.finish_after_flush(batch.len());
         Some(())
+    }
+
+    /// So many copies are no longer pending, once what has been written of them is durable.
+    fn finish_after_flush(&self, copies: usize) {
+        if copies > 0 {
+            let state = self.clone();
+            self.after_flush(LAST_FLUSH_TIMEOUT, move || {
+                state.0.cleanup.pending.fetch_sub(copies, Relaxed);
+            });
+        }
     }
 }
 

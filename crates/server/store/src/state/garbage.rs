@@ -16,6 +16,18 @@ pub(super) enum Reason {
     Shelved(Box<Shelved>),
     /// It is still arriving, and is not garbage yet. None of it has been purged.
     Unfinished(Progress),
+    /// Its replica was removed, and its purge has been put off.
+    Lingering(Leftover),
+}
+
+/// What a lingering copy had on the disk when its purge was put off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Leftover {
+    /// When that was, in seconds of Unix time.
+    pub(super) since: u64,
+    /// No file with a higher number holds a value of it.
+    pub(super) last_file: u64,
+    pub(super) bytes: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -48,6 +48,8 @@ impl State {
         gauge("state_shelved_copies", "Replaced copies that wait for an operator.", |state| {
             state.shelved_groups().len() as u64
         });
+        let help = "Removed replicas whose bytes may still lie among other data.";
+        gauge("state_lingering_copies", help, |state| state.lingering_copies() as u64);
         gauge("state_inherited", "Whether version 0.2 has used this store.", |state| {
             state.is_inherited().into()
         });

@@ -24,6 +24,7 @@ mod ingest;
 mod keys;
 mod lapsed_repair;
 mod legacy;
+mod lingering;
 mod listener;
 mod manifest;
 mod marks;
@@ -76,6 +77,7 @@ use garbage::Garbage;
 use history::History;
 use keys::COPY_PREFIX_BYTES;
 use legacy::Legacy;
+use lingering::Lingering;
 use marks::Marks;
 use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
 use reclaimer::Reclaimer;
@@ -124,6 +126,7 @@ struct Inner {
     compaction: Compaction,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
+    lingering: Lingering,
     warming: Warming,
     damage: Damage,
     faults: Faults,
@@ -174,6 +177,7 @@ impl State {
             compaction,
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(sizes.delete_delay),
+            lingering: Lingering::new(sizes.max_lingering),
             warming: Warming::default(),
             damage: Damage::default(),
             faults: Faults::default(),

@@ -6,28 +6,28 @@ use super::{
     keys::{Table, number_in},
 };
 use crate::error::OrFatal;
-use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive, slice::from_ref, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive, slice::from_ref};
 
 /// A purge aims to take this long, within the limits on its pace.
 const PURGE_SECONDS: f64 = 70.0;
 const MAX_BYTES_PER_SECOND: f64 = 200e6;
 
-type Numbers = BTreeSet<u64>;
+pub(super) type Numbers = BTreeSet<u64>;
 
 impl State {
     /// Sees that no sound file holds a key of the `fresh` copies, and tries every damaged file
     /// again, without those and the `stuck` ones. Returns the copies that a damaged file may still
     /// hold. `None` once closed.
-    pub(super) fn purge(&self, fresh: &Numbers, stuck: &Numbers) -> Option<Arc<Numbers>> {
-        let (compaction, numbers) = (&self.0.compaction, Arc::new(fresh | stuck));
+    pub(super) fn purge(&self, fresh: &Numbers, stuck: &Numbers) -> Option<Numbers> {
         // Every file that a later step writes will be free of them, whoever takes that step.
-        compaction.filters.drop_copies(Arc::clone(&numbers));
+        let (compaction, numbers) = (&self.0.compaction, self.drop_copies(&(fresh | stuck)));
         compaction.wait_for_steps()?;
         let tables = Table::DATA.map(|table| (table, compaction.files(table)));
         let all =
             tables.iter().flat_map(|(table, files)| files.iter().map(move |file| (*table, file)));
-        let is_soiled =
-            |file: &File| coverage(from_ref(file), fresh) > 0.0 || self.has_damage(from_ref(file));
+        let is_soiled = |file: &File| {
+            !self.0.lingering.held_in(file, fresh).is_empty() || self.has_damage(from_ref(file))
+        };
         let mut soiled: Vec<_> = all.filter(|(_, file)| is_soiled(file)).collect();
         // From the bottom up. Where something lies beneath, RocksDB leaves a marker for each key.
         soiled.sort_by_key(|(_, file)| Reverse(file.level));
@@ -63,8 +63,8 @@ impl State {
             }
         }
         *self.0.damage.in_the_way.lock() = in_the_way;
-        let left = Arc::new(left);
-        compaction.filters.drop_copies(Arc::clone(&left));
+        self.0.lingering.forget(fresh);
+        self.drop_copies(&left);
         Some(left)
     }
 

@@ -10,6 +10,7 @@ mod fixture;
 mod footers;
 mod full_disk;
 mod lanes;
+mod lingering;
 mod log;
 mod manifest;
 mod model;

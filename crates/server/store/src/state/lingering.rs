@@ -1,0 +1,149 @@
+//! Leaves removed copies in their files for a while, where those hold mostly other data.
+//!
+//! A file holds parts of many copies, so purging one in a hundred would rewrite much of the store. Such
+//! copies *linger*: they stay on the list of garbage, and every merge drops their keys for nothing. All are
+//! purged together once that is worth its cost, or room is short, or a file is damaged, or one's time is up.
+
+use super::{
+    Key, State,
+    compaction::File,
+    garbage::{Garbage, Leftover, Reason},
+    keys::Table,
+    purge::{Numbers, span},
+    setting,
+};
+use parking_lot::Mutex;
+use rocksdb::Range;
+use std::{
+    collections::BTreeMap,
+    slice::from_ref,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+/// A purge is worthwhile if it writes at most so many bytes for each that it frees, and a few more.
+const MAX_COST: u64 = 2;
+const NEGLIGIBLE_BYTES: u64 = 16 << 20;
+
+pub(super) struct Lingering {
+    limit: Duration,
+    /// By number.
+    copies: Mutex<BTreeMap<u64, (Garbage, Leftover)>>,
+}
+
+impl Lingering {
+    pub(super) fn new(limit: Duration) -> Lingering {
+        Lingering { limit, copies: Mutex::default() }
+    }
+
+    pub(super) fn add(&self, garbage: Garbage, leftover: Leftover) {
+        self.copies.lock().insert(garbage.number(), (garbage, leftover));
+    }
+
+    /// They are gone from the disk, or are stuck.
+    pub(super) fn forget(&self, numbers: &Numbers) {
+        self.copies.lock().retain(|number, _| !numbers.contains(number));
+    }
+
+    /// Those of `numbers` that may have keys in `file`.
+    pub(super) fn held_in(&self, file: &File, numbers: &Numbers) -> Vec<u64> {
+        let (copies, written) = (self.copies.lock(), file.number());
+        let is_held = |it: &u64| copies.get(it).is_none_or(|it| written <= it.1.last_file);
+        numbers.range(span(from_ref(file))).copied().filter(is_held).collect()
+    }
+
+    fn numbers(&self) -> Numbers {
+        self.copies.lock().keys().copied().collect()
+    }
+}
+
+impl State {
+    /// How many removed copies may still have keys on the disk, though no cleanup is pending for them.
+    pub fn lingering_copies(&self) -> usize {
+        self.0.lingering.copies.lock().len()
+    }
+
+    /// Has the compactions that begin from now on drop these copies and the lingering ones. Returns them all.
+    pub(super) fn drop_copies(&self, numbers: &Numbers) -> Arc<Numbers> {
+        let all = Arc::new(numbers | &self.0.lingering.numbers());
+        self.0.compaction.filters.drop_copies(Arc::clone(&all));
+        all
+    }
+
+    /// Whether some copies linger, and may do so no longer.
+    pub(super) fn is_lingering_over(&self) -> bool {
+        self.lingering_copies() > 0 && self.forbids_lingering()
+    }
+
+    fn forbids_lingering(&self) -> bool {
+        let (Lingering { limit, copies }, now) = (&self.0.lingering, unix_seconds());
+        // A clock that has gone back must not keep them for longer.
+        let is_overdue = |it: &Leftover| now.abs_diff(it.since) >= limit.as_secs();
+        let has_overdue = copies.lock().values().any(|it| is_overdue(&it.1));
+        has_overdue || self.room().is_short() || self.has_damaged_file()
+    }
+
+    /// Takes out of `batch` the copies that are to linger, and adds those that are to linger no more. `unwanted`
+    /// must have the numbers of the batch, and of the stuck copies. Returns how many it took out, and how many
+    /// it added. `None` once closed.
+    pub(super) fn put_off(
+        &self,
+        batch: &mut Vec<Garbage>,
+        unwanted: &Numbers,
+    ) -> Option<(usize, usize)> {
+        let lingering = &self.0.lingering;
+        let earlier = lingering.copies.lock().clone();
+        let is_removed = |it: &Garbage| it.reason == Reason::Removed;
+        let mut held = Numbers::new();
+        let mut taken = 0;
+        if !self.forbids_lingering() {
+            self.drop_copies(unwanted);
+            self.0.compaction.wait_for_steps()?;
+            let tables = Table::DATA.map(|table| self.0.compaction.files(table));
+            let files = || tables.iter().flat_map(|files| files.iter());
+            let removed = batch.iter().filter(|it| is_removed(it)).map(Garbage::number);
+            let bytes = BTreeMap::from_iter(removed.map(|it| (it, self.bytes_of_copy(it))));
+            let numbers = Numbers::from_iter(bytes.keys().chain(earlier.keys()).copied());
+            let mut soiled_bytes = 0;
+            for file in files() {
+                let within = lingering.held_in(file, &numbers);
+                soiled_bytes += if within.is_empty() { 0 } else { file.bytes };
+                held.extend(within);
+            }
+            let bytes_of = |it| bytes.get(it).copied().unwrap_or_else(|| earlier[it].1.bytes);
+            let dead_bytes: u64 = held.iter().map(bytes_of).sum();
+            if soiled_bytes <= (1 + MAX_COST) * dead_bytes + NEGLIGIBLE_BYTES {
+                held.clear();
+            }
+            let (since, last_file) = (unix_seconds(), files().map(File::number).max().unwrap_or(0));
+            for garbage in batch.extract_if(.., |it| is_removed(it) && held.contains(&it.number()))
+            {
+                self.let_linger(
+                    &garbage,
+                    Leftover { since, last_file, bytes: bytes[&garbage.number()] },
+                );
+                taken += 1;
+            }
+        }
+        let before = batch.len();
+        batch.extend(earlier.into_iter().filter(|it| !held.contains(&it.0)).map(|it| it.1.0));
+        Some((taken, batch.len() - before))
+    }
+
+    fn let_linger(&self, &Garbage { group, copy, .. }: &Garbage, leftover: Leftover) {
+        let garbage = Garbage { group, copy, reason: Reason::Lingering(leftover) };
+        self.commit(group, [setting(Key::Garbage(group, copy), &garbage)]);
+        self.0.lingering.add(garbage, leftover);
+    }
+
+    /// It is exact to within a block of each file.
+    fn bytes_of_copy(&self, number: u64) -> u64 {
+        let ends = Table::DATA.map(|table| [number, number + 1].map(|it| table.key(it, &[])));
+        let ranges = ends.each_ref().map(|[start, end]| Range::new(start, end));
+        self.0.database.get_approximate_sizes(&ranges).into_iter().sum()
+    }
+}
+
+fn unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
