@@ -178,3 +178,29 @@ pub(super) async fn propose(
     let head = || Head::of(&block_in_place(|| node.state.applied(group))?);
     comes_true(patience, || head().is_some_and(|it| it.adoptions > adoption.after)).await
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quillmark_model::{Applied, CopyId, Entry, EntryKind, Membership, Position, Tail};
+
+    #[test]
+    fn a_group_whose_first_writes_are_only_in_the_log_is_listed() {
+        let replica = ReplicaId::new(1, 1);
+        let never_written = Applied {
+            replica,
+            copy: CopyId::BOOTSTRAP,
+            position: Position::BOOTSTRAP,
+            membership: Membership::bootstrap([replica].into_iter().collect()),
+            summary: <_>::default(),
+        };
+        let listed = |entries| {
+            let entry = Entry { term: 1, kind: EntryKind::Requests, data: <_>::default() };
+            let (entries, hard_state) = (vec![entry; entries], <_>::default());
+            let tail = Tail { replica, hard_state, restore: None, first_index: 2, entries };
+            let (applied, record) = (Some(never_written.clone()), Some(LogRecord::Tail(tail)));
+            Adoptions::new([(&7, &Stored { applied, is_condemned: false, record })]).count()
+        };
+        assert_eq!([0, 1].map(listed), [0, 1]);
+    }
+}
