@@ -110,7 +110,7 @@ impl Io for Host<'_> {
         if let Event::MetadataReply { token, ref reply } = event {
             let (boot, mut simulation) = (self.boot(), self.simulation());
             simulation.close_ticket(self.node, Ticket::Coordinator(token));
-            let request = simulation.oracle.copies.questions.remove(&(boot, token));
+            let request = simulation.oracle.copies.questions.remove(&(self.node, boot, token));
             if !simulation.is_ghost(self.node) {
                 simulation.oracle.check_metadata_reply(&request.expect("it was asked"), reply);
             }
