@@ -1,6 +1,9 @@
 # 221. After two failed mounts, moves can crawl behind copies that lag
 
-**Status:** fixed in part. Moves no longer queue in front of the snapshots that they wait for. But a move still holds its lane while it waits, and on starved cores thousands of them [still outlast the limit of `quillmark chaos`](#what-remains). No data is lost, and no answer is wrong.
+**Status:** fixed by [proved copies](../49-copies.md), since a move compares nothing. `moves_wait_for_laggards.py` then passed in three runs of three, at a load of 90 to 170.
+On 79fb89a9 it failed in its one run just afterwards, with 1,040 groups moving, at a load of up to 210. The test is `a_voter_gets_its_snapshot_and_no_move_waits_for_a_copy_that_lags`.
+
+The rest is as it was written for version 0.2, when its status was: fixed in part. Moves no longer queue in front of the snapshots that they wait for. But a move still holds its lane while it waits, and on starved cores thousands of them [still outlast the limit of `quillmark chaos`](#what-remains). No data is lost, and no answer is wrong.
 
 **Found by:** `quillmark chaos --seed 3301 --duration 30m` on d74bfbd6, at a load of about 550 on 32 cores.
 

@@ -225,7 +225,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 218 | [A node that had been paused took up the wrong time that a neighbour had since left](218-time-from-before-a-step.md) | fixed | `a_node_that_was_paused_does_not_take_up_the_time_that_a_neighbour_had_before_it_was_set` | Eight bytes for each neighbour |
 | 219 | [Under short deadlines, an unreachable leader kept a group whose other live member was drained](219-hasty-calls-beside-a-drained-member.md) | fixed | `such_a_leader_hands_over_to_a_drained_node_for_hasty_calls_outside_the_group` | One more hop for about a second |
 | 220 | [A restarted node confirmed its own damaged reading, and later backups kept it](220-node-confirms-its-own-reading.md) | fixed | `a_restarted_node_does_not_confirm_its_own_damaged_reading` | Such a group is read once more |
-| 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | **Open** on starved cores. Moves no longer queue in front of the snapshots that they wait for. | `moves_wait_for_laggards.py`, expected to fail | Moves have one lane of three while voters wait |
+| 221 | [After two failed mounts, moves can crawl behind copies that lag](221-moves-wait-for-laggards.md) | fixed | `a_voter_gets_its_snapshot_and_no_move_waits_for_a_copy_that_lags` | Moves have one lane of three while voters wait |
 | 222 | [`recover` finds nothing to do if the revived metadata group's only copy is damaged](222-revived-map-is-damaged.md) | fixed | `the_last_copy_of_the_metadata_group_is_written_over_if_it_is_damaged_after_its_revival` | None |
 | 223 | [An operator's command that had been refused on a detour took effect later](223-refused-command-runs-later.md) | fixed | `a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive` | Such a command times out |
 | 224 | [A backup is confirmed though the only two copies that it could read differ](224-backup-of-a-disputed-group.md) | fixed | `nothing_takes_a_disputed_group_for_sound_until_a_third_copy_has_decided` | Backups read twice, and fail on a dispute |

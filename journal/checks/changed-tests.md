@@ -1397,7 +1397,7 @@ The replica's tests, before and after. The verdicts are a second reading, by som
 [Caveats, disputes and `keep-copy` are gone](../49-copies.md). Where a test demanded a dispute or a shelved copy, it now demands the right value with no operator.
 `disputes.rs` became `last_sound_copy.rs`, `caveats.rs` `laggards.rs`, `shelf.rs` `retirements.rs`, `kept_copy.rs` `busy_repair.rs`, and `keep_copy_room.rs` `second_copy.rs`.
 
-- `await_all_alike` still compares a hash of all records, and the heads. It now also demands that each copy is in service and passes its proof. Its reading starts no repair. It waits for the copies to stand at one index, where it ordered a reading there.
+- `await_all_alike` still compares a hash of all records, and the heads. It now also demands that each copy is in service and passes its proof. Its reading starts no repair. It waits for the copies to stand at one index with all their entries stored, where it ordered a reading there. Without the second half, `a_laggard_gets_no_copy_that_differs_from_the_third_members` failed once, at a load of 200, on the hash that it had taken beforehand. That reading came before the last acknowledged writes were stored in 6 runs of 16.
 - A test that kept a leader from sending snapshots by a doubt now injects `withhold_snapshots`.
 - `footers.rs`, `read_errors.rs` and `lost_metadata.rs` added a key to a bystander only for the flush that this brings. That would now be damage on every copy, so they inject a fault that finds nothing to act on.
 - `chaos` no longer discards shelved copies to end a retirement.
@@ -1457,6 +1457,7 @@ The replica's tests, before and after. The verdicts are a second reading, by som
 | `known-issues` | `two_copies_disagree.py` | `a_group_whose_only_two_copies_disagree_goes_on_acknowledging_writes` | Every write must be acknowledged, and the leader is damaged too in a second round. |
 | `known-issues` | `kept_copy_is_leaving.py` | `a_group_serves_though_all_its_copies_gave_way_to_one_that_was_leaving` | The orders name no kept copy. |
 | `known-issues` | `damaged_leader_outlives_the_kept_copy.py` | `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move` | The same. |
+| `known-issues` | `moves_wait_for_laggards.py` | `a_voter_gets_its_snapshot_and_no_move_waits_for_a_copy_that_lags` | It holds the cause, and not the starved cores. `quillmark chaos --seed 3301 --faults two-failed-mounts --groups 6000` is the rest. |
 | The coordinator's `damage.rs` | The two tests of a learner of an earlier release, one an expected failure | `a_learner_of_the_metadata_group_whose_copy_differs_gets_another` | No such release can link. |
 | The store's tests | `a_verdict_outlives_a_restart_but_not_its_copy`, `a_suspended_copy_gets_no_further_and_is_condemned_only_if_it_was_not_resumed_meanwhile` | `a_mark_outlives_a_restart_but_not_its_copy`, `a_stopped_copy_gets_no_further_until_its_mark_is_lifted_and_its_applier_has_resumed` | Marks have taken the place of verdicts and suspensions. |
 | The node's `scrub/` | The unit tests of surrender, of set-aside data and of long readings | The same names, or nearly, in `copies/spare.rs` and `node/copies/report.rs` | They demand proofs too. |

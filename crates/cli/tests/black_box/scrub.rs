@@ -31,11 +31,13 @@ pub(crate) async fn alter(cluster: &Cluster, node: u32, group: u64) {
     cluster.inject(node, InjectFaultRequest { alter_group: Some(group), ..<_>::default() }).await;
 }
 
-/// The copy on each of `nodes` with its hash, once they are all at the same index.
+/// The copy on each of `nodes` with its hash, once they have stored all their entries.
 pub(crate) async fn hashes(cluster: &Cluster, nodes: &[u32], group: u64) -> Vec<CopyReport> {
     find("the copies are read at one index", async || {
         let all = join_all(nodes.iter().map(|&node| cluster.hashed_copy(node, group))).await;
-        all.iter().all(|it| it.index == all[0].index && !it.hash.is_empty()).then_some(all)
+        // A reply leaves just before its write is stored.
+        let is_level = |it: &CopyReport| it.index == all[0].index && it.index >= it.logged;
+        all.iter().all(|it| is_level(it) && !it.hash.is_empty()).then_some(all)
     })
     .await
 }
