@@ -81,11 +81,11 @@ async fn a_listing_has_an_account_that_one_copy_has_lost_and_none_that_only_one_
 }
 
 #[tokio::test]
-async fn a_listing_reads_no_more_than_the_names_while_there_is_a_second_copy() {
+async fn a_listing_proves_no_copy_while_there_is_a_second() {
     let mut cluster = start().await;
     let names = open_accounts(&cluster, 1).await;
     cluster.kill(3).await;
-    // Whoever read all of either copy would find that it fails its proof.
+    // Neither would pass.
     for node in [1, 2] {
         garble(&cluster, node, 0).await;
     }

@@ -5,12 +5,12 @@
 
 use crate::{
     Pieces, Source,
-    block::{self, BLOCK_BYTES, BlockBuilder},
     freezer::{Freezer, Frozen},
+    scan::{Read, SEEK_BYTES, Scan},
 };
 use futures::{StreamExt, stream};
-use quillmark_ledger::{Cursor, Head, Scanner, revision, weight_of};
-use quillmark_proto::{Block, Piece, Revision, WantedGroup, account_hash, piece::Kind};
+use quillmark_ledger::{Head, Scanner, revision};
+use quillmark_proto::{Piece, Revision, WantedGroup, piece::Kind};
 use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{
     task::{block_in_place, yield_now},
@@ -18,9 +18,6 @@ use tokio::{
 };
 use tonic::Status;
 
-/// What a seek in the store counts as, in pacing.
-const SEEK_BYTES: usize = 1 << 10;
-const NAMES_PER_BLOCK: usize = 128;
 /// How long a copy is given to reach the barrier. After that, the caller had better ask elsewhere.
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(5);
@@ -59,9 +56,8 @@ pub(crate) async fn send_group<S: Source>(
         }
     }
     let skims = call.names_only && !call.proves_names;
-    let cursor = Cursor::at(if skims { call.first_hash } else { 0 });
-    let place = Place { cursor, sum: (!skims).then_some(0), name: Vec::new() };
-    let reading = Reading { source, group, copy, head, revision, call, place, bytes: 0 };
+    let scan = if skims { Scan::skimming(call.first_hash) } else { Scan::proving() };
+    let reading = Reading { source, group, copy, head, revision, call, scan, bytes: 0 };
     let pieces = stream::try_unfold(Some(reading), async |reading| {
         let Some(mut reading) = reading else { return Ok(None) };
         let kind = reading.next().await?;
@@ -103,28 +99,27 @@ struct Reading<S: Source> {
     head: Option<Head>,
     revision: Revision,
     call: Call,
-    place: Place,
+    scan: Scan,
     /// The size of the records that have been read.
     bytes: u64,
 }
 
 impl<S: Source> Reading<S> {
     async fn next(&mut self) -> Result<Option<Kind>, Status> {
-        if self.place.cursor.is_at_end() {
-            return Ok(Some(self.verdict(&self.place)));
+        if self.scan.cursor.is_at_end() {
+            return Ok(Some(self.verdict(&self.scan)));
         }
-        let (mut place, first_hash) = (self.place.clone(), self.call.first_hash);
-        let read = |scan: Scanner<'_>| match (self.call.names_only, self.call.proves_names) {
-            (false, _) => place.records(scan),
-            (true, false) => place.skim(scan),
-            (true, true) => place.names(scan, first_hash),
+        let (mut scan, first_hash) = (self.scan.clone(), self.call.first_hash);
+        let read = |copy: Scanner<'_>| match self.call.names_only {
+            true => scan.names(copy, first_hash),
+            false => scan.records(copy),
         };
         let (block, bytes) = self.step(read).await?;
         self.bytes += bytes as u64;
         if self.call.looks_ahead_after.take_if(|it| self.bytes > *it).is_some() {
-            let mut ahead = place.clone();
+            let mut ahead = scan.clone();
             while !ahead.cursor.is_at_end() {
-                self.step(|scan| ahead.names(scan, u64::MAX)).await?;
+                self.step(|copy| ahead.names(copy, u64::MAX)).await?;
                 // So that heartbeats go on.
                 yield_now().await;
             }
@@ -132,7 +127,7 @@ impl<S: Source> Reading<S> {
                 return Ok(Some(refuted));
             }
         }
-        self.place = place;
+        self.scan = scan;
         Ok(block.map(Kind::Block))
     }
 
@@ -158,8 +153,8 @@ impl<S: Source> Reading<S> {
         }
     }
 
-    /// The last piece, for a reading that has ended at `place`.
-    fn verdict(&self, Place { cursor, sum, .. }: &Place) -> Kind {
+    /// The last piece, for a reading that has ended.
+    fn verdict(&self, Scan { cursor, sum, .. }: &Scan) -> Kind {
         let revision = Revision { sum: *sum, ..self.revision };
         if let Some(head) = self.head.filter(|_| !cursor.has_met_damage()) {
             match sum.map(|sum| sum.wrapping_sub(head.sums.contents())) {
@@ -172,63 +167,5 @@ impl<S: Source> Reading<S> {
             self.source.prove_soon(self.group);
         }
         Kind::Refuted(revision)
-    }
-}
-
-/// What is to be sent, and how many bytes reading it counts as.
-type Read = (Option<Block>, usize);
-
-/// How far a reading has got.
-#[derive(Clone)]
-struct Place {
-    cursor: Cursor,
-    /// Of all records so far, unless some are skipped.
-    sum: Option<u64>,
-    /// The last account that was seen, where only names are sent.
-    name: Vec<u8>,
-}
-
-impl Place {
-    fn records(&mut self, scan: Scanner<'_>) -> Read {
-        let mut block = BlockBuilder::default();
-        self.cursor.visit(scan, |account, key, value| block.add(account, key, value));
-        let (bytes, block) = (block.bytes(), block.finish());
-        // One that does not decode adds nothing, and so fails the proof.
-        let records = block.as_ref().and_then(|it| block::decode(&it.data).ok());
-        self.add(block::sum(&records.unwrap_or_default()));
-        (block, bytes)
-    }
-
-    /// Reads every record, but sends only the names from `first_hash` on.
-    fn names(&mut self, scan: Scanner<'_>, first_hash: u64) -> Read {
-        let (mut block, mut sum, mut bytes) = (BlockBuilder::default(), 0u64, 0);
-        self.cursor.visit(scan, |account, key, value| {
-            sum = sum.wrapping_add(weight_of(account, key, value));
-            bytes += account.len() + key.len() + value.len();
-            if self.name != account && account_hash(account) >= first_hash {
-                block.add(account, &[], &[]);
-                self.name = account.into();
-            }
-            bytes < BLOCK_BYTES
-        });
-        self.add(sum);
-        (block.finish(), bytes)
-    }
-
-    /// Reads only the first key of each account.
-    fn skim(&mut self, scan: Scanner<'_>) -> Read {
-        let (mut block, mut seeks) = (BlockBuilder::default(), 0);
-        while seeks < NAMES_PER_BLOCK
-            && let Some(account) = self.cursor.skip_account(scan)
-        {
-            block.add(&account, &[], &[]);
-            seeks += 1;
-        }
-        let cost = block.bytes() + seeks * SEEK_BYTES;
-        (block.finish(), cost)
-    }
-
-    fn add(&mut self, more: u64) {
-        self.sum = self.sum.map(|sum| sum.wrapping_add(more));
     }
 }

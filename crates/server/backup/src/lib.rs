@@ -36,6 +36,7 @@ mod reader;
 mod repository;
 mod restore;
 mod save;
+mod scan;
 mod series;
 mod server;
 mod slice;
