@@ -29,6 +29,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("cleanups_pending", "Removed replicas whose data is still on disk", |node| {
         node.state.cleanups_pending() as u64
     });
+    watch("unadopted_copies", "Copies from version 0.2 that have no sums yet", |node| {
+        node.copies.adoptions.count() as u64
+    });
     watch("entry_bytes", "Memory held by log entries", |node| node.budget.entry_bytes() as u64);
     watch("groups_moving", "Groups being moved, in the whole cluster", |node| {
         node.view.load().as_ref().map_or(0, |view| groups_moving(view.map()))
@@ -45,6 +48,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     });
     watch("notes_sent_total", "Heartbeats and other control messages", |node| {
         node.control.report().counts.notes_sent
+    });
+    watch("map_repairs_total", "Times that the map in memory was damaged, and replaced", |node| {
+        node.control.report().counts.maps_repaired
     });
     watch("metadata_writes_total", "Attempts to edit the map", |node| {
         node.control.report().counts.metadata_writes
