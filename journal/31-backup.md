@@ -1,6 +1,6 @@
 # Reading whole groups, for backup and export
 
-**Status:** built at 6a565f5. Restored clusters match, but [at full size](#at-full-size) a backup misses both of its aims.
+**Status:** built at 6a565f5. Restored clusters match, but [at full size](#at-full-size) a backup misses both of its aims. [Proofs](51-proved-backups.md) have since replaced its comparing of copies.
 
 ## The problem
 

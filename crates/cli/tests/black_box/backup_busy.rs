@@ -1,7 +1,7 @@
 //! Backups of groups that are written to meanwhile, or whose nodes fail.
 
 use crate::backup::replace;
-use crate::backup_damage::{FLAGS, garble_balance, inject, start};
+use crate::backup_damage::{FLAGS, garble_balance, start};
 use crate::backup_faults::{Running, verify};
 use crate::custody::{await_new_copy, condemn};
 use crate::harness::{
@@ -145,7 +145,7 @@ async fn a_proved_copy_needs_no_other_to_be_compared_with() {
     let backup = overtake_backup(&cluster, group, directory.path()).await;
     await_all_alike(&cluster, &[1, 2, 3], group).await;
     let fault = InjectFaultRequest { malform_group: Some(group), ..<_>::default() };
-    inject(&cluster, 2, fault).await;
+    cluster.inject(2, fault).await;
     cluster.kill(3).await;
     backup.finish().await.succeeds();
     assert_each_restores_100(cluster, group, directory.path()).await;

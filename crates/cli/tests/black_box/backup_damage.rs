@@ -14,14 +14,6 @@ pub(crate) async fn start() -> Cluster {
     Cluster::start_with(3, &FLAGS).await
 }
 
-pub(crate) async fn inject(cluster: &Cluster, node: u32, fault: InjectFaultRequest) {
-    cluster.connect(node).await.admin().inject_fault(fault).await.unwrap();
-}
-
-pub(crate) async fn garble(cluster: &Cluster, node: u32, group: u64) {
-    inject(cluster, node, InjectFaultRequest { garble_group: Some(group), ..<_>::default() }).await;
-}
-
 /// Waits until each of three nodes has a sound copy with every write so far.
 pub(crate) async fn await_sound(cluster: &Cluster, group: u64) {
     for node in 1..=3 {
@@ -39,7 +31,7 @@ pub(crate) async fn garble_balance(
     cluster.client.put(account_in(group, "shop"), "balance", "100").await.unwrap();
     await_sound(cluster, group).await;
     let sound = export(cluster).await;
-    garble(cluster, node(cluster.client.map().nodes_of(group)), group).await;
+    cluster.garble(node(cluster.client.map().nodes_of(group)), group).await;
     (group, sound)
 }
 
@@ -75,7 +67,7 @@ async fn a_damaged_copy_in_any_place_of_its_group_reaches_no_backup() {
     let sound = populate(&cluster, 0..GROUPS).await;
     cluster.shell(&backup).await.succeeds();
     for group in 0..GROUPS {
-        garble(&cluster, cluster.client.map().nodes_of(group)[group as usize % 3], group).await;
+        cluster.garble(cluster.client.map().nodes_of(group)[group as usize % 3], group).await;
     }
     for flag in ["", "", "--full"] {
         cluster.shell(&format!("{backup} {flag}")).await.succeeds();
@@ -90,7 +82,7 @@ async fn a_backup_is_right_though_the_sound_nodes_are_restarted_in_turn() {
     let sound = populate(&cluster, 0..GROUPS).await;
     cluster.shell(&backup).await.succeeds();
     for group in (0..GROUPS).filter(|&group| cluster.client.map().nodes_of(group)[0] != 2) {
-        garble(&cluster, 2, group).await;
+        cluster.garble(2, group).await;
     }
     cluster.kill(3).await;
     // This waits for the elections, so that the backup soon finds node 3 away. It touches no damage.
@@ -110,7 +102,7 @@ async fn damage_that_has_outlived_a_restart_reaches_no_backup_while_a_sound_node
     let backup = format!("backup {}", directory.path().display());
     let sound = populate(&cluster, 0..GROUPS).await;
     for group in 0..GROUPS {
-        garble(&cluster, 1, group).await;
+        cluster.garble(1, group).await;
     }
     cluster.shell(&backup).await.succeeds();
     // A clean stop, so that the damage is on the disk.
@@ -131,7 +123,7 @@ async fn one_sound_copy_beside_a_damaged_one_is_enough_for_every_kind_of_backup(
     let backup = format!("backup {}", directory.path().display());
     let groups = [1, 2].map(|node| cluster.group_led_by(node));
     let (sound, account) = (populate(&cluster, groups).await, account_in(groups[0], "shop"));
-    garble(&cluster, 1, groups[0]).await;
+    cluster.garble(1, groups[0]).await;
     cluster.kill(3).await;
     let mut said = String::new();
     for flag in ["", "", "--full"] {
@@ -156,10 +148,10 @@ async fn a_backup_that_refers_to_no_other_does_not_rest_on_one_copy() {
     let groups = [1, 2].map(|node| cluster.group_led_by(node));
     let sound = populate(&cluster, groups).await;
     cluster.shell(&format!("backup {}", series.path().display())).await.succeeds();
-    garble(&cluster, 1, groups[0]).await;
+    cluster.garble(1, groups[0]).await;
     cluster.shell(&format!("backup {} --full", series.path().display())).await.succeeds();
     // The first may have been repaired by now.
-    garble(&cluster, 2, groups[1]).await;
+    cluster.garble(2, groups[1]).await;
     cluster.shell(&format!("backup {}", elsewhere.path().display())).await.succeeds();
     assert_each_restores(cluster, series.path(), 2, &sound).await;
     assert_each_restores(start().await, elsewhere.path(), 1, &sound).await;
@@ -183,8 +175,7 @@ async fn a_lost_key_an_added_one_an_older_version_and_a_bad_head_reach_no_backup
     let groups =
         Vec::from_iter((0..GROUPS).filter(|&it| cluster.client.map().nodes_of(it)[0] == 1));
     populate(&cluster, groups[..4].to_vec()).await;
-    inject(&cluster, 1, InjectFaultRequest { stale_group: Some(groups[0]), ..<_>::default() })
-        .await;
+    cluster.inject(1, InjectFaultRequest { stale_group: Some(groups[0]), ..<_>::default() }).await;
     cluster.client.put(account_in(groups[0], "shop"), "key", "value-1").await.unwrap();
     let sound = (groups[..4].iter().enumerate()).map(|(place, &group)| {
         let (account, value) = (account_in(group, "shop"), u8::from(place == 0));
@@ -192,7 +183,7 @@ async fn a_lost_key_an_added_one_an_older_version_and_a_bad_head_reach_no_backup
     });
     let [drop_group, alter_group, behead_group] = [1, 2, 3].map(|place| Some(groups[place]));
     let faults = InjectFaultRequest { drop_group, alter_group, behead_group, ..<_>::default() };
-    inject(&cluster, 1, faults).await;
+    cluster.inject(1, faults).await;
     for group in &groups[..4] {
         let copy = cluster.shell(&format!("export --group {group} --node 1")).await;
         copy.fails_with("fails its proof");
@@ -222,7 +213,7 @@ async fn a_group_whose_sums_are_as_before_is_not_read_again() {
     await_sound(&cluster, group).await;
     // Any reading would now fail.
     for node in 1..=3 {
-        garble(&cluster, node, group).await;
+        cluster.garble(node, group).await;
     }
     let said = cluster.shell(&backup).await.succeeds();
     assert!(said.contains(": 0 keys") && said.contains("1 groups were unchanged"), "{said}");

@@ -1,7 +1,7 @@
 //! Groups of which no copy can prove itself: all are damaged, or their data is older than their sums.
 
 use crate::backup::{export, files, replace};
-use crate::backup_damage::{FLAGS, assert_each_restores, await_sound, garble, start};
+use crate::backup_damage::{FLAGS, assert_each_restores, await_sound, start};
 use crate::formats::{exported_from, start_on_sample};
 use crate::harness::{Cluster, GROUPS, account_in, scratch};
 use futures::TryStreamExt;
@@ -21,7 +21,7 @@ async fn nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged() {
     let (sound, named) = (export(&cluster).await, "wrong values in groups [7]");
     let garble_all = async || {
         for node in 1..=3 {
-            garble(&cluster, node, 7).await;
+            cluster.garble(node, 7).await;
         }
     };
     garble_all().await;
@@ -83,13 +83,13 @@ async fn a_damaged_copy_of_an_unadopted_group_is_outvoted() {
     }
     await_sound(&cluster, group).await;
     for node in 1..=3 {
-        garble(&cluster, node, group).await;
+        cluster.garble(node, group).await;
         let copy = cluster.shell(&format!("export --group {group} --node {node}")).await;
         copy.fails_with("no other copy confirms it");
         cluster.shell(&backup).await.succeeds();
         assert_eq!(export(&cluster).await, sound);
         // That undoes it.
-        garble(&cluster, node, group).await;
+        cluster.garble(node, group).await;
     }
     assert_each_restores(cluster, directory.path(), 3, &sound).await;
 }
@@ -100,7 +100,7 @@ async fn an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_a
     let backup = format!("backup {}", directory.path().display());
     cluster.kill(3).await;
     cluster.shell(&backup).await.succeeds();
-    garble(&cluster, 1, group).await;
+    cluster.garble(1, group).await;
     cluster
         .shell_within(&backup, "3s")
         .await

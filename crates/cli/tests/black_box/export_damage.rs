@@ -1,7 +1,7 @@
 //! Exports and listings of groups of which one copy is damaged.
 
 use crate::backup::export;
-use crate::backup_damage::{FLAGS, await_sound, garble, garble_balance, inject, start};
+use crate::backup_damage::{FLAGS, await_sound, garble_balance, start};
 use crate::backup_recovery::{declare_destroyed, destroy};
 use crate::harness::{Cluster, Filling, GROUPS, UNTHROTTLED, account_in};
 use crate::scrub::await_all_alike;
@@ -32,7 +32,7 @@ async fn an_export_takes_another_copy_of_a_group_that_is_too_large_to_hold_back(
     Filling::write(&cluster, group, 70).await;
     await_all_alike(&cluster, &[1, 2, 3], group).await;
     let sound = export(&cluster).await;
-    garble(&cluster, 1, group).await;
+    cluster.garble(1, group).await;
     assert!(export(&cluster).await == sound);
 }
 
@@ -62,7 +62,7 @@ async fn a_listing_has_an_account_that_one_copy_has_lost_and_none_that_only_one_
             1 => fault.alter_group = damaged,
             _ => fault.drop_group = damaged,
         }
-        inject(&cluster, node, fault).await;
+        cluster.inject(node, fault).await;
         if fault.stale_group.is_some() {
             let closed = account_in(group, "a");
             cluster.shell(&format!("delete {closed} key")).await.succeeds();
@@ -87,7 +87,7 @@ async fn a_listing_proves_no_copy_while_there_is_a_second() {
     cluster.kill(3).await;
     // Neither would pass.
     for node in [1, 2] {
-        garble(&cluster, node, 0).await;
+        cluster.garble(node, 0).await;
     }
     assert_eq!(cluster.shell("accounts").await.succeeds(), names.join("\n") + "\n");
 }
@@ -101,6 +101,6 @@ async fn the_last_copy_of_a_group_is_listed_only_if_it_passes_its_proof() {
     declare_destroyed(&cluster, &[1, 2]).await;
     cluster.shell("cluster recover --yes").await.succeeds();
     assert_eq!(cluster.shell("accounts").await.succeeds(), names.join("\n") + "\n");
-    inject(&cluster, 3, InjectFaultRequest { drop_group: Some(1), ..<_>::default() }).await;
+    cluster.inject(3, InjectFaultRequest { drop_group: Some(1), ..<_>::default() }).await;
     cluster.shell_within("accounts", "3s").await.fails_with("no copy of group 1 could be proved");
 }
