@@ -14,10 +14,13 @@ use quillmark_copies::{
 };
 use quillmark_model::{CopyId, Data, GroupId, NodeId};
 use quillmark_wiring::snapshots::{condemn, resume};
+use std::time::Duration;
 
 const ROUND: Micros = SECOND;
-/// How long a stopped copy waits for a snapshot, and how long it then serves before it stops again.
-const PATIENCE: Micros = 8 * SECOND;
+/// A storm is short, so a stopped copy waits for a snapshot only this fraction of its patience.
+const HASTE: u32 = 5;
+/// How long a copy that has resumed serves before it stops again.
+const REPRIEVE: Micros = 8 * SECOND;
 
 impl Simulation {
     pub(super) fn scrub(&mut self, node: NodeId) {
@@ -42,7 +45,7 @@ impl Simulation {
         self.later(node, delay, Step::Prove(group));
     }
 
-    pub(super) fn prove_own_copy(&mut self, node: NodeId, group: GroupId) {
+    pub(crate) fn prove_own_copy(&mut self, node: NodeId, group: GroupId) {
         if self.prove_copy(node, group).is_some_and(|it| has_failed(&it)) {
             self.tend_copy(node, group);
         }
@@ -57,12 +60,12 @@ impl Simulation {
         } else {
             care.stopped_at.get_or_insert(now);
         }
-        let prospects = Prospects {
-            can_take_snapshot: care.resumed_at.is_none_or(|at| now - at > PATIENCE),
-            has_waited_in_vain: care.stopped_at.is_some_and(|at| now - at > PATIENCE),
+        let can_take_snapshot = care.resumed_at.is_none_or(|at| now - at > REPRIEVE);
+        let waited = Duration::from_micros(care.stopped_at.map_or(0, |at| now - at)) * HASTE;
+        let rule = |own: &CopyReport, others: &[CopyReport]| {
+            let has_waited_in_vain = waited > care::patience(others);
+            care::next_step(own, others, Prospects { can_take_snapshot, has_waited_in_vain })
         };
-        let rule =
-            |own: &CopyReport, others: &[CopyReport]| care::next_step(own, others, prospects);
         if let Some(step) = self.rule_on(node, group, rule).filter(|&it| it != care::Step::Rest) {
             let delay = self.rng.duration(100..500 * MILLISECOND);
             self.later(node, delay, Step::Care(group, CopyId(own.copy), step));

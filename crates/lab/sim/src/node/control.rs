@@ -105,7 +105,7 @@ impl Simulation {
         if let Action::Metadata { token, ref request } = action {
             self.open_ticket(node, Ticket::Coordinator(token));
             let boot = self.process(node).boot;
-            self.oracle.copies.questions.insert((boot, token), request.clone());
+            self.oracle.copies.questions.insert((node, boot, token), request.clone());
         }
         match self.wire(node, |io| carry_out(io, &mut &*io, action)) {
             None => {}
