@@ -1,9 +1,12 @@
 //! What can be asked of the map, and the possible answers.
 
-use crate::{CommandId, Holder, Location, Map, NodeState};
+use crate::{CommandId, Holder, Location, Map, NodeState, Space};
 use quillmark_model::{Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// The most groups that one command may name.
 pub const MAX_GROUPS_PER_COMMAND: usize = 100_000;
@@ -17,6 +20,10 @@ pub struct Conditions {
     pub unwilling: BTreeSet<NodeId>,
     /// The nodes whose disks are believed to be too full to take a replica.
     pub full: BTreeSet<NodeId>,
+    /// What the nodes have lately said of their disks. One that has said nothing is taken to have room.
+    pub spaces: BTreeMap<NodeId, Space>,
+    /// The nodes that are about to say it. The rebalancer waits for them.
+    pub unheard: BTreeSet<NodeId>,
     /// The time, by a [`CommandClock`](crate::CommandClock).
     pub now: Duration,
 }
@@ -85,7 +92,7 @@ pub enum Change {
     Resume(NodeId),
     /// Moves everything off a node, and then shuts it out for good.
     Retire(NodeId),
-    /// Pauses or resumes evening out and retirements. Repairs go on regardless.
+    /// Pauses or resumes every move that nobody has asked for, and retirements. Repairs go on regardless.
     PauseRebalancer(bool),
 }
 

@@ -43,6 +43,19 @@ impl Map {
         exposed.into_iter().filter_map(|(zone, it)| Some((name(zone)?, it))).collect()
     }
 
+    /// How many data groups are wanted on a node that was given up on, by how many other copies they have.
+    /// No repair of them has begun.
+    pub fn unrepaired(&self) -> BTreeMap<usize, u64> {
+        let mut unrepaired = BTreeMap::new();
+        for (trio, groups) in self.spans.census().trios() {
+            let copies = trio.into_iter().filter(|&node| self.is_in_cluster(node)).count();
+            if copies < REPLICAS {
+                *unrepaired.entry(copies).or_default() += groups;
+            }
+        }
+        unrepaired
+    }
+
     /// What suggests that the zone of a node which is meant to stay is missing or misspelt.
     pub fn zone_warnings(&self) -> Vec<String> {
         let members = self.nodes.iter().filter(|(_, record)| !record.is_outgoing());

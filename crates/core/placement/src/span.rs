@@ -46,6 +46,14 @@ impl Span {
         self.over(start..self.groups.start)
     }
 
+    /// Its parts, with each of `groups`, which must be ascending and within it, as one of its own.
+    pub(crate) fn apart_from(&self, groups: impl Iterator<Item = GroupId>) -> Vec<Span> {
+        let cuts = groups.flat_map(|group| [group, group + 1]).chain([self.groups.end]);
+        let mut start = self.groups.start;
+        let parts = cuts.map(|end| std::mem::replace(&mut start, end)..end);
+        parts.filter(|part| !part.is_empty()).map(|part| self.over(part)).collect()
+    }
+
     /// The part of it that lies within `groups`.
     pub(crate) fn cut_to(&self, groups: &Range<GroupId>) -> Span {
         self.over(self.groups.start.max(groups.start)..self.groups.end.min(groups.end))

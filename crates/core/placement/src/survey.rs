@@ -3,7 +3,8 @@
 use crate::{
     Refused, Span,
     census::{Share, is_arriving},
-    draft::Draft,
+    draft::{Draft, wanted_on},
+    fill::Sizes,
     layout::Trio,
     quorum::has_majority,
     tally::{Tallies, Tally},
@@ -25,6 +26,7 @@ pub(crate) struct Survey<'a> {
     pub(crate) draft: &'a Draft<'a>,
     pub(crate) zones: Zones,
     pub(crate) nodes: Tallies,
+    pub(crate) sizes: Sizes,
     /// A node's even share of the replicas.
     share: u64,
     /// For the groups placed alike: the last node chosen, and how many more it should take.
@@ -63,14 +65,16 @@ impl<'a> Survey<'a> {
                 nodes.entry(replica.node()).and_modify(|tally| tally.arriving += span.count());
             }
         }
-        Survey::resume(draft, nodes)
+        let mut survey = Survey::resume(draft, nodes);
+        survey.sizes.weigh(&mut survey.nodes, &draft.map, draft.conditions);
+        survey
     }
 
     /// Goes on from an earlier survey, whose edits must be the only ones made since.
     pub(crate) fn resume(draft: &'a Draft<'a>, nodes: Tallies) -> Survey<'a> {
         let share = draft.map.groups() * crate::REPLICAS as u64 / nodes.len().max(1) as u64;
-        let zones = Zones::of(&draft.map.nodes);
-        Survey { draft, zones, nodes, share, streaks: BTreeMap::new() }
+        let (zones, sizes) = (Zones::of(&draft.map.nodes), Sizes::of(&draft.map, draft.conditions));
+        Survey { draft, zones, nodes, sizes, share, streaks: BTreeMap::new() }
     }
 
     /// How many groups to move at a time: few enough to steer by, and enough to keep spans long.
@@ -100,26 +104,37 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// The best node to replace `from`. It is down, drained or full only if all of them are.
+    /// The best node to replace `from`. It is down, drained or short of room only if all of them are.
     pub(crate) fn successor(&self, span: &Span, from: NodeId) -> Option<NodeId> {
+        let bytes = self.sizes.bytes(span.clone().take_front(self.piece()).groups);
+        self.best_of(self.nodes.keys().copied(), span, from, bytes)
+    }
+
+    /// The same among `candidates`, which must be nodes that stay, for replicas that take `bytes`.
+    pub(crate) fn best_of(
+        &self,
+        candidates: impl Iterator<Item = NodeId>,
+        span: &Span,
+        from: NodeId,
+        bytes: u64,
+    ) -> Option<NodeId> {
         let others = others(trio(&span.assignment), from);
         // The node that is left has to talk to its successors too, until the moves are done.
         let giver = self.nodes.get(&from).into_iter();
         let contacts: BTreeSet<_> =
             giver.flat_map(|giver| giver.peers.keys().chain(&giver.successors)).collect();
         let giver_has_room = contacts.len() < self.peer_limit();
-        let candidates =
-            self.nodes.iter().filter(|(node, _)| self.draft.admits(&span.assignment, **node));
-        let best = candidates.min_by_key(|&(node, tally)| {
-            let Fit { spread, excess, burden } = self.fit(*node, others);
-            let strains_giver = !giver_has_room && !contacts.contains(node);
-            let unfit = (!tally.open, !self.is_prudent(*node, others));
-            (unfit, Reverse(spread), excess, span.pins.contains(node), strains_giver, burden)
-        });
-        best.map(|(&node, _)| node)
+        candidates.filter(|&node| self.draft.admits(&span.assignment, node)).min_by_key(|&node| {
+            let (tally, Fit { spread, excess, burden }) =
+                (&self.nodes[&node], self.fit(node, others));
+            let strains_giver = !giver_has_room && !contacts.contains(&node);
+            let unfit = (!tally.open, !tally.takes(bytes), !self.is_prudent(node, others));
+            let load = (tally.pressure(), burden, node);
+            (unfit, Reverse(spread), excess, span.pins.contains(&node), strains_giver, load)
+        })
     }
 
-    /// The same, if it can be given a replica now.
+    /// The successor, if it can be given a replica now.
     pub(crate) fn open_successor(&self, span: &Span, from: NodeId) -> Option<NodeId> {
         self.successor(span, from).filter(|to| self.nodes[to].open)
     }
@@ -200,6 +215,15 @@ impl<'a> Survey<'a> {
     pub(crate) fn reassign(&mut self, span: Span, assignment: Assignment) -> Span {
         self.count(&span.assignment, -(span.count() as i64));
         self.count(&assignment, span.count() as i64);
+        for node in BTreeSet::from_iter(trio(&span.assignment).into_iter().chain(trio(&assignment)))
+        {
+            let fill = self.nodes.get_mut(&node).and_then(|tally| tally.fill.as_mut());
+            match (fill, wanted_on(&span.assignment, node), wanted_on(&assignment, node)) {
+                (Some(fill), None, _) => fill.take(span.groups.clone(), &self.sizes),
+                (Some(fill), _, None) => fill.give(span.groups.clone()),
+                _ => {}
+            }
+        }
         Span { assignment, ..span }
     }
 

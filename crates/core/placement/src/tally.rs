@@ -1,5 +1,6 @@
 //! What a survey counts about each node.
 
+use crate::{fill::Fill, space::ROOMY};
 use quillmark_model::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,4 +18,28 @@ pub(crate) struct Tally {
     pub(crate) peers: BTreeMap<NodeId, u64>,
     /// The nodes that take over from it in the moves planned here.
     pub(crate) successors: BTreeSet<NodeId>,
+    /// Its disk, if it has reported.
+    pub(crate) fill: Option<Fill>,
+}
+
+impl Tally {
+    /// What new replicas may still take of its disk.
+    pub(crate) fn room(&self) -> u64 {
+        self.fill.as_ref().map_or(u64::MAX, Fill::room)
+    }
+
+    /// Whether it can be given a replica of that size now.
+    pub(crate) fn takes(&self, bytes: u64) -> bool {
+        self.open && self.room() >= bytes
+    }
+
+    /// How full its disk will get, where 1 is full.
+    pub(crate) fn share(&self) -> f64 {
+        self.fill.as_ref().map_or(0.0, Fill::peak_share)
+    }
+
+    /// The same in coarse steps, and alike for all disks that have plenty of room.
+    pub(crate) fn pressure(&self) -> u64 {
+        ((self.share() * 100.0) as u64).max(ROOMY) / 5
+    }
 }

@@ -101,7 +101,7 @@ impl Step<'_> {
         goal: &Goal,
         distance: impl Fn(&Tally) -> u64,
     ) {
-        let mut pool = Pool::of(self.survey.draft);
+        let mut pool = Pool::of(&self.survey);
         while let Some(node) = outliers.pop_front().filter(|_| self.choices_left > 0) {
             let wanted = distance(&self.survey.nodes[&node]).min(self.survey.piece());
             let takes = goal.shortfall(&self.survey.nodes[&node]) > 0;
@@ -109,7 +109,7 @@ impl Step<'_> {
                 continue;
             }
             let Some(transfer) = self.best_transfer(&pool, goal, node, takes) else { continue };
-            let count = wanted.min(self.gap(transfer) / 2);
+            let count = wanted.min(self.gap(transfer) / 2).min(self.room(transfer));
             if self.claim_room(transfer.to, count) {
                 self.carry_out(&mut pool, transfer, count);
                 outliers.push_back(node);
@@ -120,6 +120,13 @@ impl Step<'_> {
     /// How much more the giver has than the taker.
     fn gap(&self, Transfer { measure, from, to, .. }: Transfer) -> u64 {
         measure.of(&self.survey.nodes[&from]).saturating_sub(measure.of(&self.survey.nodes[&to]))
+    }
+
+    /// How many groups the taker's disk has room for.
+    fn room(&self, Transfer { measure, from, to, .. }: Transfer) -> u64 {
+        let fill = |node| self.survey.nodes[&node].fill.as_ref();
+        let taker = fill(to).filter(|_| measure == Measure::Replicas);
+        taker.map_or(u64::MAX, |it| it.room_to_even_out(fill(from)) / self.survey.sizes.ordinary)
     }
 
     fn best_transfer(
@@ -154,7 +161,8 @@ impl Step<'_> {
         let Transfer { measure, trio, from, to } = transfer;
         let (giver, taker) = (&self.survey.nodes[&from], &self.survey.nodes[&to]);
         // Closing a narrow gap is not worth the spans that it would split.
-        if !taker.open || self.gap(transfer) < (self.survey.piece() / 4).max(2) {
+        let least = (self.survey.piece() / 4).max(2);
+        if !taker.open || self.gap(transfer) < least || self.room(transfer) < least / 2 {
             return None;
         }
         let harmless = measure.of(giver) >= goal.band.start() + self.survey.piece()

@@ -1,12 +1,12 @@
 //! Moving replicas that cannot stay where they are.
 
-use super::{pool::take_groups, step::Step};
+use super::{pool::take_groups, step::Step, takers::Takers};
 use crate::{
     NodeState, Span,
     quorum::has_majority,
     survey::{others, trio},
 };
-use quillmark_model::NodeId;
+use quillmark_model::{GroupId, NodeId};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
@@ -23,9 +23,13 @@ pub(super) enum Reason {
 }
 
 /// Spans that are to leave one node, and that any other node suits equally.
-struct Eviction {
-    from: NodeId,
-    spans: Vec<Span>,
+pub(super) struct Eviction {
+    pub(super) from: NodeId,
+    pub(super) spans: Vec<Span>,
+    /// Whether they are one group with a large account.
+    pub(super) is_large: bool,
+    /// What each of their groups takes.
+    pub(super) group_bytes: u64,
 }
 
 impl Eviction {
@@ -34,16 +38,41 @@ impl Eviction {
     }
 }
 
-impl Step<'_> {
-    /// Takes a piece from each eviction in turn, largest first. They then run out together, and
-    /// the last pieces still have the whole choice of nodes.
+impl<'a> Step<'a> {
+    /// Moves what has to leave for `reason`, as far as other disks have room for it.
     pub(super) fn evict(&mut self, reason: Reason) {
-        let mut queue = self.evictions(reason);
+        let takers = Takers::of(&self.survey);
+        let zones = self.survey.draft.map.best_spread(&self.survey.zones);
+        let evictions = self.evictions(|span| self.evicted(span, reason, zones));
+        self.carry_off(evictions, |step, eviction| step.destination(eviction, &takers, reason));
+    }
+
+    /// Takes a piece from each eviction in turn. They then run out together, and the last pieces still
+    /// have the whole choice of nodes. `place` says where a piece goes, and how many groups it may have.
+    pub(super) fn carry_off(
+        &mut self,
+        evictions: Vec<Eviction>,
+        place: impl Fn(&Self, &Eviction) -> Option<(NodeId, u64)>,
+    ) {
+        let mut queue = VecDeque::from(evictions);
+        // A span may be in the evictions of several nodes, and can leave only one at a time.
+        let mut givers = BTreeMap::new();
         while let Some(mut eviction) = queue.pop_front().filter(|_| self.choices_left > 0) {
-            let Some(sample) = eviction.spans.last() else { continue };
-            let count = eviction.count().min(self.survey.piece());
-            let to = self.destination(sample, eviction.from, reason);
-            let Some(to) = to.filter(|&to| self.claim_room(to, count)) else { continue };
+            let Some(trio) = eviction.spans.last().map(|it| trio(&it.assignment)) else { continue };
+            let alike = (
+                trio,
+                eviction.spans[0].assignment.leaving.clone(),
+                eviction.spans[0].pins.clone(),
+            );
+            if givers.get(&alike).is_some_and(|&giver| giver != eviction.from) {
+                continue;
+            }
+            let Some((to, most)) = place(self, &eviction) else { continue };
+            let count = eviction.count().min(self.survey.piece()).min(most);
+            if !self.claim_room(to, count) {
+                continue;
+            }
+            givers.insert(alike, eviction.from);
             for span in take_groups(&mut eviction.spans, count, |_| true) {
                 self.edits.push(self.survey.transfer(span, eviction.from, to));
             }
@@ -51,38 +80,58 @@ impl Step<'_> {
         }
     }
 
-    fn evictions(&self, reason: Reason) -> VecDeque<Eviction> {
-        let survey = &self.survey;
-        let zones = survey.draft.map.best_spread(&survey.zones);
+    /// One for each node that `leavers` names for a span, if the span could move. The largest come first.
+    pub(super) fn evictions<I: IntoIterator<Item = NodeId>>(
+        &self,
+        leavers: impl Fn(&'a Span) -> I,
+    ) -> Vec<Eviction> {
+        let (draft, sizes) = (self.survey.draft, &self.survey.sizes);
         let mut alike: BTreeMap<_, Vec<Span>> = BTreeMap::new();
-        for span in survey.draft.map.spans() {
-            if let Some(from) = self.evicted(span, reason, zones) {
-                let key = (from, trio(&span.assignment), &span.assignment.leaving, &span.pins);
-                alike.entry(key).or_default().push(span.clone());
+        for span @ Span { assignment, pins, .. } in draft.map.spans() {
+            for from in leavers(span).into_iter().filter(|_| self.can_move(span)) {
+                for (part, is_large) in sizes.sort_out(span) {
+                    let large = is_large.then_some(part.groups.start);
+                    let key = (from, large, trio(assignment), &assignment.leaving, pins);
+                    alike.entry(key).or_default().push(part);
+                }
             }
         }
-        let mut evictions: Vec<_> =
-            alike.into_iter().map(|((from, ..), spans)| Eviction { from, spans }).collect();
+        let eviction = |((from, large, ..), spans): ((_, Option<GroupId>, _, _, _), _)| Eviction {
+            from,
+            spans,
+            is_large: large.is_some(),
+            group_bytes: large.map_or(sizes.ordinary, |group| sizes.bytes(group..group + 1)),
+        };
+        let mut evictions: Vec<_> = alike.into_iter().map(eviction).collect();
         evictions.sort_by_cached_key(|eviction| Reverse(eviction.count()));
-        evictions.into()
+        evictions
     }
 
-    /// The node that `span` has to leave for `reason`, if the move could be carried out.
+    /// A group that has lost its majority for good moves once an operator has revived it.
+    fn can_move(&self, Span { assignment, .. }: &Span) -> bool {
+        let draft = self.survey.draft;
+        let counts = |id| draft.is_sound(id) || draft.map.is_destroyed(id);
+        has_majority(assignment, counts) && assignment.replicas().any(|id| draft.is_sound(id))
+    }
+
+    /// Whether `span` is not moving, and needs no repair, which would come first.
+    pub(super) fn is_at_rest(&self, Span { assignment, .. }: &Span) -> bool {
+        let map = &self.survey.draft.map;
+        assignment.moving.is_none() && !assignment.wanted.iter().any(|&id| map.needs_repair(id))
+    }
+
+    /// The node that `span` has to leave for `reason`.
     fn evicted(&self, span: &Span, reason: Reason, zones: usize) -> Option<NodeId> {
         let (draft, assignment) = (self.survey.draft, &span.assignment);
-        let missing = assignment.wanted.iter().find(|&&id| draft.map.needs_repair(id));
         let retiring = |&node: &NodeId| draft.standing(node) == Ok(NodeState::Retiring);
-        let node = match reason {
-            Reason::Repair => missing.map(|id| id.node()),
-            _ if missing.is_some() || assignment.moving.is_some() => None,
+        match reason {
+            Reason::Repair => {
+                assignment.wanted.iter().find(|&&id| draft.map.needs_repair(id)).map(|id| id.node())
+            }
+            _ if !self.is_at_rest(span) => None,
             Reason::Retiring => trio(assignment).into_iter().find(retiring),
             Reason::SharedZone => self.crowding(span, zones),
-        };
-        // A group that has lost its majority for good moves once an operator has revived it.
-        let counts = |id| draft.is_sound(id) || draft.map.is_destroyed(id);
-        node.filter(|_| {
-            has_majority(assignment, counts) && assignment.replicas().any(|id| draft.is_sound(id))
-        })
+        }
     }
 
     /// If `span` is in fewer than `zones` zones, the node to leave in the crowded one.
@@ -99,11 +148,25 @@ impl Step<'_> {
             .max_by_key(|node| survey.nodes.get(node).map(|tally| tally.replicas))
     }
 
-    fn destination(&self, span: &Span, from: NodeId, reason: Reason) -> Option<NodeId> {
-        let (survey, trio) = (&self.survey, trio(&span.assignment));
-        let to = survey.open_successor(span, from)?;
-        let spreads = survey.fit(to, others(trio, from)).spread > survey.zones.spread(trio)
-            && survey.draft.provisional_beside(to, others(trio, from)).is_none();
-        (reason != Reason::SharedZone || spreads && !span.pins.contains(&to)).then_some(to)
+    /// Where some of `eviction` should go, and how many of its groups there is room for.
+    fn destination(
+        &self,
+        eviction: &Eviction,
+        takers: &Takers,
+        reason: Reason,
+    ) -> Option<(NodeId, u64)> {
+        let (survey, span, from) = (&self.survey, eviction.spans.last()?, eviction.from);
+        let trio = trio(&span.assignment);
+        let others @ [first, second] = others(trio, from);
+        let must_spread = reason == Reason::SharedZone;
+        let spreads = |to| survey.zones.spread([to, first, second]) > survey.zones.spread(trio);
+        let count_for = |to: NodeId| survey.nodes[&to].room() / eviction.group_bytes;
+        let is_harmless =
+            |to| survey.draft.provisional_beside(to, others).is_none() && !span.pins.contains(&to);
+        let candidates = takers.among(|to| !must_spread || spreads(to), |_| true);
+        let candidates =
+            candidates.filter(|&to| count_for(to) > 0 && (!must_spread || is_harmless(to)));
+        let to = survey.best_of(candidates, span, from, eviction.group_bytes)?;
+        Some((to, count_for(to)))
     }
 }

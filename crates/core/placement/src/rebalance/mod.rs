@@ -1,18 +1,25 @@
-//! The moves that nobody asked for: after a node has joined or left, and to keep zones apart.
+//! The moves that nobody asked for: after a node has joined or left, to keep zones apart, and off
+//! disks that are filling up.
 //!
-//! The rebalancer remembers nothing: each step is worked out from the map alone, counting moves in
-//! flight as done, so any leader of the metadata group can carry on where the last one stopped.
+//! The rebalancer remembers nothing: each step is worked out from the map and the conditions,
+//! counting moves in flight as done, so any leader of the metadata group can carry on where the last one stopped.
 
 mod even;
 mod evict;
 mod pool;
+mod relieve;
 mod step;
+mod takers;
 
-use crate::{Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, Span, draft::Draft};
+use crate::{
+    Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, Space, Span, draft::Draft, map::Rebalancer,
+};
 use even::Measure;
 use evict::Reason;
 use quillmark_model::NodeId;
 use step::Step;
+
+type Task = fn(&mut Step<'_>);
 
 /// The next step, if there is one now. Call it again whenever the map or the conditions change.
 pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
@@ -23,11 +30,8 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
         return draft.into_delta();
     }
     if !map.rebalancer.has_work {
-        // Zones are kept apart whatever has brought them together.
-        if !map.rebalancer.paused && map.is_crowded() {
-            let mut step = Step::new(&draft);
-            step.evict(Reason::SharedZone);
-            let edits = step.edits;
+        if needs_spaces(map, conditions.spaces.values()) {
+            let (edits, _) = plan(Step::new(&draft));
             draft.overwrite(edits);
         }
         return draft.into_delta();
@@ -41,8 +45,7 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
     {
         return draft.into_delta();
     }
-    let edits = plan(Step::new(&draft));
-    let idle = edits.is_empty();
+    let (edits, idle) = plan(Step::new(&draft));
     draft.overwrite(edits);
     draft.finish_departures();
     if idle && !map.rebalancer.paused && is_at_rest(&draft) {
@@ -60,20 +63,31 @@ fn is_at_rest(draft: &Draft) -> bool {
         })
 }
 
-/// Works on the most urgent task that has anything to do, so edits never overlap.
-fn plan(mut step: Step<'_>) -> Vec<Span> {
-    let tasks: [fn(&mut Step<'_>); 5] = [
-        |step| step.evict(Reason::Repair),
-        |step| step.evict(Reason::Retiring),
-        |step| step.evict(Reason::SharedZone),
-        |step| step.even_out(Measure::Replicas),
-        |step| step.even_out(Measure::Leaders),
+/// Whether the rebalancer may have replicas to move, and so needs to know of every node's disk. `known`
+/// must have those that are filling up.
+pub fn needs_spaces<'a>(map: &Map, mut known: impl Iterator<Item = &'a Space>) -> bool {
+    map.rebalancer.has_work
+        || !map.rebalancer.paused && (known.any(Space::is_filling) || map.is_crowded())
+}
+
+/// Works on the most urgent task that has anything to do, so edits never overlap. Returns them, and
+/// whether no task had.
+fn plan(mut step: Step<'_>) -> (Vec<Span>, bool) {
+    let Rebalancer { paused, has_work } = step.survey.draft.map.rebalancer;
+    let tasks: [(bool, Task); 7] = [
+        (!paused, |step| step.relieve(true)),
+        (has_work, |step| step.evict(Reason::Repair)),
+        (!paused, |step| step.relieve(false)),
+        (!paused && has_work, |step| step.evict(Reason::Retiring)),
+        (!paused && step.survey.draft.map.is_crowded(), |step| step.evict(Reason::SharedZone)),
+        (!paused && has_work, |step| step.even_out(Measure::Replicas)),
+        (!paused && has_work, |step| step.even_out(Measure::Leaders)),
     ];
-    let allowed = if step.survey.draft.map.rebalancer.paused { 1 } else { tasks.len() };
-    for task in &tasks[..allowed] {
-        if !step.is_busy() {
+    for (is_due, task) in tasks {
+        if is_due && !step.is_busy() {
             task(&mut step);
         }
     }
-    step.edits
+    let is_idle = !step.is_busy();
+    (step.edits, is_idle)
 }

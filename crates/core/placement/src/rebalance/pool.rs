@@ -1,6 +1,10 @@
 //! The groups that evening out may draw on, sorted by the trio of nodes that holds them.
 
-use crate::{Span, draft::Draft, layout::Trio, survey::trio};
+use crate::{
+    Span,
+    layout::Trio,
+    survey::{Survey, trio},
+};
 use quillmark_model::NodeId;
 use std::collections::BTreeMap;
 
@@ -8,13 +12,16 @@ use std::collections::BTreeMap;
 pub(super) struct Pool(BTreeMap<Trio, Vec<Span>>);
 
 impl Pool {
-    /// The groups that are healthy and not moving.
-    pub(super) fn of(draft: &Draft) -> Pool {
+    /// The groups that are healthy and not moving. None has a large account, which would be far more
+    /// to copy than it counts for.
+    pub(super) fn of(survey: &Survey) -> Pool {
+        let draft = survey.draft;
         let mut pool: BTreeMap<Trio, Vec<Span>> = BTreeMap::new();
         for span in draft.map.spans().filter(|span| span.assignment.moving.is_none()) {
             let mut nodes = trio(&span.assignment);
             nodes.sort_unstable();
-            pool.entry(nodes).or_default().push(span.clone());
+            let ordinary = survey.sizes.sort_out(span).filter(|(_, is_large)| !is_large);
+            pool.entry(nodes).or_default().extend(ordinary.map(|(span, _)| span));
         }
         let healthy = |node: NodeId| draft.map.nodes[&node].stays() && !draft.is_down(node);
         pool.retain(|nodes, _| nodes.iter().copied().all(healthy));

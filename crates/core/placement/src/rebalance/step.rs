@@ -1,6 +1,6 @@
 //! One step of the rebalancer, in the making.
 
-use crate::{MAX_ARRIVING, Span, draft::Draft, survey::Survey};
+use crate::{MAX_ARRIVING, Span, draft::Draft, survey::Survey, tally::Tally};
 use quillmark_model::NodeId;
 
 /// Bounds the time that one step takes to plan.
@@ -31,7 +31,10 @@ impl<'a> Step<'a> {
     /// Whether `count` more groups may set out for `node`. If not, the step waits for it rather
     /// than settle for a worse place.
     pub(super) fn has_room(&mut self, node: NodeId, count: u64) -> bool {
-        let room = self.survey.nodes[&node].arriving + count <= MAX_ARRIVING;
+        let (survey, Tally { arriving, fill, .. }) = (&self.survey, &self.survey.nodes[&node]);
+        let room = arriving + count <= MAX_ARRIVING
+            && fill.as_ref().is_none_or(|it| it.is_ready_for(count, *arriving, &survey.sizes))
+            && !survey.draft.conditions.unheard.contains(&node);
         self.waiting |= !room;
         room
     }

@@ -1,0 +1,83 @@
+//! Moving replicas off disks that are filling up.
+//!
+//! A disk that takes them stays much emptier than the giver was, so none can ever move back. Every disk
+//! that grows thus ends with a share that suits its size, and they all fill together.
+
+use super::{evict::Eviction, step::Step, takers::Takers};
+use crate::{
+    fill::Fill,
+    survey::{others, trio},
+};
+use quillmark_model::NodeId;
+use std::collections::BTreeSet;
+
+impl Step<'_> {
+    /// If it `is_urgent`, only the disks that are about to refuse writes. For those, neither pins, the
+    /// number of peers nor a third zone stand in the way.
+    pub(super) fn relieve(&mut self, is_urgent: bool) {
+        let takers = Takers::of(&self.survey);
+        let givers = self.givers(&takers, is_urgent);
+        if givers.is_empty() {
+            return;
+        }
+        let mut evictions = self.evictions(|span| {
+            let may_leave = |node: &NodeId| {
+                givers.contains(node)
+                    && (is_urgent || !span.pins.contains(node))
+                    && self.is_at_rest(span)
+            };
+            trio(&span.assignment).map(|node| Some(node).filter(may_leave)).into_iter().flatten()
+        });
+        // One large account can spare thousands of other groups their move.
+        evictions.sort_by_key(|eviction| !eviction.is_large);
+        self.carry_off(evictions, |step, eviction| step.relief(eviction, &takers, is_urgent));
+    }
+
+    /// The nodes that have something to give up, and may find a place for it.
+    fn givers(&self, takers: &Takers, is_urgent: bool) -> BTreeSet<NodeId> {
+        let gives = |node: NodeId, fill: &Fill| {
+            !self.survey.draft.is_down(node)
+                && fill.surplus(true, is_urgent) > 0
+                && takers.emptiest().is_some_and(|to| self.room_to_relieve(to, fill).is_some())
+        };
+        let nodes = self.survey.nodes.iter();
+        let givers =
+            nodes.filter(|(node, it)| it.fill.as_ref().is_some_and(|it| gives(**node, it)));
+        givers.map(|(&node, _)| node).collect()
+    }
+
+    fn room_to_relieve(&self, node: NodeId, giver: &Fill) -> Option<u64> {
+        let fill = self.survey.nodes[&node].fill.as_ref();
+        fill.map_or(Some(u64::MAX), |fill| fill.room_to_relieve(giver))
+    }
+
+    /// Where some of `eviction` should go, and how many of its groups at most.
+    fn relief(
+        &self,
+        eviction: &Eviction,
+        takers: &Takers,
+        is_urgent: bool,
+    ) -> Option<(NodeId, u64)> {
+        let (survey, span, from) = (&self.survey, eviction.spans.last()?, eviction.from);
+        let giver = survey.nodes[&from].fill.as_ref()?;
+        let surplus = Some(giver.surplus(eviction.is_large, is_urgent)).filter(|&it| it > 0)?;
+        let trio = trio(&span.assignment);
+        let others @ [first, second] = others(trio, from);
+        let spread = survey.zones.spread(trio).min(if is_urgent { 2 } else { 3 });
+        let count_for = |to| self.room_to_relieve(to, giver).unwrap_or(0) / eviction.group_bytes;
+        let suits = |&to: &NodeId| {
+            let is_harmless = || {
+                !span.pins.contains(&to) && survey.fit(to, others).excess <= survey.peer_limit() / 2
+            };
+            count_for(to) > 0
+                && survey.draft.provisional_beside(to, others).is_none()
+                && (is_urgent || is_harmless())
+        };
+        let candidates = takers.among(
+            |to| survey.zones.spread([to, first, second]) >= spread,
+            |to| self.room_to_relieve(to, giver).is_some(),
+        );
+        let to = survey.best_of(candidates.filter(suits), span, from, eviction.group_bytes)?;
+        Some((to, surplus.min(count_for(to))))
+    }
+}
