@@ -48,6 +48,15 @@ impl Refusal {
         );
         Refusal { message, ..Refusal::busy(250_000) }
     }
+
+    /// For a write to one of the largest accounts on `node`, which keeps its last room for the others.
+    pub fn account_too_large(node: u32) -> Refusal {
+        let message = format!(
+            "the disk of node {node} is full for its largest accounts, of which this is one: its \
+             writes resume when data is deleted, a node is added, or the disk is enlarged"
+        );
+        Refusal { message, ..Refusal::busy(250_000) }
+    }
 }
 
 impl Reply {

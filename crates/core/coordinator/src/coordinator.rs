@@ -212,6 +212,7 @@ impl Coordinator {
         match event {
             Event::Stored(token) => self.stored(token),
             Event::Disk(report) => self.monitor.observe_disk(report),
+            Event::Space(space) => self.observe_space(space),
             Event::Init(cluster) => {
                 self.unbootstrapped.iter_mut().for_each(|it| it.init(cluster, self.now));
             }

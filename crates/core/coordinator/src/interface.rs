@@ -8,7 +8,7 @@ use quillmark_model::{
     BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, LogSummary, MapVersion, NodeId,
     ReadRound, Stamp, Urgency,
 };
-use quillmark_placement::{Command, Location};
+use quillmark_placement::{Command, Location, Space};
 use quillmark_proto::{Reply, Request};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -53,6 +53,8 @@ pub enum Event {
     Unreached(NodeId),
     /// The state of the log. Give it before each tick.
     Disk(DiskReport),
+    /// What the disk holds. Give it before each tick, once there is a view.
+    Space(Space),
     /// An [`Action::Store`] is durable.
     Stored(u64),
     /// A local leader has completed the move of `epoch`.

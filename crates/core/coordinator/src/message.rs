@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Heartbeat, Probation};
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId};
-use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused};
+use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused, Space};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -91,6 +91,9 @@ pub(crate) enum Body {
     /// The sender had a request for the receiver, whose client port did not answer.
     Unreached,
     Relayed(Relayed),
+    /// The sender leads the metadata group, and may have replicas to place.
+    AskSpace,
+    Space(Space),
 }
 
 /// A metadata request or a verdict, on its way through other nodes.
@@ -134,8 +137,8 @@ pub(crate) enum MetadataRequest {
     /// Asks which version is current.
     Confirm,
     Absent(Absent),
-    /// The sender's disk is too full to take a replica. It is repeated for as long as that lasts.
-    Full,
+    /// The sender's disk is filling up. It is repeated for as long as that lasts.
+    Filling(Space),
     Needs(Needs),
 }
 

@@ -16,6 +16,8 @@ pub struct View {
     pub(crate) facts: Facts,
     /// The disks that are fenced, destroyed or parted from. Most often there is none, which spares all lookups.
     shut_out: BTreeSet<Disk>,
+    /// Whether this node or a neighbour refuses any data. Most often none does, which spares all lookups.
+    is_room_short: bool,
 }
 
 /// Everything that a view is made from.
@@ -46,7 +48,10 @@ impl View {
         let declared = facts.verdict.declared_destroyed().iter().copied();
         let parted = facts.verdict.parted().iter().copied();
         let shut_out = mapped.map(|(disk, _)| disk).chain(declared).chain(parted).collect();
-        View { disk, facts, shut_out }
+        let is_room_short = facts.liveness_snapshot.iter().any(|it| {
+            !it.refused_accounts.is_empty() || it.presence.is_some_and(|it| it.is_disk_full)
+        });
+        View { disk, facts, shut_out, is_room_short }
     }
 
     /// The disk that this node runs on.
@@ -58,6 +63,11 @@ impl View {
     pub fn is_disk_full(&self) -> bool {
         let own = self.facts.liveness_snapshot.get(self.disk.node).and_then(|it| it.presence);
         own.is_some_and(|it| it.is_disk_full)
+    }
+
+    /// The hashes of the accounts that this disk has no more room for, as the other nodes are told.
+    pub fn refused_accounts(&self) -> &[u64] {
+        self.facts.liveness_snapshot.get(self.disk.node).map_or(&[], |it| &it.refused_accounts)
     }
 
     /// The map.
@@ -185,6 +195,16 @@ impl World for View {
         let sighting = self.facts.liveness_snapshot.get(replica.node())?;
         let disk = self.map().disk_of(replica).filter(|disk| sighting.disk == Some(disk.id))?;
         sighting.presence.filter(|_| !self.shut_out.contains(&disk) && !self.is_fenced())
+    }
+
+    fn is_room_short(&self) -> bool {
+        self.is_room_short
+    }
+
+    fn refuses_account(&self, replica: ReplicaId, hash: u64) -> bool {
+        let sighting = self.facts.liveness_snapshot.get(replica.node());
+        sighting.is_some_and(|it| it.refused_accounts.contains(&hash))
+            && self.presence(replica).is_some()
     }
 
     fn is_waiting(&self, node: NodeId) -> bool {

@@ -25,9 +25,15 @@ impl Warnings {
             format!("{stopped} would not survive the loss of zone {zone:?}")
         };
         let exposed = exposure.iter().take(MAX_NAMED).map(describe);
+        let unrepaired = map.unrepaired().into_iter().map(|(copies, groups)| match copies {
+            2 => format!(
+                "{groups} groups have only two copies, until their node returns or another has room for a third"
+            ),
+            _ => format!("{groups} groups have lost most of their copies to nodes that were given up on"),
+        });
         Warnings {
             groups_exposed: exposure.values().map(|it| it.groups + u64::from(it.metadata)).sum(),
-            lines: exposed.chain(map.zone_warnings()).collect(),
+            lines: unrepaired.chain(exposed).chain(map.zone_warnings()).collect(),
         }
     }
 }

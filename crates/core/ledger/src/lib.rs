@@ -32,7 +32,7 @@ pub use command::{Command, Decoded};
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use draft::{Desk, Draft, Findings, Stack};
 pub use head::{Adoption, BadHead, Head, Proof, prove, receipt_of};
-pub use keys::entry_key;
+pub use keys::{account_of, entry_key};
 pub use memory::MemoryData;
 pub use sums::{Sums, weight_of};
 

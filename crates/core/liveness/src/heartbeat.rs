@@ -33,6 +33,8 @@ pub(crate) struct Report {
     pub(crate) map_version: MapVersion,
     pub(crate) fitness: Fitness,
     pub(crate) is_disk_full: bool,
+    /// The hashes of the accounts that its disk has no more room for.
+    pub(crate) refused_accounts: Vec<u64>,
     /// Whether it has restarted, and still awaits another disk's answer.
     pub(crate) is_waiting: bool,
     /// The peers that it holds to be present.

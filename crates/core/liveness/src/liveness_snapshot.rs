@@ -23,6 +23,8 @@ pub struct Sighting {
     pub health: Health,
     /// Whether it is present, and says that it still awaits another disk's answer after a restart.
     pub is_waiting: bool,
+    /// The hashes of the accounts that its disk has no more room for. Empty unless it is present.
+    pub refused_accounts: Vec<u64>,
     /// Whom it reports as present. Empty unless it is present itself.
     pub sees: Arc<[(NodeId, BootId)]>,
 }

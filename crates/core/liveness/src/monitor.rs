@@ -40,6 +40,7 @@ pub struct Monitor {
     /// Whether a restarted node has yet to find any peer.
     returning: bool,
     is_waiting: bool,
+    refused_accounts: Vec<u64>,
     /// The first heartbeat that said that this node is leaving.
     farewell: Option<u64>,
     probe_due: bool,
@@ -53,6 +54,7 @@ impl Monitor {
             boot,
             returning,
             is_waiting: false,
+            refused_accounts: Vec::new(),
             gate: Arc::default(),
             condition: Condition::new(),
             clocks: Clocks::default(),
@@ -192,9 +194,14 @@ impl Monitor {
         self.condition.observe(disk, peers.get(peers.len() / 2).copied(), self.now);
     }
 
-    /// Whether the local disk is too full to take more data.
-    pub fn is_disk_full(&self) -> bool {
-        self.condition.disk.is_full
+    /// The hashes of the accounts that the local disk has no more room for.
+    pub fn refused_accounts(&self) -> &[u64] {
+        &self.refused_accounts
+    }
+
+    /// Tells the neighbours of those.
+    pub fn refuse_accounts(&mut self, hashes: Vec<u64>) {
+        self.refused_accounts = hashes;
     }
 
     /// What this node takes the time to be.
@@ -309,7 +316,8 @@ impl Monitor {
 
     /// The verdicts as of the last call to [`heartbeats`](Self::heartbeats).
     pub fn liveness_snapshot(&self) -> LivenessSnapshot {
-        let Report { fitness, is_disk_full, is_waiting, sees, .. } = self.report();
+        let Report { fitness, is_disk_full, refused_accounts, is_waiting, sees, .. } =
+            self.report();
         let (Disk { node, id }, boot) = (self.disk, self.boot);
         let own = Sighting {
             node,
@@ -323,6 +331,7 @@ impl Monitor {
             }),
             health: fitness.into(),
             is_waiting,
+            refused_accounts,
             sees,
         };
         let mut sightings: Vec<_> = self
@@ -367,6 +376,7 @@ impl Monitor {
             map_version: self.map_version,
             fitness: self.condition.fitness(self.now),
             is_disk_full: self.condition.disk.is_full,
+            refused_accounts: self.refused_accounts.clone(),
             is_waiting: self.is_waiting,
             sees: self.present().map(|(node, latest)| (node, latest.boot)).collect(),
         }

@@ -202,6 +202,10 @@ impl Peer {
             presence,
             health: self.linked().map_or(Health::Down, |latest| latest.report.fitness.into()),
             is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
+            refused_accounts: self
+                .present()
+                .map(|it| it.report.refused_accounts.clone())
+                .unwrap_or_default(),
             sees: self.present().map(|latest| latest.report.sees.clone()).unwrap_or_default(),
         }
     }

@@ -31,6 +31,16 @@ pub trait World {
     /// fence between that disk and this one.
     fn presence(&self, replica: ReplicaId) -> Option<Presence>;
 
+    /// Whether any node that is present may have a full disk, or refuse an account. A change brings no review.
+    fn is_room_short(&self) -> bool {
+        true
+    }
+
+    /// Whether `replica` is present, and its disk has no more room for the account with this hash.
+    fn refuses_account(&self, _replica: ReplicaId, _hash: u64) -> bool {
+        false
+    }
+
     /// Whether `node` has restarted, and says that it still awaits another disk's answer. A change
     /// brings no review.
     fn is_waiting(&self, node: NodeId) -> bool;

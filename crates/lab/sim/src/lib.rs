@@ -44,6 +44,7 @@ mod rng;
 mod runner;
 mod scenario;
 mod simulation;
+mod space;
 #[cfg(test)]
 mod staged;
 mod surrender;
@@ -55,5 +56,5 @@ pub use counts::Counts;
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
-    SEEDS_WITH_SURRENDERS,
+    SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
 };

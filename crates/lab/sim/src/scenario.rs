@@ -6,6 +6,7 @@
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     rng::Rng,
+    space::GROUP_BYTES,
     world::Fault,
 };
 use quillmark_config::{ClusterFile, NodeEntry};
@@ -34,6 +35,10 @@ pub(crate) struct Scenario {
     pub(crate) has_disaster: bool,
     /// Whether one node often has no room for a snapshot beside the copy that it would replace.
     pub(crate) has_surrenders: bool,
+    /// Whether disks are short of room during the storms.
+    pub(crate) has_small_disks: bool,
+    /// What one large account takes.
+    pub(crate) merchant_bytes: u64,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -56,8 +61,16 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
+/// In these, disks fill up and empty again.
+pub const SEEDS_WITH_SMALL_DISKS: Range<u64> = 800_000_000..900_000_000;
 
 impl Scenario {
+    pub(crate) fn add_small_disks(&mut self) {
+        self.has_small_disks = true;
+        self.groups += 4;
+        self.merchant_bytes = self.groups * GROUP_BYTES;
+    }
+
     /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
     pub(crate) fn add_surrenders(&mut self) {
         self.faults.extend([Fault::Crash, Fault::Isolate, Fault::Starve]);
@@ -113,6 +126,8 @@ impl Scenario {
             storms: (0..rng.within(1..5)).map(|_| rng.within(2 * SECOND..12 * SECOND)).collect(),
             has_disaster: false,
             has_surrenders: false,
+            has_small_disks: false,
+            merchant_bytes: 0,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

@@ -8,7 +8,7 @@ use crate::{
     rng::Rng,
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_LARGE_CLUSTERS,
-        SEEDS_WITH_SURRENDERS, Scenario,
+        SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Disaster, Event, Machine, Network, Process, Rescue,
@@ -61,6 +61,9 @@ impl Simulation {
         }
         if SEEDS_WITH_LARGE_CLUSTERS.contains(&seed) {
             scenario.enlarge(&mut rng);
+        }
+        if SEEDS_WITH_SMALL_DISKS.contains(&seed) {
+            scenario.add_small_disks();
         }
         if SEEDS_WITH_SURRENDERS.contains(&seed) {
             scenario.add_surrenders();

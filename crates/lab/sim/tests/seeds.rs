@@ -82,6 +82,17 @@ fn three_hundred_seeds_lose_nothing_by_a_surrender() {
 }
 
 #[test]
+fn three_hundred_seeds_keep_every_promise_while_disks_fill_up() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_SMALL_DISKS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["disks: filling up", "disks: full"] {
+        assert!(report.counts.get(name) > 300, "few seeds reached `{name}`");
+    }
+}
+
+#[test]
 fn a_thousand_seeds_recover_from_disasters_and_lose_only_what_no_survivor_held() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::FIRST_SEED_WITH_DISASTERS;

@@ -21,6 +21,7 @@ mod reload;
 mod scrub;
 mod settings;
 mod snapshots;
+mod space;
 mod start;
 mod stop;
 

@@ -41,6 +41,6 @@ pub use room::Room;
 pub use spool::Spool;
 pub use state::{
     AppointmentId, Caveat, ChunkBuilder, Draft, Fault, Origin, Passage, Reading, Shelved,
-    SnapshotReader, Staging, State, Suspension,
+    SnapshotReader, Staging, State, Suspension, Usage,
 };
 pub use store::Store;

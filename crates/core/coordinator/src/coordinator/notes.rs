@@ -88,6 +88,12 @@ impl Coordinator {
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),
             (Body::Pong, _) => self.metadata_client.reach.hear(from),
+            (Body::AskSpace, _) => {
+                if let Some(space) = self.metadata_client.space.clone() {
+                    outbox.send(from, Body::Space(space));
+                }
+            }
+            (Body::Space(space), _) => self.placement_driver.spaces.record(from, space, now),
             (Body::AskWord, _) => self.give_word(from),
             (Body::Word(word), _) => outbox.push(Action::Word(from, word)),
             (Body::Survey(..), _) => self.announce(from),

@@ -8,7 +8,7 @@ use crate::{
     outbox::Storing,
 };
 use quillmark_liveness::{Duty, LivenessSnapshot};
-use quillmark_placement::NodeState;
+use quillmark_placement::{NodeState, Space};
 use std::sync::Arc;
 
 impl Coordinator {
@@ -58,6 +58,15 @@ impl Coordinator {
             let (placement_driver, desk) = self.placement_driver_at_desk();
             placement_driver.pursue(desk);
         }
+    }
+
+    pub(super) fn observe_space(&mut self, space: Space) {
+        let (before, now) = (self.monitor.refused_accounts(), &mut self.metadata_client.space);
+        let refused = now.insert(space).accounts_to_refuse(before);
+        if before.is_empty() && !refused.is_empty() {
+            tracing::warn!("the disk is nearly full, so its largest accounts may add no data");
+        }
+        self.monitor.refuse_accounts(refused);
     }
 
     /// Draws the consequences of a newly durable map.

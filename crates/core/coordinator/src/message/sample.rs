@@ -9,7 +9,7 @@ use crate::{
 use expect_test::expect_file;
 use quillmark_liveness::Monitor;
 use quillmark_model::{Moment, Position, VoteFloor};
-use quillmark_placement::{Change, Conditions, InitialNode, Map, plan};
+use quillmark_placement::{AccountSize, Change, Conditions, InitialNode, Map, plan};
 
 const DISK: Disk = Disk { node: 1, id: DiskId(7) };
 const BOOT: BootId = BootId(1_000);
@@ -17,6 +17,19 @@ const PENDING: PendingId = PendingId { boot: BOOT, number: 5 };
 
 fn location(node: NodeId) -> Location {
     Location { client: format!("n{node}:1"), peer: format!("n{node}:2"), zone: None }
+}
+
+fn space() -> Space {
+    let large = vec![AccountSize { hash: 6, bytes: 7 }];
+    Space {
+        data_bytes: 1,
+        free_bytes: 2,
+        reserve_bytes: 3,
+        is_full: true,
+        replicas: 4,
+        removed: 5,
+        large,
+    }
 }
 
 fn every_command() -> Vec<Command> {
@@ -45,7 +58,7 @@ fn every_request() -> Vec<MetadataRequest> {
             early: vec![2],
             overdue: vec![1],
         }),
-        MetadataRequest::Full,
+        MetadataRequest::Filling(space()),
         MetadataRequest::Needs(Needs { heard: vec![DISK], awaited: vec![] }),
     ];
     others.into_iter().chain(every_command().into_iter().map(MetadataRequest::Command)).collect()
@@ -97,6 +110,8 @@ fn every_body() -> Vec<Body> {
         Body::Witness(DISK, [BOOT; 2]),
         Body::RelayedReport(2, PENDING, MetadataRequest::Confirm),
         Body::Unreached,
+        Body::AskSpace,
+        Body::Space(space()),
         Body::Relayed(Relayed { passed: vec![2], ahead: vec![3], note: "note".into() }),
     ];
     let requests = every_request().into_iter().map(|it| Body::MetadataRequest(PENDING, it));

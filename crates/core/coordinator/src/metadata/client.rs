@@ -1,4 +1,4 @@
-//! All that a node asks of the metadata group. An idle node that has joined asks nothing.
+//! All that a node asks of the metadata group. An idle node that has joined, and has room, asks nothing.
 
 use crate::{
     Action, CommandError, Committed,
@@ -12,7 +12,7 @@ use crate::{
 };
 use quillmark_liveness::{Monitor, SUSPICION};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId};
-use quillmark_placement::{Command, DiskState, Location, Map, Refused};
+use quillmark_placement::{Command, DiskState, Location, Map, Refused, Space};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -29,7 +29,9 @@ const GATHER: Duration = Duration::from_millis(20);
 const MAX_DONE_PER_REPORT: usize = 20_000;
 /// How often missing neighbours are reported.
 pub(crate) const ABSENCE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long they must have been missing. Fencing a disk is safe at any time, but costs its node a
+/// How often a disk is reported, while that matters.
+pub(crate) const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long neighbours must have been missing. Fencing a disk is safe at any time, but costs its node a
 /// moment on its return.
 pub(crate) const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 
@@ -46,6 +48,8 @@ pub(crate) struct MetadataClient {
     pub(crate) awaited: BTreeSet<Disk>,
     pub(crate) witnesses: Witnesses,
     pub(crate) reach: Reach,
+    /// The disk, once it has been measured.
+    pub(crate) space: Option<Space>,
     /// Why the last join failed.
     pub(crate) refusal: Option<Refused>,
     /// Completed moves that the map does not show yet, and when to report each.
@@ -54,7 +58,7 @@ pub(crate) struct MetadataClient {
     next_depart: Moment,
     next_done: Moment,
     next_absent: Moment,
-    next_full: Moment,
+    next_filling: Moment,
     next_destroy: Moment,
     next_needs: Moment,
     urged_until: Moment,
@@ -87,7 +91,8 @@ impl MetadataClient {
             next_depart: Moment(0),
             next_done: Moment(0),
             next_absent: Moment(0),
-            next_full: Moment(0),
+            next_filling: Moment(0),
+            space: None,
             next_destroy: Moment(0),
             next_needs: Moment(0),
             urged_until: Moment(0),
@@ -150,7 +155,11 @@ impl MetadataClient {
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
             Some(
-                Purpose::Done | Purpose::Needs | Purpose::Full | Purpose::Depart | Purpose::Destroy,
+                Purpose::Done
+                | Purpose::Needs
+                | Purpose::Filling
+                | Purpose::Depart
+                | Purpose::Destroy,
             )
             | None => {}
         }
@@ -193,7 +202,7 @@ impl MetadataClient {
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Done, self.done(map, now).map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Absent, absent.map(MetadataRequest::Absent), REPEAT),
-            (Purpose::Full, self.full(monitor, now), REPEAT),
+            (Purpose::Filling, self.filling(now), REPEAT),
             (Purpose::Destroy, self.destroy(destroyed, now).map(MetadataRequest::Command), TIMEOUT),
         ];
         for (purpose, metadata_request, timeout) in metadata_requests {
@@ -290,12 +299,11 @@ impl MetadataClient {
         (!reports.is_empty()).then_some(Command::Done(reports))
     }
 
-    /// The metadata group's leader hears only its own neighbours, so a full node tells it.
-    fn full(&mut self, monitor: &Monitor, now: Moment) -> Option<MetadataRequest> {
-        (monitor.is_disk_full() && now >= self.next_full).then(|| {
-            self.next_full = now + ABSENCE_INTERVAL;
-            MetadataRequest::Full
-        })
+    /// The metadata group's leader hears only its own neighbours, so a node that is filling up tells it.
+    fn filling(&mut self, now: Moment) -> Option<MetadataRequest> {
+        let space = self.space.as_ref().filter(|it| it.is_filling() && now >= self.next_filling)?;
+        self.next_filling = now + SPACE_INTERVAL;
+        Some(MetadataRequest::Filling(space.clone()))
     }
 
     /// A fenced disk may be cut off from the metadata group, and yet be needed here.

@@ -7,4 +7,5 @@ pub(crate) mod job;
 pub(crate) mod layout;
 pub(crate) mod pending_requests;
 pub(crate) mod placement_driver;
+pub(crate) mod spaces;
 pub(crate) mod witnesses;

@@ -32,7 +32,7 @@ pub(crate) enum Purpose {
     Witness,
     Done,
     Absent,
-    Full,
+    Filling,
     Needs,
     Destroy,
 }

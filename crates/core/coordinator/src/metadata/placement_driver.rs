@@ -8,16 +8,17 @@ use crate::{
     Action, Committed, Computed, Job,
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
-    metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE},
+    metadata::absences::{Absences, Findings, GATHER},
     metadata::job::{Output, Work, attempt_at, round_size},
     metadata::layout::{self, Damaged, Found, Reading, Rewrite},
+    metadata::spaces::Spaces,
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId};
 use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, Request, refusal::Reason, reply};
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 /// The least time between rounds that answer metadata requests or edit the map.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,8 +44,7 @@ pub(crate) struct PlacementDriver {
     is_computing: bool,
     absences: Absences,
     findings: Findings,
-    /// When each node last said that its disk is full.
-    full: BTreeMap<NodeId, Moment>,
+    pub(crate) spaces: Spaces,
     next_round: Moment,
     next_routine: Moment,
     next_rebalance: Moment,
@@ -128,17 +128,19 @@ impl PlacementDriver {
         self.take_report((from, pending_id), &metadata_request, &desk);
         let mut report = None;
         let command = match metadata_request {
-            MetadataRequest::Absent(_) | MetadataRequest::Needs(_) if self.leads => {
+            MetadataRequest::Absent(_)
+            | MetadataRequest::Needs(_)
+            | MetadataRequest::Filling(_)
+                if self.leads =>
+            {
                 let version = desk.map_store.version();
                 let noted = Committed { outcome: Outcome::Recorded, version };
                 return desk.answer((from, way), pending_id, Ok(noted));
             }
-            MetadataRequest::Full => {
-                self.full.insert(from, desk.now);
-                None
-            }
             // It is answered like a confirmation, so that the reporter finds the leader.
-            MetadataRequest::Absent(_) | MetadataRequest::Needs(_) => {
+            MetadataRequest::Absent(_)
+            | MetadataRequest::Needs(_)
+            | MetadataRequest::Filling(_) => {
                 report = Some(metadata_request);
                 None
             }
@@ -159,7 +161,7 @@ impl PlacementDriver {
         }
     }
 
-    /// Takes in a report on missing or needed nodes, from its reporter or through another member.
+    /// Takes in a report on a disk, or on missing or needed nodes, from its reporter or through another member.
     pub(crate) fn take_report(
         &mut self,
         (reporter, pending_id): (NodeId, PendingId),
@@ -175,6 +177,9 @@ impl PlacementDriver {
             }
             MetadataRequest::Needs(needs) => {
                 self.absences.hear(&desk.map(), reporter, needs.clone(), desk.now);
+            }
+            MetadataRequest::Filling(space) => {
+                self.spaces.record(reporter, space.clone(), desk.now)
             }
             _ => {}
         }
@@ -257,7 +262,7 @@ impl PlacementDriver {
         let version = map.version();
         if self.leads {
             let metadata_requests = round_size(self.waiting.iter().map(|it| it.command.as_ref()));
-            let work = self.next_work(map, metadata_requests, &desk);
+            let work = self.next_work(map, metadata_requests, &mut desk);
             self.compute(
                 Step::Plan { version, metadata_requests, is_routine: routine },
                 work,
@@ -270,14 +275,13 @@ impl PlacementDriver {
     }
 
     /// What to plan: the rebalancer's step if it is due, or else the first `metadata_requests`.
-    fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &Desk) -> Work {
+    fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &mut Desk) -> Work {
         let missed_here = desk.monitor.absent_for(Duration::ZERO);
-        self.full.retain(|_, at| desk.now - *at <= REPORT_LIFE);
         let conditions = Conditions {
-            full: self.full.keys().copied().collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             unwilling: desk.monitor.unwilling(),
             now: desk.command_time.unwrap_or(Duration::from_micros(desk.unix_micros)),
+            ..self.spaces.gather(&map, desk.now, desk.outbox)
         };
         let rebalances = desk.now >= self.next_rebalance;
         let batch = &self.waiting[..metadata_requests];

@@ -12,7 +12,7 @@ use quillmark_model::{
     Applied, Assignment, BootId, ClusterId, CopyId, Data, DiskId, LogSummary, METADATA_GROUP,
     Membership, Moment, NodeId, Position, ReplicaId, Replicas, World,
 };
-use quillmark_placement::Command;
+use quillmark_placement::{Command, Space};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
@@ -257,6 +257,7 @@ impl Cluster {
                 process.wake_ups += 1;
                 let recent_sync = *sync_time;
                 self.give(node, Event::Disk(DiskReport { recent_sync, ..Default::default() }));
+                self.give(node, Event::Space(Space { free_bytes: 1 << 50, ..Space::default() }));
                 self.give(node, Event::Tick);
             }
             Happening::Network(event) => self.give(node, event),

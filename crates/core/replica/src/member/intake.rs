@@ -8,7 +8,7 @@ use crate::{
 };
 use quillmark_ledger::{Batch, Oversized};
 use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, ReplicaId, Strain, Urgency};
-use quillmark_proto::{Refusal, Request};
+use quillmark_proto::{Refusal, Request, account_hash};
 
 impl<T> Member<T> {
     pub(crate) fn enqueue(
@@ -29,16 +29,25 @@ impl<T> Member<T> {
             self.has_turned_away = !self.consensus.is_leader();
             return turn.refuse(waiting.ticket, Refusal::busy(100_000));
         }
-        if waiting.adds_data()
-            && let Some(node) = full_voter(&self.consensus, turn)
-        {
-            return turn.refuse(waiting.ticket, Refusal::disk_full(node));
+        if let Some(refusal) = self.lacks_disk_for(&waiting, turn) {
+            return turn.refuse(waiting.ticket, refusal);
         }
         if let Some(complaint) = self.strain_against(&waiting, turn) {
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
         self.requests.enqueue(waiting);
+    }
+
+    fn lacks_disk_for(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> Option<Refusal> {
+        if !turn.world.is_room_short() || !waiting.adds_data() {
+            return None;
+        }
+        full_voter(&self.consensus, turn).map(Refusal::disk_full).or_else(|| {
+            let hash = account_hash(&waiting.request.account);
+            let refuses = |id| turn.world.refuses_account(id, hash);
+            voter_without_room(&self.consensus, turn, refuses).map(Refusal::account_too_large)
+        })
     }
 
     /// What keeps the state store from a request. Nothing could answer one that waited there.
@@ -72,15 +81,24 @@ impl<T> Member<T> {
     }
 }
 
-/// A voter whose disk is full. Only the leader can ask this, before it proposes: every replica must
-/// apply what is committed, whatever room it has.
+/// A voter whose disk is full.
 pub(super) fn full_voter<T>(consensus: &Consensus, turn: &Turn<'_, T>) -> Option<NodeId> {
-    if turn.group == METADATA_GROUP || !consensus.is_leader() {
+    let is_full = |id| turn.world.presence(id).is_some_and(|it| it.is_disk_full);
+    voter_without_room(consensus, turn, is_full)
+}
+
+/// Only the leader can ask this, before it proposes: every replica must apply what is committed,
+/// whatever room it has.
+fn voter_without_room<T>(
+    consensus: &Consensus,
+    turn: &Turn<'_, T>,
+    has_no_room: impl Fn(ReplicaId) -> bool,
+) -> Option<NodeId> {
+    if !turn.world.is_room_short() || turn.group == METADATA_GROUP || !consensus.is_leader() {
         return None;
     }
     let membership = consensus.membership();
-    let is_full = |id| turn.world.presence(id).is_some_and(|it| it.is_disk_full);
-    membership.members().find(|&id| membership.votes(id) && is_full(id)).map(ReplicaId::node)
+    membership.members().find(|&id| membership.votes(id) && has_no_room(id)).map(ReplicaId::node)
 }
 
 /// Counts a write that is about to be proposed against this node's disk, or says why it cannot be.

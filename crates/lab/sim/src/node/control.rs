@@ -75,9 +75,12 @@ impl Simulation {
     pub(super) fn tick(&mut self, node: NodeId) {
         let time = self.event_queue.now();
         if self.process(node).tick_at.take_if(|at| *at <= time).is_some() {
+            self.resize_disk(node);
+            let space = Event::Space(self.space_of(node));
             let (report, (now, unix_micros)) = (self.disk_report(node), self.clocks(node));
             self.process(node).budget.set_recent_sync(report.recent_sync);
             self.process(node).coordinator.handle(Event::Disk(report), now, unix_micros);
+            self.process(node).coordinator.handle(space, now, unix_micros);
             self.coordinate(node, Event::Tick);
         }
     }

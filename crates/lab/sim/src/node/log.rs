@@ -90,7 +90,7 @@ impl Simulation {
         let oldest = log.syncing.first().or(log.waiting.first()).map_or(now, |job| job.submitted);
         let mut recent = log.recent;
         DiskReport {
-            is_full: false,
+            is_full: self.space_of(node).is_full,
             is_catching_up,
             is_store_strained: false,
             oldest_unsynced: Duration::from_micros(now - oldest),

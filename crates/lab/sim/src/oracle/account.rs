@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quillmark_proto::{Aborted, Done, Op, OpResult, Reply, aborted::Reason, reply::Outcome};
 
-pub(super) const NAME: &str = "account";
+pub(crate) const NAME: &str = "account";
 const BALANCE: &str = "balance";
 const RECEIPT: &str = "receipt";
 

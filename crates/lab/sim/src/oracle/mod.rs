@@ -9,6 +9,7 @@ mod maps;
 mod restarts;
 mod revivals;
 
+pub(crate) use account::NAME as ACCOUNT;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;

@@ -20,6 +20,7 @@ mod revivals;
 mod service;
 mod silences;
 mod slow_disks;
+mod space;
 mod surveys;
 mod twins;
 mod zones;

@@ -32,6 +32,8 @@ pub(crate) struct Machine {
     /// How long a sync takes, and until when.
     pub(crate) slowness: (Micros, Micros),
     pub(crate) stalled_until: Micros,
+    /// What its disk can hold, unless that is ample.
+    pub(crate) disk_bytes: Option<u64>,
     pub(crate) retired: bool,
     pub(crate) file: Option<ClusterFile>,
     /// How often its address has changed.

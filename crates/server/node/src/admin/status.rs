@@ -1,6 +1,6 @@
 //! What a node says of itself and of the map, without waking any group.
 
-use crate::Node;
+use crate::{Node, space};
 use quillmark_coordinator::View;
 use quillmark_model::{Condition, Disk, NodeId, Strain};
 use quillmark_placement::{Map, NodeRecord, NodeState};
@@ -76,7 +76,9 @@ pub(crate) fn census(node: &Node) -> Census {
     };
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
-    Census { waiting, groups_moving, is_strained, ..quillmark_wiring::census(&view, condition_of) }
+    let mut census = quillmark_wiring::census(&view, condition_of);
+    census.notices.extend(space::notices(node, &view));
+    Census { waiting, groups_moving, is_strained, ..census }
 }
 
 pub(crate) fn members(node: &Node) -> Vec<NodeId> {

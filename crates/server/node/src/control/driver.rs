@@ -6,7 +6,7 @@ use super::{
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
-use crate::{Node, governor::Governor, loading, scrub};
+use crate::{Node, governor::Governor, loading, scrub, space::SpaceGauge};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_coordinator::{
@@ -32,6 +32,7 @@ pub(crate) struct Driver {
     governor: Governor,
     set_aside: SetAside,
     gauge: StrainGauge,
+    space: SpaceGauge,
     /// Present from the first view on.
     loader: Option<loading::Orders>,
 }
@@ -47,6 +48,7 @@ impl Driver {
             governor: Governor::default(),
             set_aside: SetAside::default(),
             gauge: StrainGauge::default(),
+            space: SpaceGauge::default(),
             loader: None,
         }
     }
@@ -103,6 +105,9 @@ impl Driver {
         self.node.budget.set_disk_headroom(headroom_bytes);
         self.node.budget.set_recent_sync(health.recent_sync);
         self.handle(Event::Disk(disk));
+        if let Some(space) = self.space.measure(&self.node) {
+            self.handle(Event::Space(space));
+        }
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());
         self.set_aside.make_way(&self.node, &self.store, &self.coordinator);

@@ -46,6 +46,7 @@ mod table_writer;
 mod tables;
 mod tuning;
 mod unfinished;
+mod usage;
 mod warming;
 mod window;
 
@@ -61,6 +62,7 @@ pub use shelf::Shelved;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 pub use suspension::Suspension;
+pub use usage::Usage;
 
 use crate::{
     Descriptors, OpenError, Options, Room,

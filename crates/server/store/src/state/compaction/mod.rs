@@ -24,6 +24,7 @@ use super::{
     READ, State,
     ceiling::is_prop,
     keys::{TABLES, Table},
+    usage::Usage,
 };
 use crate::{
     error::{OrFatal, fatal},
@@ -79,6 +80,7 @@ pub(super) struct Compaction {
     runs: AtomicU32,
     /// Held while the files are listed, so that an older list never replaces a newer.
     listing: Mutex<()>,
+    pub(super) usage: Mutex<Arc<Usage>>,
     shared: Signal<Shared>,
 }
 
@@ -103,8 +105,8 @@ impl Compaction {
     pub(super) fn new(filters: Filters, sizes: &crate::Options, run_bytes: u64) -> Compaction {
         let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
         let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
-        let (runs, listing, shared) = Default::default();
-        Compaction { filters, file_bytes, run_bytes, runs, listing, shared }
+        let (runs, listing, usage, shared) = Default::default();
+        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared }
     }
 
     pub(super) fn close(&self) {
@@ -211,6 +213,8 @@ impl State {
             runs = runs.max(depth);
         }
         compaction.runs.store(runs, Relaxed);
+        let usage = Arc::new(Usage::of(&tables));
+        *compaction.usage.lock() = usage;
         self.0.room.note_tables(tables.iter().map(Vec::len).sum());
         compaction.filters.pace.is_short.store(self.room().is_short(), Relaxed);
         self.0

@@ -1,0 +1,68 @@
+//! The node's disk, as placement and operators see it.
+
+use crate::Node;
+use bytesize::ByteSize;
+use quillmark_coordinator::View;
+use quillmark_ledger::account_of;
+use quillmark_model::Moment;
+use quillmark_placement::{AccountSize, Space};
+use quillmark_proto::account_hash;
+use quillmark_store::Usage;
+use std::time::Duration;
+
+/// While an account is refused, its deletions wait no longer than this for the flush that makes them count.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct SpaceGauge {
+    next_flush: Moment,
+}
+
+impl SpaceGauge {
+    /// `None` until the node has a map. It never waits.
+    pub(crate) fn measure(&mut self, node: &Node) -> Option<Space> {
+        let (view, now) = (node.view.load_full()?, node.clock.now());
+        if !view.refused_accounts().is_empty() && now >= self.next_flush {
+            self.next_flush = now + FLUSH_INTERVAL;
+            node.state.after_flush(FLUSH_INTERVAL, || ());
+        }
+        Some(measure(node, &view))
+    }
+}
+
+fn measure(node: &Node, view: &View) -> Space {
+    let (usage, room) = (node.state.usage(), node.state.room());
+    let space = Space {
+        data_bytes: usage.bytes,
+        free_bytes: room.free_bytes,
+        reserve_bytes: room.reserve_bytes,
+        is_full: room.is_full,
+        replicas: view.map().settled_replicas(node.settings.id),
+        removed: node.state.cleanups_pending() as u64,
+        large: Vec::new(),
+    };
+    space.with_accounts(accounts(&usage).map(|(_, size)| size))
+}
+
+/// What an operator should know of a disk that is filling up, until it is full.
+pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
+    let (space, usage) = (measure(node, view), node.state.usage());
+    let refused = accounts(&usage).filter(|(_, it)| view.refused_accounts().contains(&it.hash));
+    let refusals = refused.map(|(name, AccountSize { bytes, .. })| {
+        format!(
+            "its disk is nearly full, so account \"{}\", which takes {}, may add no data (delete \
+             some of it, add a node, or enlarge the disk)",
+            name.escape_ascii(),
+            ByteSize(bytes)
+        )
+    });
+    let limit = "its disk has too little room for more replicas, even to repair a group";
+    refusals.chain((space.is_at_limit() && !space.is_full).then(|| limit.into())).collect()
+}
+
+fn accounts(usage: &Usage) -> impl Iterator<Item = (&[u8], AccountSize)> {
+    usage.accounts.iter().filter_map(|&(ref key, bytes)| {
+        let name = account_of(key)?;
+        Some((name, AccountSize { hash: account_hash(name), bytes }))
+    })
+}
