@@ -12,4 +12,5 @@ mod rebalancing;
 mod recall;
 mod refusals;
 mod seats;
+mod space;
 mod zones;
