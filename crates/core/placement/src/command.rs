@@ -1,7 +1,9 @@
 //! What can be asked of the map, and the possible answers.
 
 use crate::{CommandId, Holder, Location, Map, NodeState, Space};
-use quillmark_model::{Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId};
+use quillmark_model::{
+    ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId, Versions,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +26,8 @@ pub struct Conditions {
     pub spaces: BTreeMap<NodeId, Space>,
     /// The nodes that are about to say it. The rebalancer waits for them.
     pub unheard: BTreeSet<NodeId>,
+    /// What nodes have lately said that they can run.
+    pub versions: BTreeMap<NodeId, Versions>,
     /// The time, by a [`CommandClock`](crate::CommandClock).
     pub now: Duration,
 }
@@ -94,6 +98,8 @@ pub enum Change {
     Retire(NodeId),
     /// Pauses or resumes every move that nobody has asked for, and retirements. Repairs go on regardless.
     PauseRebalancer(bool),
+    /// Raises the cluster's version to this, if every node can follow. It never lowers it.
+    Upgrade(ClusterVersion),
 }
 
 impl From<Change> for Command {
@@ -193,6 +199,8 @@ pub enum Refused {
     Provisional { group: GroupId, node: NodeId, other: NodeId },
     #[error("id {0} has been given to another node")]
     IdTaken(NodeId),
+    #[error("node {node} is down, or has not said that it can run version {version}")]
+    CannotFollow { node: NodeId, version: ClusterVersion },
 }
 
 impl Refused {

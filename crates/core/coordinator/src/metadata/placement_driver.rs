@@ -8,17 +8,17 @@ use crate::{
     Action, Committed, Computed, Job,
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
-    metadata::absences::{Absences, Findings, GATHER},
+    metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE},
     metadata::job::{Output, Work, attempt_at, round_size},
     metadata::layout::{self, Damaged, Found, Reading, Rewrite},
     metadata::spaces::Spaces,
     outbox::Actions,
 };
 use quillmark_liveness::Monitor;
-use quillmark_model::{Disk, MapVersion, Moment, NodeId};
+use quillmark_model::{Disk, MapVersion, Moment, NodeId, Versions};
 use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, Request, refusal::Reason, reply};
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 /// The least time between rounds that answer metadata requests or edit the map.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,6 +45,8 @@ pub(crate) struct PlacementDriver {
     absences: Absences,
     findings: Findings,
     pub(crate) spaces: Spaces,
+    /// What each node last said that it can run, and when.
+    versions: BTreeMap<NodeId, (Versions, Moment)>,
     next_round: Moment,
     next_routine: Moment,
     next_rebalance: Moment,
@@ -144,7 +146,10 @@ impl PlacementDriver {
                 report = Some(metadata_request);
                 None
             }
-            MetadataRequest::Confirm => None,
+            MetadataRequest::Confirm(versions) => {
+                self.versions.insert(from, (versions, desk.now));
+                None
+            }
             MetadataRequest::Command(command) if self.is_still_missing(&command, &desk) => {
                 return desk.answer((from, way), pending_id, Err(Refused::StillMissing(from)));
             }
@@ -277,7 +282,9 @@ impl PlacementDriver {
     /// What to plan: the rebalancer's step if it is due, or else the first `metadata_requests`.
     fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &mut Desk) -> Work {
         let missed_here = desk.monitor.absent_for(Duration::ZERO);
+        self.versions.retain(|_, (_, at)| desk.now - *at <= REPORT_LIFE);
         let conditions = Conditions {
+            versions: self.versions.iter().map(|(&node, &(it, _))| (node, it)).collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             unwilling: desk.monitor.unwilling(),
             now: desk.command_time.unwrap_or(Duration::from_micros(desk.unix_micros)),

@@ -35,6 +35,8 @@ pub(crate) struct Machine {
     /// What its disk can hold, unless that is ample.
     pub(crate) disk_bytes: Option<u64>,
     pub(crate) retired: bool,
+    /// What the build that it starts next can run, if that is another than this one.
+    pub(crate) build: Option<quillmark_model::Versions>,
     pub(crate) file: Option<ClusterFile>,
     /// How often its address has changed.
     pub(crate) relocations: u32,
