@@ -64,6 +64,7 @@ mod security;
 mod shelf;
 mod shutdown;
 mod slow_names;
+mod space;
 mod spread;
 mod stalled_log;
 mod stalled_store;

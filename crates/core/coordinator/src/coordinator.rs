@@ -29,7 +29,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Duty, Gate, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, METADATA_GROUP, Moment, NodeId, World};
-use quillmark_placement::{Command, CommandClock, Refused};
+use quillmark_placement::{Command, CommandClock, Refused, Swings};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A node's control plane. After each [`handle`](Self::handle), and after
@@ -42,6 +42,7 @@ pub struct Coordinator {
     now: Moment,
     unix_micros: u64,
     command_clock: CommandClock,
+    swings: Swings,
     outbox: Actions,
     monitor: Monitor,
     boots: Boots,
@@ -100,6 +101,7 @@ impl Coordinator {
             now,
             unix_micros: 0,
             command_clock: CommandClock::default(),
+            swings: Swings::default(),
             outbox,
             recovery: Recovery::new((disk, boot), has_past, &recovered)?,
             responder: Responder::default(),

@@ -195,6 +195,11 @@ impl Fill {
         (room >= self.space.capacity() / BATCH_PARTS).then(|| room.min(self.room()))
     }
 
+    /// Whether a large account of `bytes` is worth the long copy: it would leave room to grow as much again.
+    pub(crate) fn suits_large(&self, bytes: u64) -> bool {
+        self.room_below(RELIEVED as f64 / 100.0) >= bytes
+    }
+
     /// What they may take only to even out the counts. It never makes a disk the fuller of the two,
     /// unless that stays so empty that no relief could send them back.
     pub(crate) fn room_to_even_out(&self, giver: Option<&Fill>) -> u64 {

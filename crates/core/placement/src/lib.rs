@@ -46,6 +46,7 @@ mod span;
 mod spans;
 mod standing;
 mod survey;
+mod swings;
 mod tally;
 mod tree;
 mod upgrade;
@@ -72,6 +73,7 @@ pub use reservations::{Holder, holder_at};
 pub use space::{AccountSize, Space};
 pub use span::Span;
 pub use survey::MAX_ARRIVING;
+pub use swings::Swings;
 
 /// How many replicas a data group has, and so the fewest nodes that a cluster can have.
 pub const REPLICAS: usize = 3;

@@ -61,8 +61,10 @@ impl Coordinator {
     }
 
     pub(super) fn observe_space(&mut self, space: Space) {
-        let (before, now) = (self.monitor.refused_accounts(), &mut self.metadata_client.space);
-        let refused = now.insert(space).accounts_to_refuse(before);
+        let [at_best, at_worst] = self.swings.observe(space, self.now);
+        self.metadata_client.space = Some(at_best);
+        let before = self.monitor.refused_accounts();
+        let refused = at_worst.accounts_to_refuse(before);
         if before.is_empty() && !refused.is_empty() {
             tracing::warn!("the disk is nearly full, so its largest accounts may add no data");
         }

@@ -77,9 +77,9 @@ fn plan(mut step: Step<'_>) -> (Vec<Span>, bool) {
     let tasks: [(bool, Task); 7] = [
         (!paused, |step| step.relieve(true)),
         (has_work, |step| step.evict(Reason::Repair)),
-        (!paused, |step| step.relieve(false)),
         (!paused && has_work, |step| step.evict(Reason::Retiring)),
         (!paused && step.survey.draft.map.is_crowded(), |step| step.evict(Reason::SharedZone)),
+        (!paused, |step| step.relieve(false)),
         (!paused && has_work, |step| step.even_out(Measure::Replicas)),
         (!paused && has_work, |step| step.even_out(Measure::Leaders)),
     ];

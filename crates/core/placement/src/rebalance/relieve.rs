@@ -69,7 +69,9 @@ impl Step<'_> {
             let is_harmless = || {
                 !span.pins.contains(&to) && survey.fit(to, others).excess <= survey.peer_limit() / 2
             };
+            let fill = survey.nodes[&to].fill.as_ref().filter(|_| eviction.is_large);
             count_for(to) > 0
+                && fill.is_none_or(|it| it.suits_large(eviction.group_bytes))
                 && survey.draft.provisional_beside(to, others).is_none()
                 && (is_urgent || is_harmless())
         };
