@@ -7,7 +7,7 @@ use crate::{
     Conditions, Map, Space, Span,
     census::is_arriving,
     draft::wanted_on,
-    space::{LARGE_PARTS, RELIEVED, ROOMY},
+    space::{EVEN, LARGE_FACTOR, NAMED_PARTS, RELIEVED, ROOMY},
     tally::Tallies,
 };
 use quillmark_model::{GroupId, NodeId};
@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// A disk that takes replicas off another is left with this many times as much of it free.
 const GAP: f64 = 1.5;
-/// It takes none unless it can take one part in so many of its capacity, or they would trickle.
+/// A disk takes none from a fuller one unless it can take one part in so many of its capacity, or they would trickle.
 const BATCH_PARTS: u64 = 50;
 /// Sizes are estimates, so only one part in so many of a disk is sent to it before it has reported again.
 const UNREPORTED_PARTS: u64 = 16;
@@ -54,9 +54,10 @@ impl Map {
     }
 }
 
-fn large_groups(map: &Map, space: &Space) -> BTreeMap<GroupId, u64> {
+/// What the accounts that `space` names take in each group.
+fn named_groups(map: &Map, space: &Space) -> BTreeMap<GroupId, u64> {
     let mut groups: BTreeMap<GroupId, u64> = BTreeMap::new();
-    for account in &space.large {
+    for account in &space.accounts {
         let bytes = groups.entry(map.group_of(account.hash)).or_default();
         *bytes = bytes.saturating_add(account.bytes);
     }
@@ -67,19 +68,26 @@ fn sum(bytes: impl Iterator<Item = u64>) -> u64 {
     bytes.fold(0, u64::saturating_add)
 }
 
-fn ordinary_bytes(space: &Space) -> u64 {
-    space.data_bytes.saturating_sub(sum(space.large.iter().map(|it| it.bytes)))
-}
-
 impl Sizes {
     pub(crate) fn of(map: &Map, conditions: &Conditions) -> Sizes {
         let spaces = || conditions.spaces.values();
-        let mut large: BTreeMap<GroupId, u64> = BTreeMap::new();
-        for (group, bytes) in spaces().flat_map(|space| large_groups(map, space)) {
-            large.entry(group).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
-        }
         let copies = sum(spaces().map(Space::copies)).max(1);
-        Sizes { ordinary: (sum(spaces().map(ordinary_bytes)) / copies).max(1), large }
+        // By the whole cluster's average: a disk that has been relieved may hold nothing smaller.
+        let least = (sum(spaces().map(|it| it.data_bytes)) / copies).saturating_mul(LARGE_FACTOR);
+        let named = spaces().flat_map(|space| named_groups(map, space));
+        let mut sizes = Sizes { ordinary: 0, large: BTreeMap::new() };
+        for (group, bytes) in named.filter(|&(_, bytes)| bytes > least) {
+            sizes.large.entry(group).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
+        }
+        sizes.ordinary = (sum(spaces().map(|it| sizes.divide(map, it).0)) / copies).max(1);
+        sizes
+    }
+
+    /// What the ordinary groups take of `space` together, and what each large one does.
+    fn divide(&self, map: &Map, space: &Space) -> (u64, BTreeMap<GroupId, u64>) {
+        let mut large = named_groups(map, space);
+        large.retain(|group, _| self.large.contains_key(group));
+        (space.data_bytes.saturating_sub(sum(large.values().copied())), large)
     }
 
     /// Those of `groups` that have a large account.
@@ -106,11 +114,11 @@ impl Sizes {
         let loads = map.loads();
         for (node, tally) in nodes.iter_mut() {
             tally.fill = conditions.spaces.get(node).map(|space| {
-                let density = (ordinary_bytes(space) / space.copies()).max(1);
+                let (ordinary_bytes, mut large) = self.divide(map, space);
+                let density = (ordinary_bytes / space.copies()).max(1);
                 let unreported = map.settled_replicas(*node).saturating_sub(space.replicas);
                 let coming = (unreported + loads[node].arriving).min(tally.replicas);
                 let coming_bytes = self.ordinary.saturating_mul(coming);
-                let mut large = large_groups(map, space);
                 large.retain(|&group, _| {
                     map.assignment(group).is_some_and(|it| wanted_on(it, *node).is_some())
                 });
@@ -132,7 +140,7 @@ impl Sizes {
                 let fill = nodes.get_mut(&replica.node()).and_then(|it| it.fill.as_mut());
                 // It would be in a report that was made since it came, unless it is small for that disk.
                 let is_missed = |fill: &Fill| {
-                    let is_notable = bytes > fill.space.capacity() / LARGE_PARTS;
+                    let is_notable = bytes > fill.space.capacity() / NAMED_PARTS;
                     fill.unreported > 0 && is_notable && !fill.large.contains_key(&group)
                 };
                 if let Some(fill) =
@@ -191,7 +199,12 @@ impl Fill {
 
     /// What they may take to relieve `giver`, if this disk is enough emptier.
     pub(crate) fn room_to_relieve(&self, giver: &Fill) -> Option<u64> {
-        let room = self.room_below(1.0 - GAP * (1.0 - giver.settled_share()));
+        self.batch_below(1.0 - GAP * (1.0 - giver.settled_share()))
+    }
+
+    /// What they may take without filling it beyond `share`, unless that is too little to bother.
+    fn batch_below(&self, share: f64) -> Option<u64> {
+        let room = self.room_below(share);
         (room >= self.space.capacity() / BATCH_PARTS).then(|| room.min(self.room()))
     }
 
@@ -200,11 +213,11 @@ impl Fill {
         self.room_below(RELIEVED as f64 / 100.0) >= bytes
     }
 
-    /// What they may take only to even out the counts. It never makes a disk the fuller of the two,
-    /// unless that stays so empty that no relief could send them back.
+    /// What they may take only to even out the counts. It stops short of what relief would undo.
     pub(crate) fn room_to_even_out(&self, giver: Option<&Fill>) -> u64 {
-        let level = giver.map_or(0.0, Fill::settled_share).max(ROOMY as f64 / 100.0);
-        self.room_below(level).min(self.room())
+        let level = giver.map(|giver| giver.settled_share().min(EVEN as f64 / 100.0));
+        let to_level = level.and_then(|level| self.batch_below(level));
+        self.room_below(ROOMY as f64 / 100.0).max(to_level.unwrap_or(0))
     }
 
     /// Whether `count` more groups may set out for it now, beside those that are `arriving`.

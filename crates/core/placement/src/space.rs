@@ -4,18 +4,20 @@
 //! make a disk smaller, and not fuller.
 
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
-/// Of a node's large accounts, only so many count.
-const MAX_LARGE: usize = 32;
-/// A large account has at least one part in so many of the capacity.
-pub(crate) const LARGE_PARTS: u64 = 100;
-/// It is also so many times the size of the disk's average replica.
-const LARGE_FACTOR: u64 = 4;
+/// A node names the accounts that take over one part in so many of its capacity, up to a limit.
+pub(crate) const NAMED_PARTS: u64 = 100;
+const MAX_NAMED: usize = 32;
+/// One of those is *large* if it is over so many times the size of an average replica.
+pub(crate) const LARGE_FACTOR: u64 = 4;
 /// In percent of the capacity: replicas move to emptier disks from the first mark on, down to the second.
 pub(crate) const FILLING: u64 = 60;
 pub(crate) const RELIEVED: u64 = 50;
 /// Below this, a disk takes its share of the replicas however empty the others are.
 pub(crate) const ROOMY: u64 = 40;
+/// Below this, it takes them from a disk that is fuller.
+pub(crate) const EVEN: u64 = 55;
 /// No disk is given replicas beyond this.
 const LIMIT: u64 = 80;
 
@@ -34,8 +36,8 @@ pub struct Space {
     pub replicas: u64,
     /// How many other copies are still in `data_bytes`, as they wait to be deleted.
     pub removed: u64,
-    /// The accounts that stand out, largest first.
-    pub large: Vec<AccountSize>,
+    /// The accounts that take a notable part of it, largest first.
+    pub accounts: Vec<AccountSize>,
 }
 
 /// What one account takes of a disk.
@@ -47,14 +49,19 @@ pub struct AccountSize {
 }
 
 impl Space {
-    /// The same, with those of `accounts` that are large.
+    /// The same, with those of `accounts` that are worth naming.
     pub fn with_accounts(self, accounts: impl IntoIterator<Item = AccountSize>) -> Space {
-        let average = self.data_bytes / self.copies();
-        let least = (self.capacity() / LARGE_PARTS).max(average.saturating_mul(LARGE_FACTOR));
-        let mut large: Vec<_> = accounts.into_iter().filter(|it| it.bytes > least).collect();
-        large.sort_unstable_by_key(|it| (u64::MAX - it.bytes, it.hash));
-        large.truncate(MAX_LARGE);
-        Space { large, ..self }
+        let least = self.capacity() / NAMED_PARTS;
+        let mut accounts: Vec<_> = accounts.into_iter().filter(|it| it.bytes > least).collect();
+        accounts.sort_unstable_by_key(|it| (Reverse(it.bytes), it.hash));
+        accounts.truncate(MAX_NAMED);
+        Space { accounts, ..self }
+    }
+
+    /// Those that are large beside the other replicas here, and so can be refused for their sake.
+    fn large(&self) -> impl Iterator<Item = &AccountSize> {
+        let least = (self.data_bytes / self.copies()).saturating_mul(LARGE_FACTOR);
+        self.accounts.iter().take_while(move |it| it.bytes > least)
     }
 
     /// The hashes of the accounts that must add no data, so that the rest of the disk is left to the
@@ -65,7 +72,7 @@ impl Space {
             let mark = if rank == 0 { margin } else { margin / 4 * 3 };
             spare < mark + if refused.contains(&account.hash) { margin / 4 } else { 0 }
         };
-        self.large.iter().enumerate().filter(is_refused).map(|(_, account)| account.hash).collect()
+        self.large().enumerate().filter(is_refused).map(|(_, account)| account.hash).collect()
     }
 
     /// Whether replicas should move off it, if another disk is much emptier.
@@ -107,6 +114,7 @@ impl Space {
     /// Beyond this, nothing but moving replicas off keeps it from filling up. If it has large accounts,
     /// refusing those comes first.
     pub(crate) fn last_mark(&self) -> u64 {
-        self.capacity() - if self.large.is_empty() { self.margin() } else { self.margin() / 2 }
+        self.capacity()
+            - if self.large().next().is_none() { self.margin() } else { self.margin() / 2 }
     }
 }

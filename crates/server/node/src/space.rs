@@ -39,7 +39,7 @@ fn measure(node: &Node, view: &View) -> Space {
         is_full: room.is_full,
         replicas: view.map().settled_replicas(node.settings.id),
         removed: node.state.cleanups_pending() as u64,
-        large: Vec::new(),
+        accounts: Vec::new(),
     };
     space.with_accounts(accounts(&usage).map(|(_, size)| size))
 }

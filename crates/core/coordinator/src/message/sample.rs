@@ -20,7 +20,7 @@ fn location(node: NodeId) -> Location {
 }
 
 fn space() -> Space {
-    let large = vec![AccountSize { hash: 6, bytes: 7 }];
+    let accounts = vec![AccountSize { hash: 6, bytes: 7 }];
     Space {
         data_bytes: 1,
         free_bytes: 2,
@@ -28,7 +28,7 @@ fn space() -> Space {
         is_full: true,
         replicas: 4,
         removed: 5,
-        large,
+        accounts,
     }
 }
 

@@ -12,8 +12,8 @@ use quillmark_model::NodeId;
 use std::collections::BTreeSet;
 
 impl Step<'_> {
-    /// If it `is_urgent`, only the disks that are about to refuse writes. For those, neither pins, the
-    /// number of peers nor a third zone stand in the way.
+    /// If it `is_urgent`, only the disks that are about to refuse writes. Any disk below its limit
+    /// will do for those, and neither pins, the number of peers nor a third zone stand in the way.
     pub(super) fn relieve(&mut self, is_urgent: bool) {
         let takers = Takers::of(&self.survey);
         let givers = self.givers(&takers, is_urgent);
@@ -38,7 +38,9 @@ impl Step<'_> {
         let gives = |node: NodeId, fill: &Fill| {
             !self.survey.draft.is_down(node)
                 && fill.surplus(true, is_urgent) > 0
-                && takers.emptiest().is_some_and(|to| self.room_to_relieve(to, fill).is_some())
+                && takers
+                    .emptiest()
+                    .is_some_and(|to| self.room_to_relieve(to, fill, is_urgent).is_some())
         };
         let nodes = self.survey.nodes.iter();
         let givers =
@@ -46,9 +48,10 @@ impl Step<'_> {
         givers.map(|(&node, _)| node).collect()
     }
 
-    fn room_to_relieve(&self, node: NodeId, giver: &Fill) -> Option<u64> {
-        let fill = self.survey.nodes[&node].fill.as_ref();
-        fill.map_or(Some(u64::MAX), |fill| fill.room_to_relieve(giver))
+    fn room_to_relieve(&self, node: NodeId, giver: &Fill, is_urgent: bool) -> Option<u64> {
+        let taker = &self.survey.nodes[&node];
+        let fill = taker.fill.as_ref().filter(|_| !is_urgent);
+        fill.map_or(Some(taker.room()), |fill| fill.room_to_relieve(giver))
     }
 
     /// Where some of `eviction` should go, and how many of its groups at most.
@@ -64,7 +67,8 @@ impl Step<'_> {
         let trio = trio(&span.assignment);
         let others @ [first, second] = others(trio, from);
         let spread = survey.zones.spread(trio).min(if is_urgent { 2 } else { 3 });
-        let count_for = |to| self.room_to_relieve(to, giver).unwrap_or(0) / eviction.group_bytes;
+        let count_for =
+            |to| self.room_to_relieve(to, giver, is_urgent).unwrap_or(0) / eviction.group_bytes;
         let suits = |&to: &NodeId| {
             let is_harmless = || {
                 !span.pins.contains(&to) && survey.fit(to, others).excess <= survey.peer_limit() / 2
@@ -77,7 +81,7 @@ impl Step<'_> {
         };
         let candidates = takers.among(
             |to| survey.zones.spread([to, first, second]) >= spread,
-            |to| self.room_to_relieve(to, giver).is_some(),
+            |to| self.room_to_relieve(to, giver, is_urgent).is_some(),
         );
         let to = survey.best_of(candidates.filter(suits), span, from, eviction.group_bytes)?;
         Some((to, surplus.min(count_for(to))))

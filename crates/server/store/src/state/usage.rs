@@ -10,7 +10,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 /// Where the hash of its account ends in a key of data, which begins with its copy and its section.
 const ACCOUNT_END: usize = COPY_PREFIX_BYTES + 1 + size_of::<u64>();
-const MAX_ACCOUNTS: usize = 64;
+const MAX_ACCOUNTS: usize = 32;
 
 /// The state store's files, as last listed.
 #[derive(Debug, Default)]
