@@ -71,7 +71,7 @@ impl Simulation {
         &mut self,
         from: NodeId,
         to: NodeId,
-        packet: Packet,
+        mut packet: Packet,
         wait: Micros,
     ) -> bool {
         let address = self.address_of(to);
@@ -82,6 +82,7 @@ impl Simulation {
             self.network.withheld.push((from, to, packet));
             return false;
         }
+        self.damage_in_transit(from, &mut packet);
         let now = self.event_queue.now();
         let [first, second] = self.network.journeys((from, to), &packet, now, &mut self.rng);
         if let Some(delay) = second {
@@ -105,7 +106,11 @@ impl Simulation {
         // The metadata group's members ask once a second whether they lead it.
         let routine = matches!(
             envelope.body,
-            Body::Doubt | Body::ReadIndex { .. } | Body::ReadIndexAck { .. }
+            Body::Doubt
+                | Body::ReadIndex { .. }
+                | Body::ReadIndexAck { .. }
+                | Body::Read { .. }
+                | Body::ReadChecksums { .. }
         );
         if !(routine && envelope.group == METADATA_GROUP) {
             self.last_activity = self.event_queue.now();
@@ -146,7 +151,7 @@ impl Simulation {
 }
 
 /// An envelope without the bytes of its entries.
-pub(crate) fn describe(Envelope { group, from, to, term, body }: &Envelope) -> String {
+pub(crate) fn describe(Envelope { group, from, to, term, body, .. }: &Envelope) -> String {
     let body = match body {
         Body::Append { previous, entries, commit, settled } => format!(
             "Append {{ {} after {}/{}, commit: {commit}, settled: {settled} }}",

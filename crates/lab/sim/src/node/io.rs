@@ -7,9 +7,7 @@ use crate::{
     world::{Step, Ticket, Waiter},
 };
 use quillmark_coordinator::{Event, Gate, View};
-use quillmark_model::{
-    BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, ProtocolVersion, Urgency,
-};
+use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_wiring::{Io, Job, Mail, revival::Log};
@@ -98,7 +96,7 @@ impl Io for Host<'_> {
         0
     }
 
-    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task<Waiter>>>) {
+    fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task>>) {
         for Mail { group, message, .. } in mail {
             self.simulation().hand_to_applier(self.node, group, message);
         }
@@ -109,8 +107,13 @@ impl Io for Host<'_> {
     }
 
     fn tell(&self, event: Event) {
-        if let Event::MetadataReply { token, .. } = event {
-            self.simulation().close_ticket(self.node, Ticket::Coordinator(token));
+        if let Event::MetadataReply { token, ref reply } = event {
+            let (boot, mut simulation) = (self.boot(), self.simulation());
+            simulation.close_ticket(self.node, Ticket::Coordinator(token));
+            let request = simulation.oracle.copies.questions.remove(&(boot, token));
+            if !simulation.is_ghost(self.node) {
+                simulation.oracle.check_metadata_reply(&request.expect("it was asked"), reply);
+            }
         }
         self.simulation().tell(self.node, event);
     }
@@ -127,10 +130,6 @@ impl Io for Host<'_> {
         for (envelope, urgency) in messages {
             self.simulation().send(self.node, envelope, urgency);
         }
-    }
-
-    fn speaks(&self, _: NodeId, _: ProtocolVersion) -> bool {
-        true
     }
 
     fn boot(&self) -> BootId {
@@ -153,9 +152,8 @@ impl Io for Host<'_> {
         }
     }
 
-    /// No copy here is ever changed unnoticed.
-    fn scrub_soon(&self, group: GroupId) {
-        panic!("a write has had different outcomes on two copies of group {group}");
+    fn prove_soon(&self, group: GroupId) {
+        self.simulation().prove_soon(self.node, group);
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

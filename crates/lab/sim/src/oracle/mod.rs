@@ -3,32 +3,40 @@
 mod account;
 mod clocks;
 mod consensus;
+mod copies;
 mod expiry;
+mod heritage;
 mod history;
 mod maps;
+mod reference;
 mod restarts;
 mod revivals;
 
 pub(crate) use account::NAME as ACCOUNT;
+#[cfg(test)]
+pub(crate) use consensus::decode as membership_in;
+pub(crate) use heritage::Heritage;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
 use clocks::Clocks;
 use consensus::Group;
+use copies::Copies;
 use history::History;
 use maps::Maps;
-use quillmark_ledger::{Batch, MemoryData};
+use quillmark_ledger::{Batch, Command, MemoryData};
 use quillmark_model::{
-    Body, BootId, Data, Disk, Entry, EntryKind, Envelope, GroupId, LogRecord, LogSummary,
-    METADATA_GROUP, MapVersion, Membership, NodeId, Position, ReplicaId, Stored, VoteFloor,
+    Body, BootId, Data, Disk, Entry, Envelope, GroupId, LogRecord, LogSummary, METADATA_GROUP,
+    MapVersion, Membership, NodeId, Position, ReplicaId, Stored, VoteFloor,
 };
-use quillmark_replica::{LogWrite, Status, Task};
+use quillmark_replica::{LogWrite, Status};
 use restarts::Restarts;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
     pub(crate) clocks: Clocks,
+    pub(crate) copies: Copies,
     pub(crate) history: History,
     pub(crate) maps: Maps,
     pub(crate) restarts: Restarts,
@@ -60,14 +68,13 @@ impl Oracle {
         }
     }
 
-    /// A replica in `term` takes the entries among `tasks` to be committed.
-    pub(crate) fn handed<T>(&mut self, term: u64, tasks: &[(GroupId, Task<T>)]) {
-        for (group, task) in tasks {
-            if let Task::Apply { index, entry, .. } = task
-                && self.group(*group).commit(*index, entry, term)
-                && let Some(batch) = requests_in(*group, entry)
+    /// A replica in `term` takes these entries to be committed.
+    pub(crate) fn handed(&mut self, group: GroupId, term: u64, entries: &[(u64, Entry)]) {
+        for (index, entry) in entries {
+            if self.group(group).commit(*index, entry, term)
+                && let Some(batch) = requests_in(group, entry)
             {
-                self.history.committed(*group, *index, &batch);
+                self.history.committed(group, *index, &batch);
             }
         }
     }
@@ -78,12 +85,7 @@ impl Oracle {
         if let Some(replica) = before.filter(|_| before != after) {
             self.group(group).check_is_removed(replica);
         }
-        if let Some(applied) = data.applied(group).filter(|_| !data.is_unreadable(group))
-            && self.group(group).reaches(&applied, data)
-            && group != METADATA_GROUP
-        {
-            self.history.check_copy(group, &applied, data);
-        }
+        data.applied(group).iter().for_each(|applied| self.check_copy(group, applied, data));
     }
 
     /// A record is given to the log.
@@ -232,6 +234,10 @@ impl Oracle {
         self.groups[&group].last_committed()
     }
 
+    pub(crate) fn committed_position(&self, group: GroupId) -> Position {
+        self.groups.get(&group).map_or(Position::BOOTSTRAP, Group::committed_position)
+    }
+
     pub(crate) fn commit_indexes(&self) -> impl Iterator<Item = (GroupId, u64)> {
         self.groups.iter().map(|(&id, group)| (id, group.last_committed()))
     }
@@ -253,6 +259,11 @@ impl Oracle {
 
 /// The clients' requests in an entry.
 fn requests_in(group: GroupId, entry: &Entry) -> Option<Batch> {
-    (group != METADATA_GROUP && entry.kind == EntryKind::Requests)
-        .then(|| Batch::from_bytes(entry.data.clone()).expect("an entry decodes"))
+    match Command::decode(entry).expect("an entry decodes").command {
+        _ if group == METADATA_GROUP => None,
+        Command::Writes(batch) => Some(batch),
+        Command::Sweep(time) => Some(Batch::new(time, Vec::new())),
+        Command::BeginTerm => Some(Batch::default()),
+        Command::Configure(_) | Command::Adopt(_) => None,
+    }
 }

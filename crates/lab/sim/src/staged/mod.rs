@@ -3,6 +3,7 @@
 //! `TRACE=1 cargo test -p quillmark-sim NAME` prints all that happens.
 
 mod clocks;
+mod damage;
 mod detours;
 mod empty_voters;
 mod entries;
@@ -167,7 +168,7 @@ impl Simulation {
         self.withhold(group, move |envelope| {
             let Body::Append { entries, .. } = &envelope.body else { return false };
             let changes = entries.iter().filter(|entry| entry.kind == EntryKind::Membership);
-            let mut memberships = changes.map(|entry| postcard::from_bytes(&entry.data).unwrap());
+            let mut memberships = changes.map(crate::oracle::membership_in);
             envelope.to.node() == node && memberships.any(|it| matches(&it))
         });
     }
