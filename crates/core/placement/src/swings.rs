@@ -29,6 +29,9 @@ impl Swings {
         let widen = |(least, most): (u64, u64), (low, high)| (least.min(low), most.max(high));
         self.ranges[0] = Some(self.ranges[0].into_iter().fold((whole, whole), widen));
         let (least, most) = self.ranges.into_iter().flatten().fold((whole, whole), widen);
+        // What is more than the reserve has another cause, such as another program.
+        let most = most.min(whole.saturating_add(space.reserve_bytes));
+        let least = least.max(whole.saturating_sub(space.reserve_bytes));
         [most, least].map(|lately| {
             let free_bytes =
                 if space.is_full { whole } else { lately }.saturating_sub(space.data_bytes);

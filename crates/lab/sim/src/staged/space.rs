@@ -80,6 +80,8 @@ fn replicas_leave_a_small_disk_and_stay_away_though_the_metadata_leader_crashes(
 fn an_account_that_fits_nowhere_is_refused_and_the_others_move_out_of_its_way() {
     for seed in 0..SEEDS {
         let mut simulation = with_disks(seed, [200; 6]);
+        // Until no report of a larger disk is left.
+        simulation.run_for(5 * SECOND);
         let group = simulation.merchants_group();
         let holders = simulation.nodes_of(group);
         simulation.scenario.merchant_bytes = 172 * GROUP_BYTES;
