@@ -44,6 +44,20 @@ async fn a_small_disk_gives_up_replicas_before_it_fills() {
 }
 
 #[tokio::test]
+async fn every_replica_leaves_a_disk_that_another_program_has_filled() {
+    let Some(cluster) = full_disk::start_with(4, 320).await else { return };
+    let mut rounds = 0;
+    grow(&cluster, &mut rounds, 4).await;
+    // It leaves too little even for deletes.
+    let free_bytes = cluster.status(3, &[]).await.disk_free_bytes as usize;
+    fs::write(cluster.path("node-3/.other-program"), vec![1; free_bytes - 20 * MIB]).unwrap();
+    until("they have left", async || replicas_on_the_small_disk(&cluster).await == 0).await;
+    until("every group serves", async || cluster.shell("status").await.is_success()).await;
+    grow(&cluster, &mut rounds, 4).await;
+    full_disk::unmount(&cluster);
+}
+
+#[tokio::test]
 async fn repair_leaves_groups_with_two_copies_rather_than_fill_a_disk() {
     let flags = ["--memory=1GiB", "--repair-after=3s"];
     let Some(mut cluster) = full_disk::start_with_flags(4, 320, &flags).await else { return };
