@@ -180,16 +180,16 @@ impl Fill {
 
     /// How full it will be in the end, where 1 is full.
     pub(crate) fn settled_share(&self) -> f64 {
-        self.settled() as f64 / self.space.capacity().max(1) as f64
+        self.settled() as f64 / self.space.scale().max(1) as f64
     }
 
     /// The same, at its fullest.
     pub(crate) fn peak_share(&self) -> f64 {
-        self.peak as f64 / self.space.capacity().max(1) as f64
+        self.peak as f64 / self.space.scale().max(1) as f64
     }
 
     fn room_below(&self, share: f64) -> u64 {
-        ((self.space.capacity() as f64 * share) as u64).saturating_sub(self.peak)
+        ((self.space.scale() as f64 * share) as u64).saturating_sub(self.peak)
     }
 
     /// What new replicas may still take.

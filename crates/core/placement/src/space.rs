@@ -92,8 +92,14 @@ impl Space {
         whole.saturating_sub(self.reserve_bytes).min(most)
     }
 
+    /// What counts as the whole when disks are compared. It is the capacity, less what a small disk
+    /// needs for its wider margin.
+    pub(crate) fn scale(&self) -> u64 {
+        self.capacity() - (self.margin() - self.capacity() / 20)
+    }
+
     pub(crate) fn percent(&self, percent: u64) -> u64 {
-        self.capacity() / 100 * percent
+        self.scale() / 100 * percent
     }
 
     pub(crate) fn copies(&self) -> u64 {
@@ -108,7 +114,7 @@ impl Space {
 
     /// How far new replicas may fill it.
     pub(crate) fn limit(&self) -> u64 {
-        self.percent(LIMIT).min(self.capacity() - self.margin() / 2 * 3)
+        (self.capacity() / 100 * LIMIT).min(self.capacity() - self.margin() / 2 * 3)
     }
 
     /// Beyond this, nothing but moving replicas off keeps it from filling up. If it has large accounts,

@@ -49,6 +49,14 @@ impl Room {
         (self.reserve_bytes / 8 * 3).min(self.free_bytes / 2)
     }
 
+    /// The most that the next step of a merge may take, beside the `promised_bytes` of those under way.
+    /// Together they keep out of the reserve if they can, since the disk would then count as full.
+    pub(crate) fn step_bytes(&self, promised_bytes: u64) -> u64 {
+        let most = self.free_bytes.saturating_sub(promised_bytes) / 5;
+        let spare = self.spare_bytes().saturating_sub(promised_bytes) / 4;
+        if self.is_full { most } else { most.min(spare.max(self.reserve_bytes / 8)) }
+    }
+
     /// What snapshots may take together on a full disk, if they replace copies. It reaches below
     /// the headroom, since nothing else can empty a disk that has none. It is only half of what is
     /// there, so that those which turn out larger than the old copies leave room for smaller ones.
@@ -204,6 +212,13 @@ mod tests {
             room.is_full
         });
         assert_eq!(verdicts, [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn four_steps_at_once_do_not_fill_a_disk_that_has_its_reserve_to_spare() {
+        let room = Room { reserve_bytes: 1600, ..Room::default() }.with_free(3200);
+        let promised = (0..4).fold(0, |promised, _| promised + room.step_bytes(promised));
+        assert!(promised < room.spare_bytes() * 3 / 4, "{promised}");
     }
 
     #[test]

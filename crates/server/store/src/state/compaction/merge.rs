@@ -59,7 +59,8 @@ impl State {
             }
             let promised_bytes = compaction.shared.lock().running_bytes;
             let free_bytes = self.room().free_bytes.saturating_sub(promised_bytes);
-            let max_bytes = (compaction.file_bytes * FILES_PER_STEP).min(free_bytes / 5);
+            let max_bytes = (compaction.file_bytes * FILES_PER_STEP)
+                .min(self.room().step_bytes(promised_bytes));
             let next = next_step(&files, levels, &done, max_bytes);
             if next.is_none() {
                 compaction.shared.lock().has_skipped[table as usize] = has_skipped;
