@@ -17,6 +17,7 @@ mod bootstrap_record;
 mod census;
 mod command;
 mod command_clock;
+mod damage;
 mod delta;
 mod disks;
 mod draft;
@@ -45,6 +46,7 @@ mod space;
 mod span;
 mod spans;
 mod standing;
+mod sum;
 mod survey;
 mod swings;
 mod tally;
@@ -59,6 +61,7 @@ pub use command::{
     Change, Command, Conditions, MAX_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal,
 };
 pub use command_clock::CommandClock;
+pub use damage::Damage;
 pub use delta::Delta;
 pub use exposure::Exposure;
 pub use invalid::Invalid;
@@ -72,6 +75,7 @@ pub use refusals::Attempt;
 pub use reservations::{Holder, holder_at};
 pub use space::{AccountSize, Space};
 pub use span::Span;
+pub use sum::Sum;
 pub use survey::MAX_ARRIVING;
 pub use swings::Swings;
 

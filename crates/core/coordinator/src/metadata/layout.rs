@@ -7,7 +7,9 @@
 use crate::{
     codec::{self, Recovered},
     map::batch::batch_of,
-    map::records::{HEAD_KEY, Record, Side, delta_key, delta_version, head_version, lap, record},
+    map::records::{
+        HEAD_KEY, Record, Side, delta_key, delta_version, head_version, is_piece_sound, lap, record,
+    },
 };
 use bytes::Bytes;
 use quillmark_model::MapVersion;
@@ -17,8 +19,6 @@ use std::{ops::ControlFlow, sync::Arc};
 
 const ACCOUNT: &str = "map";
 const VERSION_KEY: &str = "version";
-/// The account and the key of the map's version, in the metadata group.
-pub const VERSION_RECORD: (&str, &str) = (ACCOUNT, VERSION_KEY);
 const RECORDS_PER_READ: u32 = 64;
 const DEADLINE_MICROS: u64 = 3_000_000;
 
@@ -86,13 +86,18 @@ pub(crate) fn mend(map: &Map, read: &Done, writes: u64, unix_micros: u64) -> Req
     Request { restore_epoch: writes + 1, ..request(ops, unix_micros) }
 }
 
-/// Appends `delta`, if the metadata group is still at `map`.
-pub(crate) fn append(map: &Map, delta: &Delta) -> Vec<Op> {
+/// Appends `delta`, if the metadata group is still at `map`. `None` if what it rests on is damaged.
+pub(crate) fn append(map: &Map, delta: Delta) -> Option<(Arc<Delta>, Vec<Op>)> {
+    if !map.is_sound_beneath(&delta) {
+        return None;
+    }
     let version = delta.version();
     let mut next = map.clone();
-    next.apply(delta).expect("no node could follow the metadata group past an invalid delta");
-    let records = Side::default().edit(delta, &next).map(write);
-    [expect(map.version()), put_version(version)].into_iter().chain(records).collect()
+    next.apply(&delta).expect("no node could follow the metadata group past an invalid delta");
+    let delta = Arc::new(delta.leading_to(&next));
+    let records = Side::default().edit(&delta, &next).map(write);
+    let ops = [expect(map.version()), put_version(version)].into_iter().chain(records);
+    is_piece_sound(&delta, &next).then(|| (delta, ops.collect()))
 }
 
 /// The version that the metadata group was at when it failed an [`expect`].
@@ -100,9 +105,13 @@ pub(crate) fn version_in(aborted: &Aborted) -> Result<Found, Damaged> {
     aborted.current.as_deref().map_or(Ok(Found::Checked(1)), decode_version)
 }
 
-/// Whether `bytes` cannot be what was written to the [`VERSION_RECORD`].
-pub fn is_damaged_version(bytes: &[u8]) -> bool {
-    decode_version(bytes).is_err()
+/// Whether `bytes` cannot be what was written to `key` in the metadata group.
+pub fn is_damaged_record(key: &[u8], bytes: &[u8]) -> bool {
+    if key == VERSION_KEY.as_bytes() {
+        decode_version(bytes).is_err()
+    } else {
+        codec::is_damaged(key, bytes)
+    }
 }
 
 fn decode_version(bytes: &[u8]) -> Result<Found, Damaged> {

@@ -13,4 +13,5 @@ mod recall;
 mod refusals;
 mod seats;
 mod space;
+mod sums;
 mod zones;
