@@ -269,6 +269,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quillmark_accounts_refused{job="quillmark",instance="ill"}
+        values: 1x30
+      - series: quillmark_accounts_refused{job="quillmark",instance="well"}
+        values: 0x30
+    alert_rule_test:
+      - alertname: QuillmarkAccountRefused
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: The disk is nearly full, so its largest accounts may add no data. `quillmark status` names them.
+              runbook: docs/operations.md#a-filling-disk
+
+  - interval: 1m
+    input_series:
       - series: quillmark_disk_full{job="quillmark",instance="ill"}
         values: 1x30
       - series: quillmark_disk_full{job="quillmark",instance="well"}

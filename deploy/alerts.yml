@@ -91,6 +91,14 @@ groups:
           summary: The disk is full, so this node's groups refuse writes that add data.
           runbook: docs/operations.md#a-full-disk
 
+      - alert: QuillmarkAccountRefused
+        expr: quillmark_accounts_refused > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The disk is nearly full, so its largest accounts may add no data. `quillmark status` names them.
+          runbook: docs/operations.md#a-filling-disk
+
       - alert: QuillmarkClockWrong
         expr: quillmark_clock_wrong > 0
         for: 1m

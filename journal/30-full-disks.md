@@ -16,7 +16,7 @@ away. If another program takes most of the reserve too, the node stops taking en
 | Go on without a full follower | One full disk would then cost no writes. But the follower could not be sent the deletes that would empty it without the writes before them, and its group would run on two copies just when the other two disks are about to fill. |
 | Refuse at the gateway | It knows its own disk only, and most of a node's data arrives as a follower. |
 
-The price is that one full disk stops writes to all of that node's groups. The alert therefore fires with a fifth of the disk to spare.
+The price is that one full disk stops writes to all of that node's groups. So [placement acts before that](58-room.md), and the alert fires with a fifth of the disk to spare.
 
 **A wrong guess.** I expected the reserve alone to be enough. `a_full_disk_refuses_new_data_until_some_is_deleted` gives one node 320 MiB,
 and with RocksDB choosing its compactions the node still died after it had begun to refuse writes: in tiers in one run of one, and in levels

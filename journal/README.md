@@ -64,6 +64,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 52. [Backup locations](52-backup-locations.md). Near-URLs are refused, files are closed to others, and a series is passed on only by order.
 55. [Deleted entries](55-deleted-entries.md). A credit needs a mark in its payee, since a missing entry proves nothing.
 56. [The roll call](56-roll-call.md). A PING's answer counts once the frames that it overtook have come.
+57. [Zones](57-zones.md). They are kept apart whatever brought them together, and `status` says what a zone's loss would stop.
+58. [Room](58-room.md). Placement weighs bytes and capacity, and the largest account is refused first.
 59. [Counts to tune against](59-counts.md). A posting's steps under ceilings in tests, and the huge pages that stalled the load generator.
 60. [An honest benchmark of full groups](60-honest-full-groups.md). Aged stores, a sparse wave, a cold start, and four runs that stand for 470 GiB.
 61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.

@@ -1463,3 +1463,10 @@ The replica's tests, before and after. The verdicts are a second reading, by som
 | The same, and the store | Those of verdicts, caveats, landmarks, readings and appointments, and the sample `readings-1` | `copies/adoption.rs` has the rule for independent copies. | The rest tested what is deleted. A stored reading is skipped, and `disks-8` still holds one. |
 
 The other tests of `scrub.rs`, `spread.rs`, `custody.rs`, `malformed.rs`, `surrender.rs`, `read_errors.rs`, `footers.rs`, `lost_metadata.rs`, `full_disk.rs` and `full_disk_snapshots.rs` changed only in those helpers. `own_reader.rs`, `resumption.rs`, `revival.rs` and `interim_disks.rs` were not changed for this.
+
+## A move to a replica that was called back
+
+Not yet checked by a second reader. `disks_rightly_awaited` in the simulator says when its operator may bring back or destroy an absent disk. It assumed that a silent replica which had been a voter
+before never holds up a move. The replica's rule is narrower (`may_vote` in `reconfigure.rs`): such a one gets its vote early only in the place of an absent voter, since otherwise the group would lose a copy that answers.
+Seed 600000186, with two failed mounts beside filling disks, left such a move waiting for an unmounted disk, as the recovery rule demands, and no operator acted. Every group served.
+The operator now acts in that case too, and the move must then end. No demand on service, time or seeds changed.

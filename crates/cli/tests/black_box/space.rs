@@ -99,9 +99,9 @@ async fn the_largest_account_is_refused_first_and_until_some_of_it_is_deleted() 
     assert!(keys * VALUE_BYTES > 200 * MIB, "it was refused after {keys} values");
     // It is refused for good once the disk has settled.
     until("status names it", async || {
-        let (code, body) = cluster.http_get(1, "/healthz").await;
         keys += usize::from(put(&cluster, &merchant, keys).await);
-        code == 503 && body.contains(&format!("account \"{merchant}\""))
+        let status = cluster.shell("status").await;
+        status.is_success() && status.succeeds().contains(&format!("account \"{merchant}\""))
     })
     .await;
     for group in 0..GROUPS {

@@ -11,10 +11,8 @@ pub fn census(view: &View, condition_of: impl Fn(GroupId) -> Option<Condition>) 
         mapped.chain([METADATA_GROUP]).filter(|&group| view.own_replica(group).is_some())
     };
     let look_at = |group| (group, condition_of(group).unwrap_or(Condition::Recovering));
-    let conditions = own().map(look_at);
-    let refusing = view.refused_accounts().iter().map(|&hash| view.map().group_of(hash));
-    let refusing = refusing.filter(|&group| view.own_replica(group).is_some());
-    let on_full_disk = own().take_while(|_| view.is_disk_full()).chain(refusing);
+    let (conditions, on_full_disk) =
+        (own().map(look_at), own().take_while(|_| view.is_disk_full()));
     let Warnings { groups_exposed, lines: warnings } = Warnings::of(view.map());
     Census {
         groups_exposed,

@@ -73,9 +73,13 @@ impl Simulation {
             let is_voter = |id: &ReplicaId| self.oracle.may_have_voted(group, *id);
             let wanted = &map.assignment(group).expect("the map has every group").wanted;
             // A wanted replica that is silent cannot catch up, and so cannot be made a voter.
-            // One that was a voter before need only be present.
+            // One that was a voter before need only be present, if it takes the place of an absent one.
+            let mut outgoing =
+                memberships.iter().flat_map(|it| &it.voters).filter(|id| !wanted.contains(id));
+            let drops_absent = outgoing.any(|&id| self.view_of(id).is_none());
             let is_stuck = wanted.iter().any(|id| {
                 (group == METADATA_GROUP
+                    || !drops_absent
                     || memberships.iter().any(|it| id.version() > it.newest_voter))
                     && !memberships.iter().all(|it| it.voters.contains(id))
                     && self.view_of(*id).is_some()

@@ -21,6 +21,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("disk_full", "Whether writes that add data are refused", |node| {
         node.state.room().is_full.into()
     });
+    watch("accounts_refused", "Large accounts that this disk has no more room for", |node| {
+        node.view.load().as_ref().map_or(0, |view| view.refused_accounts().len() as u64)
+    });
     watch("spool_bytes", "Disk used for members that lag", |node| node.spool.disk_bytes());
     watch("spool_limit_bytes", "The bound on that", |node| node.spool.limit_bytes());
     watch("spool_lost_bytes_total", "Entries dropped that such a member lacked", |node| {
