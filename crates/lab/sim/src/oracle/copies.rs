@@ -3,7 +3,7 @@
 use super::{Heritage, Oracle, reference::Reference};
 use crate::world::Contents;
 use quillmark_ledger::{MemoryData, Proof, Sums, prove};
-use quillmark_model::{Applied, BootId, CopyId, GroupId, METADATA_GROUP, ReplicaId};
+use quillmark_model::{Applied, BootId, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId};
 use quillmark_proto::{Reply, Request};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +13,8 @@ pub(crate) struct Copies {
     pub(super) references: BTreeMap<GroupId, Reference>,
     /// The stored copies that a fault has touched. A bad cache or a wrong read excuses none.
     damaged: BTreeSet<(GroupId, ReplicaId, CopyId)>,
-    /// What coordinators have asked of the metadata group, by boot and token.
-    pub(crate) questions: BTreeMap<(BootId, u64), Request>,
+    /// What coordinators have asked of the metadata group, by node, boot and token.
+    pub(crate) questions: BTreeMap<(NodeId, BootId, u64), Request>,
 }
 
 impl Copies {
