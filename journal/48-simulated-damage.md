@@ -51,7 +51,7 @@ Each has a staged test, or a test in its crate, unless it says otherwise. A seed
 | Seeds that failed | What happened | Fix |
 |---|---|---|
 | 1 of 1,000 | **A wrong answer.** The leader's filter missed a key, and the request that went to the follower had a flipped bit in that key's name. Both found nothing. | A read's checksum covers its request. |
-| 3 of 1,000 | A membership whose mark was damaged passed for one of the older format, and a follower committed it. | One of that format may have no bytes left over. |
+| 3 of 1,000 | A membership whose mark was damaged passed for one of the older format, and a follower committed it. | An entry whose checksum is right is never taken for an older one. Refusing only bytes that were left over still let one wrong mark in 255 pass. |
 | 17 of 3,000 | A follower had stored more than its leader, restarted, and found its head bad. With the third member away, the leader could get no second receipt, and the follower took no older snapshot. | It offers two guesses at its receipt: the one that it stored, and the one that the rest of its head calls for. |
 | 2 of 4,000 | A group without sums had lost one voter while another was leaving. It could not move until it was adopted, nor be adopted until a replacement had voted. | A voter that is gone, and to be replaced, is not waited for. |
 | Staged | An entry that was damaged in the spool was sent, dropped and sent again for ever. | The laggard gets a snapshot. |

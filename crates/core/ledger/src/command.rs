@@ -94,12 +94,10 @@ impl Command {
         let data = &entry.data;
         if data.first() != Some(&MARK) {
             let command = match entry.kind {
+                // It is of the present format, and only its mark is damaged.
+                _ if verified_checksum(entry).is_some() => return None,
                 EntryKind::Membership if *data.first()? > MAX_VOTERS => return None,
-                // One of the present format whose mark is damaged has bytes left over.
-                EntryKind::Membership => match postcard::take_from_bytes(data).ok()? {
-                    (membership, []) => Command::Configure(membership),
-                    _ => return None,
-                },
+                EntryKind::Membership => Command::Configure(postcard::from_bytes(data).ok()?),
                 EntryKind::Requests if data.is_empty() => Command::BeginTerm,
                 EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
             };
@@ -121,7 +119,10 @@ impl Command {
         match (entry.kind, entry.data.first()) {
             (EntryKind::Membership, _) => Command::decode(entry).is_some(),
             (_, Some(&MARK)) => verified_checksum(entry).is_some(),
-            _ => entry.data.is_empty() || format::is_unsigned(&entry.data),
+            _ => {
+                entry.data.is_empty()
+                    || format::is_unsigned(&entry.data) && verified_checksum(entry).is_none()
+            }
         }
     }
 
@@ -161,7 +162,7 @@ fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {
 }
 
 fn checksum(data: &[u8]) -> u64 {
-    let mut front = [0; 8];
-    front[..CHECKSUM_AT].copy_from_slice(&data[..CHECKSUM_AT]);
+    let mut front = [MARK, 0, 0, 0, 0, 0, 0, 0];
+    front[1..CHECKSUM_AT].copy_from_slice(&data[1..CHECKSUM_AT]);
     xxh3_64_with_seed(&data[HEADER_BYTES..], u64::from_le_bytes(front))
 }

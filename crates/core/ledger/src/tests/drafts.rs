@@ -183,3 +183,27 @@ fn an_older_copy_has_one_surplus_at_every_index_and_adds_up_once_that_is_adopted
     let sums = Head::of(&copy.data.applied(0).unwrap()).unwrap().sums;
     assert_eq!(sums.contents(), weight_of(b"shop", b"balance", b"26"));
 }
+
+#[test]
+fn two_reads_that_find_the_same_for_different_keys_have_different_checksums() {
+    let mut copy = Copy::new();
+    copy.write([Op::put("key", "value")]);
+    let (data, stored) = (&copy.data, &copy.data.applied(0).unwrap());
+    let desk =
+        Stack { data, group: 0, stored, drafts: &[], is_careful: false }.open(&mut copy.cache);
+    let [one, other] = ["missing", "mossing"].map(|key| desk.read(&request([Op::get(key)])));
+    assert!(one.0 == other.0 && one.1 != other.1);
+}
+
+#[test]
+fn no_entry_with_a_damaged_mark_passes_for_one_of_an_older_format() {
+    use quillmark_model::{Membership, ReplicaId};
+    let voters = [1, 2, 3].map(|node| ReplicaId::new(node, 1));
+    for command in [Command::Configure(Membership::bootstrap(voters.into())), Command::Sweep(1)] {
+        let entry = command.to_entry(1, None);
+        for mark in (0..=u8::MAX).filter(|&it| it != entry.data[0]) {
+            let data = [&[mark], &entry.data[1..]].concat().into();
+            assert!(!Command::is_intact(&Entry { data, ..entry.clone() }), "{command:?} {mark}");
+        }
+    }
+}

@@ -79,6 +79,9 @@ impl Simulation {
             trace!(self, "node {node} refuses a snapshot of group {}", group as i64);
             self.counts.note("replicas: snapshots refused");
             let sender = header.applied.replica.node();
+            // The sender is told at once.
+            let end = Event::Step(sender, header.stamp.boot, Step::EndSnapshot(group, header.to));
+            self.event_queue.after(MILLISECOND, end);
             if self.running(sender).is_some() {
                 self.prove_soon(sender, group);
             }
