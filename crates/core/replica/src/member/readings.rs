@@ -44,11 +44,14 @@ impl Readings {
 impl<T> Member<T> {
     /// Runs those whose entries have gone to the applier, and declines those that it is too late for.
     pub(super) fn order_readings(&mut self, turn: &mut Turn<'_, T>) {
+        // No other copy checks a sole voter's reads, so they must not rest on a draft that it has made only once.
+        let is_alone = self.consensus.membership().has_sole_voter() && self.consensus.is_leader();
+        let last = if is_alone { self.consensus.agreed() } else { self.ordered() };
         for reading in mem::take(&mut self.readings.waiting) {
             let position = reading.position;
             if self.lasting.is_condemned || position.index < self.consensus.agreed() {
                 self.pass_on(Readout::without_result(reading.question), turn);
-            } else if position.index <= self.ordered() && self.consensus.holds(position) {
+            } else if position.index <= last && self.consensus.holds(position) {
                 self.readings.running.push(reading.question);
                 turn.budget.begin_applying(reading.cost());
                 self.run(Task::Read(Box::new(reading)), turn);

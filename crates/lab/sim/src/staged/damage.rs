@@ -7,12 +7,12 @@ use crate::{
     oracle::Deposit,
     scenario::Scenario,
     simulation::Simulation,
-    world::{Absence, Damage},
+    world::{Absence, Damage, Step},
 };
 use quillmark_copies::Standing;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Data, NodeId, section};
-use quillmark_replica::Limits;
+use quillmark_replica::{Limits, Task};
 use quillmark_revival::Recovery;
 
 const FLAWS: [Option<Flaw>; 5] =
@@ -201,5 +201,34 @@ fn a_sole_survivor_builds_nothing_on_a_bad_head() {
         }
         assert!(simulation.latest_membership(3, 0).unwrap().voters.len() < 3, "it was not revived");
         assert_eq!(simulation.describe_copy(3, 0).unwrap().standing(), Standing::Stopped);
+    }
+}
+
+#[test]
+fn a_sole_survivor_reads_nothing_from_a_draft_that_it_has_yet_to_make_again() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::vulnerable(seed, |_| {});
+        let [leader, one, other] = simulation.nodes_of(0)[..] else { unreachable!() };
+        simulation.spoil(leader, section::NUMBERS, Some(Flaw::Filter), Some("101"));
+        // An applier that has a task is not woken for the next, so this one stands still.
+        simulation.process(leader).appliers.get_mut(&0).unwrap().tasks.push_back(Task::Discard);
+        simulation.withhold(0, |_| true);
+        simulation.begin_write(0, leader);
+        simulation.run_for(SECOND);
+        simulation.lose(&[one, other]);
+        simulation.run_for(2 * SECOND);
+        simulation.declare_graves();
+        let (mut recovery, mut reads) = (Recovery::default(), Vec::new());
+        for _ in 0..25 {
+            simulation.take_step(&mut recovery);
+            let read = simulation.begin_operation(0, None, SERVICE_TIMEOUT);
+            simulation.attempt(read, leader);
+            reads.push(read);
+            simulation.run_for(SECOND / 5);
+        }
+        simulation.step(leader, Step::Apply(0));
+        let is_answered =
+            |it: &Simulation| reads.iter().any(|&read| it.oracle.history.is_complete(read));
+        assert!(simulation.run_until(SERVICE_TIMEOUT, is_answered));
     }
 }
