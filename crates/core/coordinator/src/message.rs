@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Heartbeat, Probation};
 use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId, Versions};
-use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused, Sum};
+use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused, Space, Sum};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -95,6 +95,9 @@ pub(crate) enum Body {
     Relayed(Relayed),
     /// Asks for the head of a map that is no older than the header's, since the sender cannot build on its own.
     FetchWhole(PendingId),
+    /// The sender leads the metadata group, and may have replicas to place.
+    AskSpace,
+    Space(Space),
 }
 
 /// A metadata request or a verdict, on its way through other nodes.
@@ -139,8 +142,8 @@ pub(crate) enum MetadataRequest {
     /// Asks which version of the map is current, and says which cluster versions the sender can run.
     Confirm(Versions),
     Absent(Absent),
-    /// The sender's disk is too full to take a replica. It is repeated for as long as that lasts.
-    Full,
+    /// The sender's disk is filling up. It is repeated for as long as that lasts.
+    Filling(Space),
     Needs(Needs),
 }
 
