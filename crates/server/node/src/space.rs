@@ -38,7 +38,7 @@ fn measure(node: &Node, view: &View) -> Space {
         reserve_bytes: room.reserve_bytes,
         is_full: room.is_full,
         replicas: view.map().settled_replicas(node.settings.id),
-        removed: node.state.cleanups_pending() as u64,
+        removed: (node.state.cleanups_pending() + node.state.lingering_copies()) as u64,
         accounts: Vec::new(),
     };
     space.with_accounts(accounts(&usage).map(|(_, size)| size))

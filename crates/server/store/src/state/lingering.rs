@@ -24,6 +24,8 @@ use std::{
 /// A purge is worthwhile if it writes at most so many bytes for each that it frees, and a few more.
 const MAX_COST: u64 = 2;
 const NEGLIGIBLE_BYTES: u64 = 16 << 20;
+/// Of the room that the files have. From here on placement moves replicas away, so dead bytes must not count.
+const MAX_PERCENT_USED: u64 = 60;
 
 pub(super) struct Lingering {
     limit: Duration,
@@ -70,9 +72,23 @@ impl State {
         all
     }
 
-    /// Whether some copies linger, and may do so no longer.
+    /// Whether some copies linger that may do so no longer, or that merges have dropped.
     pub(super) fn is_lingering_over(&self) -> bool {
-        self.lingering_copies() > 0 && self.forbids_lingering()
+        let numbers = self.0.lingering.numbers();
+        !numbers.is_empty() && (self.forbids_lingering() || self.holding(&numbers).1 != numbers)
+    }
+
+    /// The size of the files that may hold keys of these copies, and the copies that any may hold.
+    fn holding(&self, numbers: &Numbers) -> (u64, Numbers) {
+        let (mut bytes, mut held) = (0, Numbers::new());
+        for table in Table::DATA {
+            for file in self.0.compaction.files(table).iter() {
+                let within = self.0.lingering.held_in(file, numbers);
+                bytes += if within.is_empty() { 0 } else { file.bytes };
+                held.extend(within);
+            }
+        }
+        (bytes, held)
     }
 
     fn forbids_lingering(&self) -> bool {
@@ -80,7 +96,9 @@ impl State {
         // A clock that has gone back must not keep them for longer.
         let is_overdue = |it: &Leftover| now.abs_diff(it.since) >= limit.as_secs();
         let has_overdue = copies.lock().values().any(|it| is_overdue(&it.1));
-        has_overdue || self.room().is_short() || self.has_damaged_file()
+        let (room, bytes) = (self.room(), self.usage().bytes);
+        let is_filling = bytes > (bytes + room.spare_bytes()) / 100 * MAX_PERCENT_USED;
+        has_overdue || is_filling || room.is_short() || self.has_damaged_file()
     }
 
     /// Takes out of `batch` the copies that are to linger, and adds those that are to linger no more. `unwanted`
@@ -104,12 +122,8 @@ impl State {
             let removed = batch.iter().filter(|it| is_removed(it)).map(Garbage::number);
             let bytes = BTreeMap::from_iter(removed.map(|it| (it, self.bytes_of_copy(it))));
             let numbers = Numbers::from_iter(bytes.keys().chain(earlier.keys()).copied());
-            let mut soiled_bytes = 0;
-            for file in files() {
-                let within = lingering.held_in(file, &numbers);
-                soiled_bytes += if within.is_empty() { 0 } else { file.bytes };
-                held.extend(within);
-            }
+            let soiled_bytes;
+            (soiled_bytes, held) = self.holding(&numbers);
             let bytes_of = |it| bytes.get(it).copied().unwrap_or_else(|| earlier[it].1.bytes);
             let dead_bytes: u64 = held.iter().map(bytes_of).sum();
             if soiled_bytes <= (1 + MAX_COST) * dead_bytes + NEGLIGIBLE_BYTES {

@@ -81,5 +81,5 @@ fn merges_drop_lingering_copies_after_a_restart_too() {
     }
     node.flush();
     eventually(|| removed().all(|group| on_disk(&node, group) == 0));
-    assert_eq!(node.state.cleanups_pending(), 0);
+    eventually(|| node.state.lingering_copies() == 0);
 }
