@@ -47,9 +47,15 @@ Each of these tests in `black_box/wrong_values.rs` was run once against 79fb89a9
 - **That a lost write always leaves a trace.** If the next write to that key is drafted before the first is stored, it never reads the older version, and overwrites it. The copy is then right, and proves so.
 - **That a head shows at start-up whether its group needs adoption.** After a kill, a group's first writes may be only in the log, and its head then looks like a new group's. Such groups were passed over until the scrubber met them.
   A run that upgraded a live cluster of 79fb89a9 showed it. A copy with no receipt now stays listed until it has stored its log.
+- **That shelving makes any repair safe before adoption.** A leader sent its copy to a laggard even when it was known to differ from the third's. The two then outvoted the sound copy, and `scan` and `export` gave 9 for 8 with exit code 0.
+  Version 0.2 had held such a snapshot back. The simulator damages no copy before its adoption, and the old tests had moved to groups with sums, so only a second reading of those found it.
+  The leader now compares the copies at hand first, and sends nothing while they differ. Two independent copies that differed were also read again every second while the third was away, and `status` did not name them.
 
 ## What is left
 
+- Before adoption, a snapshot still goes unchecked if no third copy is at hand, as in version 0.2. A dispute is kept only in its leader's memory, so it holds nothing back after an election with the third away.
+- While an unadopted group's copies differ, `status` names it but may call the cluster healthy, and the alert takes 12 hours. A backup takes a copy's offspring for a second copy.
+- The metadata group's only voter also accepts a copy that has lost a record, or kept an older one, since no checksum of a record shows that.
 - With the same damage on two copies, they agree on a wrong answer until one of them is proved.
 - A repair deletes the copy of a node that was given up on, even if the group is not adopted. Version 0.2 did the same.
 - A copy that is shelved after its node's retirement has begun holds up nothing. It stays in that node's directory.

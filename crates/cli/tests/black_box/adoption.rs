@@ -1,6 +1,7 @@
 //! Groups of version 0.2 that are damaged, or need a snapshot, before they have sums.
 
 use crate::{
+    backup_recovery::{declare_destroyed, destroy},
     formats::{exported_from, start_on_sample},
     harness::{Cluster, GROUPS, quillmark, run, until},
     scrub::{alter, await_all_alike, hashes, total},
@@ -89,4 +90,49 @@ async fn an_operator_names_the_right_copy_of_a_group_whose_three_copies_differ()
     let all = await_all_alike(&cluster, &NODES, group).await;
     assert!(all.iter().all(|it| it.is_adopted && it.hash == sound.hash));
     assert_eq!(cluster.shell("export").await.succeeds(), exported_from("disks-8"));
+}
+
+#[tokio::test]
+async fn neither_a_laggard_nor_a_newcomer_gets_an_unadopted_copy_that_differs_from_the_third() {
+    for is_lost in [false, true] {
+        let (mut cluster, group, [leader, second, third]) = start_unadopted().await;
+        // The second runs on a provisional disk, which would hold its replacement up.
+        let (needy, right) = if is_lost { (third, second) } else { (second, third) };
+        cluster.garble(leader, group).await;
+        match is_lost {
+            true => destroy(&mut cluster, &[needy]).await,
+            false => cluster.kill(needy).await,
+        }
+        until("it is missed", async || cluster.count(leader, "peers_down").await == 1).await;
+        cluster.shell("add alice count 1").await.succeeds();
+        if is_lost {
+            declare_destroyed(&cluster, &[needy]).await;
+        }
+        let written = cluster.copy(leader, group).await.index;
+        cluster.restart(needy).await;
+        let has_caught_up =
+            async |cluster: &Cluster| cluster.copy(needy, group).await.index >= written;
+        let named = format!("the copies of these groups differ: {group};");
+        until("it is sent a copy, or `status` says why not", async || {
+            has_caught_up(&cluster).await || cluster.shell("status").await.stdout().contains(&named)
+        })
+        .await;
+        let assert_has_not_spread = async |cluster: &Cluster| {
+            let read = cluster.shell_within("get alice sample", "4s").await;
+            assert!(!read.is_success() || read.stdout() == "8\n", "{read:?}");
+            assert!(!has_caught_up(cluster).await, "it spread");
+        };
+        assert_has_not_spread(&cluster).await;
+        // The laggard's snapshot then becomes urgent.
+        cluster.kill(right).await;
+        assert_has_not_spread(&cluster).await;
+        cluster.restart(right).await;
+        until("it is back", async || cluster.copy(right, group).await.index >= written).await;
+
+        let accept = format!("cluster mend {group} --accept --node {right} --yes");
+        cluster.shell(&accept).await.succeeds();
+        assert!(await_all_alike(&cluster, &NODES, group).await.iter().all(|it| it.is_adopted));
+        assert_eq!(cluster.shell("get alice sample").await.succeeds(), "8\n");
+        assert_eq!(cluster.shell("get alice count").await.succeeds(), "1\n");
+    }
 }

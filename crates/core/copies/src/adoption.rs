@@ -23,7 +23,7 @@ pub enum Vote {
     Early,
     /// Ask again once more copies can take part.
     Short,
-    /// Enough have taken part, and they differ. Only an operator can name one.
+    /// They differ. Unless another copy decides, only an operator can name one. Meanwhile none is sent.
     Disputed,
 }
 
@@ -40,11 +40,10 @@ pub fn vote(
     if own.is_adopted {
         return Ok(Vote::Needless);
     }
-    let voters = || all().filter(|it| is_serving_voter(it) && own.voters.contains(&it.replica));
-    if voters().any(|it| it.is_adopted || !it.has_receipt && reach(it) >= own.index) {
+    if voters(own, others).any(|it| it.is_adopted || !it.has_receipt && reach(it) >= own.index) {
         return Ok(Vote::Early);
     }
-    let present = Vec::from_iter(voters().filter(|it| it.has_receipt));
+    let present = present(own, others);
     let independent =
         Vec::from_iter(present.iter().copied().filter(|it| is_independent(it, all())));
     if independent.len() >= 2
@@ -55,12 +54,41 @@ pub fn vote(
     let is_awaited =
         |&id: &u64| present.iter().all(|it| it.replica != id) && !is_gone(ReplicaId(id));
     if own.voters.iter().any(is_awaited) {
-        return Ok(Vote::Short);
+        return Ok(if independent.len() >= 2 { Vote::Disputed } else { Vote::Short });
     }
-    Ok(match commonest(&present)? {
-        Some((adoption, count)) if count == present.len() => Vote::Adopt(adoption),
-        _ => Vote::Disputed,
+    Ok(unanimous(&present)?.map_or(Vote::Disputed, Vote::Adopt))
+}
+
+/// The same for a leader that is about to send its copy, which the receiver cannot prove. Two with the same
+/// damage would outvote a sound one. So the copies at hand are compared, even if they are too few to adopt.
+pub fn vote_before_sending(
+    own: &CopyReport,
+    others: &[CopyReport],
+    is_gone: impl Fn(ReplicaId) -> bool,
+) -> Ruling<Vote> {
+    let present = present(own, others);
+    Ok(match vote(own, others, is_gone)? {
+        Vote::Short if present.len() >= 2 && unanimous(&present)?.is_none() => Vote::Disputed,
+        vote => vote,
     })
+}
+
+fn voters<'a>(
+    own: &'a CopyReport,
+    others: &'a [CopyReport],
+) -> impl Iterator<Item = &'a CopyReport> {
+    let votes = |it: &&CopyReport| is_serving_voter(it) && own.voters.contains(&it.replica);
+    others.iter().chain([own]).filter(votes)
+}
+
+/// The copies that can be compared.
+fn present<'a>(own: &'a CopyReport, others: &'a [CopyReport]) -> Vec<&'a CopyReport> {
+    voters(own, others).filter(|it| it.has_receipt).collect()
+}
+
+/// The adoption that all `copies` call for.
+fn unanimous(copies: &[&CopyReport]) -> Ruling<Option<Adoption>> {
+    Ok(commonest(copies)?.filter(|&(_, count)| count == copies.len()).map(|it| it.0))
 }
 
 /// A copy that was made from another inherits its damage, so their agreement proves nothing. One is
@@ -150,7 +178,7 @@ mod tests {
         assert_eq!(vote(&unread(1), &[unread(2)]), unproved(&[2, 1]));
         assert_eq!(vote(&original(1, 7), &[original(2, 7)]), adopt(7));
         assert_eq!(vote(&original(1, 8), &[original(2, 7), original(3, 7)]), adopt(7));
-        assert_eq!(vote(&original(1, 8), &[original(2, 7)]), Ok(Vote::Short));
+        assert_eq!(vote(&original(1, 8), &[original(2, 7)]), Ok(Vote::Disputed));
         assert_eq!(vote(&original(1, 8), &[original(2, 7), original(3, 9)]), Ok(Vote::Disputed));
     }
 
@@ -170,6 +198,15 @@ mod tests {
     fn copies_of_any_descent_are_adopted_once_all_voters_are_equal() {
         assert_eq!(vote(&offspring(1, 7), &[offspring(2, 7)]), Ok(Vote::Short));
         assert_eq!(vote(&offspring(1, 7), &[offspring(2, 7), offspring(3, 7)]), adopt(7));
+    }
+
+    #[test]
+    fn a_copy_is_compared_with_any_other_at_hand_before_it_is_sent() {
+        let beside = |others: &[_]| vote_before_sending(&offspring(1, 7), others, |_| false);
+        assert_eq!(beside(&[]), Ok(Vote::Short));
+        assert_eq!(beside(&[unread(2)]), unproved(&[2]));
+        assert_eq!(beside(&[offspring(2, 7)]), Ok(Vote::Short));
+        assert_eq!(beside(&[offspring(2, 8)]), Ok(Vote::Disputed));
     }
 
     #[test]

@@ -9,9 +9,10 @@ use super::{
 use crate::Node;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use quillmark_coordinator::View;
 use quillmark_copies::{
     CopyReport,
-    adoption::{Vote, is_adopted, is_repair, vote},
+    adoption::{Vote, is_adopted, is_repair, vote, vote_before_sending},
     adoption_in,
 };
 use quillmark_ledger::{Adoption, Head};
@@ -39,7 +40,8 @@ const EARLY_POLL: Duration = Duration::from_millis(200);
 /// The same copies are not read again for so long, once they have been found to differ.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
-type Dispute = (Names, Instant);
+/// The copies, how many of them could be compared, and when.
+type Dispute = ((Names, usize), Instant);
 
 #[derive(Default)]
 pub(crate) struct Adoptions {
@@ -73,6 +75,10 @@ impl Adoptions {
         self.pending.lock().len()
     }
 
+    fn is_disputed(&self, group: GroupId) -> bool {
+        self.disputes.lock().contains_key(&group)
+    }
+
     pub(super) fn disputed(&self) -> Vec<GroupId> {
         self.disputes.lock().keys().copied().collect()
     }
@@ -85,7 +91,7 @@ pub(super) async fn run(node: Arc<Node>) {
             let groups = node.copies.adoptions.pending.lock().clone();
             let attempts = stream::iter(groups).map(|group| {
                 let node = node.clone();
-                tokio::spawn(async move { attempt(&node, group).await })
+                tokio::spawn(async move { attempt(&node, group, None).await })
             });
             attempts.buffer_unordered(AT_ONCE).count().await;
         }
@@ -109,8 +115,12 @@ pub(crate) async fn before_sending(
     }
     let until = Instant::now() + EARLY_TIMEOUT;
     // An urgent one is for a group that has no other voter at hand.
-    while !order.is_urgent && attempt(node, group).await == Vote::Early && Instant::now() < until {
-        sleep(EARLY_POLL).await;
+    while !order.is_urgent || node.copies.adoptions.is_disputed(group) {
+        match attempt(node, group, Some(order.to)).await {
+            Vote::Early if Instant::now() < until => sleep(EARLY_POLL).await,
+            Vote::Disputed => return Err("its group's copies differ, and have no sums yet"),
+            _ => break,
+        }
     }
     let Some(applied) = unadopted() else { return Ok(()) };
     let view = node.view.load_full().ok_or("there is no map")?;
@@ -119,12 +129,26 @@ pub(crate) async fn before_sending(
     may_go.then_some(()).ok_or("its group moves only for repair until it is adopted")
 }
 
+/// Why a snapshot for `to` must wait for a third voter that has not shown its copy, if it must.
+fn wait_for_third(node: &Node, view: &View, survey: &Survey, to: ReplicaId) -> Option<Vote> {
+    let is_shown = |id: &ReplicaId| survey.others.iter().any(|it| it.replica == id.0);
+    let voters = survey.own.voters.iter().map(|&id| ReplicaId(id));
+    let mut thirds = voters.filter(|&id| id != to && id.0 != survey.own.replica);
+    let third = thirds.find(|id| !is_shown(id) && !is_gone(view, *id))?;
+    match node.copies.adoptions.is_disputed(survey.group) {
+        true => Some(Vote::Disputed),
+        // It shows none for a moment after its start.
+        false => view.presence(third).map(|_| Vote::Early),
+    }
+}
+
 /// A copy that was never written needs none, unless entries of version 0.2 are yet to be replayed on it.
 fn may_need_adoption(copy: &CopyReport, has_entries: bool) -> bool {
     copy.index > 0 && !copy.is_adopted || has_entries && !copy.has_receipt
 }
 
-async fn attempt(node: &Node, group: GroupId) -> Vote {
+/// `receiver` is the replica that waits for a snapshot, if that is the occasion.
+async fn attempt(node: &Node, group: GroupId, receiver: Option<ReplicaId>) -> Vote {
     let Adoptions { pending, disputes } = &node.copies.adoptions;
     let own = block_in_place(|| report::describe(node, group)).unwrap_or_default();
     if !may_need_adoption(&own, own.logged > own.index) {
@@ -137,15 +161,21 @@ async fn attempt(node: &Node, group: GroupId) -> Vote {
         return Vote::Short;
     }
     let mut survey = Survey::beside(node, group, own).await;
-    let names = survey.names();
+    let names = (survey.names(), survey.others.iter().filter(|it| it.has_receipt).count());
     let still_holds = |(known, at): &Dispute| *known == names && at.elapsed() < DISPUTE_TIMEOUT;
     if disputes.lock().get(&group).is_some_and(still_holds) {
         return Vote::Disputed;
     }
     let Some(view) = node.view.load_full() else { return Vote::Early };
+    if let Some(vote) = receiver.and_then(|to| wait_for_third(node, &view, &survey, to)) {
+        return vote;
+    }
     let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
     let is_replaced = |id| is_gone(&view, id) && !wanted.contains(&id);
-    let rule = |own: &_, others: &[_]| vote(own, others, is_replaced);
+    let rule = |own: &_, others: &[_]| match receiver.is_some() {
+        true => vote_before_sending(own, others, is_replaced),
+        false => vote(own, others, is_replaced),
+    };
     match survey.decide(node, rule).await.unwrap_or(Vote::Early) {
         Vote::Adopt(adoption) if propose(node, group, adoption, PROPOSAL_TIMEOUT).await => {
             let may_differ =

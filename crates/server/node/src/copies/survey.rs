@@ -23,7 +23,7 @@ const LAG_POLL: Duration = Duration::from_millis(100);
 pub(super) type Names = Vec<(u64, u64, i32)>;
 
 pub(super) struct Survey {
-    group: GroupId,
+    pub(super) group: GroupId,
     pub(super) own: CopyReport,
     /// Of the other members that have answered. They were asked after `own` was taken.
     pub(super) others: Vec<CopyReport>,
