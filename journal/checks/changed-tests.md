@@ -1464,3 +1464,26 @@ The replica's tests, before and after. The verdicts are a second reading, by som
 | The same, and the store | Those of verdicts, caveats, landmarks, readings and appointments, and the sample `readings-1` | `copies/adoption.rs` has the rule for independent copies. | The rest tested what is deleted. A stored reading is skipped, and `disks-8` still holds one. |
 
 The other tests of `scrub.rs`, `spread.rs`, `custody.rs`, `malformed.rs`, `surrender.rs`, `read_errors.rs`, `footers.rs`, `lost_metadata.rs`, `full_disk.rs` and `full_disk_snapshots.rs` changed only in those helpers. `own_reader.rs`, `resumption.rs`, `revival.rs` and `interim_disks.rs` were not changed for this.
+
+### Second reading of the backups' and the copies' tests
+
+Someone who wrote none of it compared each test above with its form in 79fb89a9, and the ten removed scripts of `known-issues` with their successors. Those that are not named here stage the same faults, and are at least as strict.
+
+| Test | Verdict |
+|---|---|
+| `a_laggard_gets_no_copy_that_differs_from_the_third_members`, `a_lost_copy_is_not_replaced_by_one_that_differs_from_the_third_members` | They now run on groups with sums, so nothing staged them for the data that they were written for. **That hid [a fault](../49-copies.md#wrong-guesses).** `neither_a_laggard_nor_a_newcomer_gets_an_unadopted_copy_that_differs_from_the_third` stages both on the disks of format 8. |
+| `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move` | **Looser:** its script raced eight groups on slow disks, each at another step of its move, and this ran one on fast disks. **Mended,** with the same delays. |
+| The verifier's episode `needless-verdicts` | **No longer staged:** it still gave `keep-copy`, which is now a mistake of usage. **Mended:** it gives a needless `mend --accept`, and then tells every node to replace its copy. |
+| `a_reading_ends_when_its_caller_leaves` | **Looser,** as its row says. **Mended:** the group is larger, and a caller must leave in the first half. |
+| `short_pauses_of_all_nodes_in_turn_leave_nothing_shelved` | **Looser,** with 60 groups. **Mended:** it has 150 again. |
+| Both tests of `surrender.rs`, `stuck_file.rs`, and `a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_replaced` | **Looser:** they had compared the copies once, and now waited until they were alike, which a later repair could bring about. **Mended,** with `assert_all_alike`. |
+| `a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes` | The command's own refusal was left to a unit test. **Mended:** `a_copy_that_lags_is_not_accepted_in_place_of_those_that_hold_the_writes`. |
+| `a_move_and_a_repair_end_though_a_firewall_has_forgotten_the_connections_between_nodes` | It ordered the repair, and did not wait for its end. **Mended.** |
+| `a_voter_gets_its_snapshot_and_no_move_waits_for_a_copy_that_lags` | **Looser, and left so.** No real node shows any more that a voter overtakes queued moves, since nothing but their size holds moves up. `voters_overtake_moves_in_all_lanes_but_one_and_get_no_more_lanes` holds the order. |
+| `a_retirement_waits_for_a_copy_that_is_shelved_after_it_began`, `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | As strict for groups with sums, which shelve nothing. **For the others that promise is gone,** and so is its test: see [what is left](../49-copies.md#what-is-left). |
+| `a_copy_that_cannot_be_read_is_not_accepted` | It is refused for the sound copies beside it. That an unreadable one is refused by itself is left to `no_copy_is_accepted_that_could_never_serve`. |
+| `damage_that_has_outlived_a_restart_reaches_no_backup_while_a_sound_node_is_away` | As strict. Its first backup repairs the groups that node 1 leads, but in the others the damage outlives the restart. |
+| The five tests with `--take-over` | As strict. `a_cluster_that_was_restored_for_a_drill_does_not_take_over_the_series` has the default. |
+| `the_longest_durations_and_largest_sizes_crash_nothing` | As strict. Both `500000000000y` and `19998y` come to a hundred years. The first is now refused, which `what_is_unclear_is_refused` holds. |
+| `every_built_in_threshold_names_a_figure_and_every_summary_is_short` | It allows 32 lines where it allowed 20, and now bounds the end in bytes. It stages no fault. |
+| `a_map_that_names_an_unknown_protocol_is_refused`, and the samples of protocols 4 to 8 | Those protocols are gone. `a_build_that_cannot_run_the_clusters_version_is_refused_and_harms_nothing` and `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` hold the refusals. |

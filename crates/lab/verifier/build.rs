@@ -2,8 +2,10 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=../../api/proto/proto");
-    let descriptors =
-        protox::compile(["quillmark.proto", "archive.proto"], ["../../api/proto/proto"])?;
+    let descriptors = protox::compile(
+        ["quillmark.proto", "archive.proto", "admin.proto"],
+        ["../../api/proto/proto"],
+    )?;
     tonic_prost_build::configure().build_server(false).compile_fds(descriptors)?;
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Cluster, Filling, GROUPS, Move, UNTHROTTLED, account_in, find, until},
-    scrub::{alter, await_all_alike, hashes, total},
+    scrub::{alter, assert_all_alike, await_all_alike, hashes, total},
 };
 use quillmark_proto::{CondemnRequest, Piece, ReadGroupsRequest, WantedGroup, piece::Kind};
 use std::{fs, process::Command};
@@ -94,7 +94,7 @@ async fn a_transfer_that_broke_off_does_not_go_on_with_a_copy_that_has_been_repl
     cluster.await_leader(1, group).await;
     cluster.restart(4).await;
     asking.await.unwrap();
-    await_all_alike(&cluster, &[1, 2, 4], group).await;
+    assert_all_alike(&cluster, &[1, 2, 4], group).await;
     assert_eq!(cluster.count(1, "snapshots_resumed_total").await, 0);
 }
 

@@ -2,11 +2,11 @@
 
 use crate::{
     custody::{await_new_copy, condemn},
-    harness::{Cluster, Move, until},
+    harness::{Cluster, Move, account_among, until},
     scrub::await_all_alike,
     stalled_store::build_shim,
 };
-use quillmark_proto::{group_of, replica_status::Role};
+use quillmark_proto::replica_status::Role;
 use std::fs;
 
 /// Node 1 leads 40 of them together with nodes 2 and 3.
@@ -69,9 +69,7 @@ impl Jam {
 }
 
 async fn write(cluster: &Cluster, group: u64) {
-    let mut names = (0..).map(|number| format!("account-{number}"));
-    let account = names.find(|it| group_of(it.as_bytes(), GROUPS) == group).unwrap();
-    cluster.client.put(account, "key", "value").await.unwrap();
+    cluster.client.put(account_among(GROUPS, group, "account"), "key", "value").await.unwrap();
 }
 
 async fn is_down(cluster: &Cluster, node: u32) -> bool {

@@ -115,3 +115,24 @@ async fn recover_names_a_damaged_survivor_which_no_newcomer_takes_until_it_is_ac
     assert_eq!(balance(&cluster, &account).await, "100");
     other.verify(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_copy_that_lags_is_not_accepted_in_place_of_those_that_hold_the_writes() {
+    let flags = [FLAGS[0], FLAGS[1], "--spool-size=0"];
+    let mut cluster = Cluster::start_with(3, &flags).await;
+    let group = cluster.group_led_by(1);
+    Filling::write(&cluster, group, 1).await;
+    await_all_alike(&cluster, &NODES, group).await;
+    for node in NODES {
+        alter(&cluster, node, group).await;
+    }
+    cluster.pause(2).await;
+    until("it is missed", async || cluster.count(1, "peers_down").await > 0).await;
+    let filling = Filling::write(&cluster, group, 1).await;
+    cluster.nodes.resume(2).unwrap();
+    until("node 2 shows its copy", async || cluster.copy(2, group).await.replica != 0).await;
+
+    let accept = |node| format!("cluster mend {group} --accept --node {node} --yes");
+    cluster.shell(&accept(2)).await.fails_with("lacks acknowledged writes");
+    filling.verify(&cluster).await;
+}

@@ -1,6 +1,6 @@
 //! Copies are damaged behind the nodes' backs, and the scrubber has them replaced.
 
-use crate::harness::{Cluster, Filling, GROUPS, Load, Move, find, until};
+use crate::harness::{Cluster, Filling, GROUPS, Load, Move, UNTHROTTLED, find, until};
 use bytes::Bytes;
 use futures::future::join_all;
 use quillmark_model::METADATA_GROUP;
@@ -58,6 +58,17 @@ pub(crate) async fn await_all_alike(
         all.iter().all(is_good).then_some(all)
     })
     .await
+}
+
+/// They must be alike as soon as all can be read, and not only after a later repair.
+pub(crate) async fn assert_all_alike(cluster: &Cluster, nodes: &[u32], group: u64) {
+    let can_be_read =
+        |it: &CopyReport| it.finding() != Finding::Unreadable && it.standing() != Standing::Stopped;
+    let read =
+        async || Some(hashes(cluster, nodes, group).await).filter(|it| it.iter().all(can_be_read));
+    let all = find("the copies can be read", read).await;
+    assert!(all.iter().all(|it| it.hash == all[0].hash), "{all:?}");
+    await_all_alike(cluster, nodes, group).await;
 }
 
 /// Waits until the copies are alike, and demands that `kept` is still among them. Returns their
@@ -274,17 +285,22 @@ async fn two_copies_of_the_metadata_group_with_the_same_damage_are_replaced_from
 
 #[tokio::test]
 async fn a_reading_ends_when_its_caller_leaves() {
-    let cluster = Cluster::start_with(3, &["--scrub-every=0s"]).await;
+    let cluster = Cluster::start_with(3, &["--scrub-every=0s", UNTHROTTLED]).await;
     let group = cluster.group_led_by(1);
-    Filling::write(&cluster, group, 48).await;
-    let read_on = async |node| cluster.inspect(node).await.counters["scrub_read_bytes_total"];
-    tokio::select! {
-        _ = hashes(&cluster, &[1], group) => return,
-        () = until("the reading begins", async || read_on(1).await > 0) => {}
-    }
-    let left_at = read_on(1).await;
-    // This takes as long as the first would have.
+    Filling::write(&cluster, group, 160).await;
+    let read_on = async |node| cluster.count(node, "scrub_read_bytes_total").await;
     hashes(&cluster, &[2], group).await;
-    let (whole, read) = (read_on(2).await, read_on(1).await);
-    assert!(read < whole || left_at > whole / 2, "all {whole} bytes were read for nobody");
+    let whole = read_on(2).await;
+    let read = find("a caller leaves in the first half", async || {
+        let before = read_on(1).await;
+        tokio::select! {
+            _ = cluster.hashed_copy(1, group) => return None,
+            () = until("the reading begins", async || read_on(1).await > before) => {}
+        }
+        let left_at = read_on(1).await - before;
+        // This takes as long as the first would have.
+        hashes(&cluster, &[2], group).await;
+        Some(read_on(1).await - before).filter(|_| left_at <= whole / 2)
+    });
+    assert!(read.await < whole * 15 / 16, "all {whole} bytes were read for nobody");
 }

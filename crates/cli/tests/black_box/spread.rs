@@ -78,7 +78,9 @@ async fn a_move_and_a_repair_end_though_a_firewall_has_forgotten_the_connections
     await_all_alike(&cluster, &[1, staying, leaving], group).await;
     cluster.nodes.network().forget_connections();
     Move::new(&[group], staying, new).finish(&cluster).await;
+    let old = hashes(&cluster, &[1], group).await[0].copy;
     condemn(&cluster, 1, group).await;
+    assert_ne!(await_all_alike(&cluster, &[1, new, leaving], group).await[0].copy, old);
 }
 
 #[tokio::test]

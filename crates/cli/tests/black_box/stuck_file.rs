@@ -6,7 +6,7 @@ use crate::{
     full_disk_snapshots::free_mib,
     harness::{GROUPS, account_in, until},
     read_errors::is_any_ingested,
-    scrub::await_all_alike,
+    scrub::assert_all_alike,
 };
 use quillmark_client::Op;
 use std::{fs, os::unix::fs::FileExt};
@@ -54,7 +54,7 @@ async fn a_file_whose_first_block_is_bad_leaves_a_disk_that_is_short_of_room() {
     await_new_copy(&cluster, 3, 0).await;
     until("the file is gone", async || !damaged.iter().any(|(table, _)| table.exists())).await;
     for (group, value) in (0..).zip(&values) {
-        await_all_alike(&cluster, &[3, 1], group).await;
+        assert_all_alike(&cluster, &[3, 1], group).await;
         let read = cluster.client.get(account_in(group, "a"), "key").await.unwrap();
         assert!(read.unwrap() == value[..]);
     }

@@ -4,7 +4,7 @@ use crate::{
     full_disk::{VALUE_BYTES, put, start, unmount},
     full_disk_snapshots::{KEYS_PER_MIB, count_in_log, free_mib, write},
     harness::{Cluster, account_in, find, until},
-    scrub::await_all_alike,
+    scrub::assert_all_alike,
 };
 use futures::future::join_all;
 use quillmark_client::Op;
@@ -52,7 +52,7 @@ async fn a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group() 
     let account = bring_to_surrender(&mut cluster).await;
     until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
     write(&cluster, &account, 0..1).await;
-    await_all_alike(&cluster, &[3, 1], 0).await;
+    assert_all_alike(&cluster, &[3, 1], 0).await;
     unmount(&cluster);
 }
 
@@ -67,7 +67,7 @@ async fn a_leader_that_is_destroyed_just_after_a_surrender_costs_no_write_and_no
     until("its disk is missed", async || cluster.shell(&command).await.is_success()).await;
 
     write(&cluster, &account, 0..1).await;
-    await_all_alike(&cluster, &[3, other], 0).await;
+    assert_all_alike(&cluster, &[3, other], 0).await;
     until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
     assert_only_kept_keys_are_left(&cluster, &account).await;
     assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("No group"));

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 /// With no spool, a member that has been away needs a snapshot.
 const FLAGS: [&str; 4] =
     ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0", UNTHROTTLED];
+const SYNC: Duration = Duration::from_millis(120);
 
 /// A group of nodes 1, 2 and 3, with a balance of 100 on each.
 struct Balance {
@@ -146,44 +147,51 @@ async fn a_group_whose_only_two_copies_disagree_goes_on_acknowledging_writes() {
     }
 }
 
+/// Moves several groups from node 3 to node 4 on slow disks, and does `meddle` to each at another step of its
+/// move. That is given the nodes that stay, the leader first. The balance must survive on all three.
+async fn meddle_with_moves(meddle: impl AsyncFn(&Cluster, &Balance, [u32; 3])) {
+    let cluster = Cluster::start_with(4, &FLAGS).await;
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let mut groups = cluster.groups_on_first_three();
+    let leader_of = |group| cluster.client.map().nodes_of(group)[0];
+    groups.retain(|&group| leader_of(group) != 3);
+    let balances = join_all(groups.iter().map(|&group| Balance::new(&cluster, group))).await;
+    join_all([1, 2, 3, 4].map(|node| cluster.inject(node, slow_disk()))).await;
+    let race = async |(step, balance): (u32, &Balance)| {
+        let (group, leader) = (balance.group, leader_of(balance.group));
+        let moving = tokio::spawn(Move::new(&[group], 3, 4).insist(cluster.connect(1).await));
+        until("node 4 has a copy", async || cluster.role(4, group).await != Role::Absent).await;
+        sleep(SYNC * step * 2 / 3).await;
+        meddle(&cluster, balance, [leader, 3 - leader, 4]).await;
+        balance.assert_is_read(&cluster).await;
+        tokio::time::timeout(TIMEOUT, moving).await.unwrap().unwrap();
+        balance.assert_is_read(&cluster).await;
+        balance.await_right_on(&cluster, &[1, 2, 4]).await;
+    };
+    join_all((0..).zip(&balances).map(race)).await;
+}
+
+fn slow_disk() -> InjectFaultRequest {
+    InjectFaultRequest { sync_delay_micros: SYNC.as_micros() as u64, ..<_>::default() }
+}
+
 #[tokio::test]
 async fn a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move() {
-    let cluster = Cluster::start_with(4, &FLAGS).await;
-    let balance = Balance::led_by_node_1(&cluster).await;
-    let group = balance.group;
-    let moving = tokio::spawn(Move::new(&[group], 3, 4).insist(cluster.connect(1).await));
-    until("node 4 has a copy", async || cluster.role(4, group).await != Role::Absent).await;
-    cluster.garble(1, group).await;
-    join_all([2, 4].map(|node| balance.try_to_condemn(&cluster, node))).await;
-    moving.await.unwrap();
-    cluster.shell("cluster wait").await.succeeds();
-    balance.assert_is_read(&cluster).await;
-    balance.await_right_on(&cluster, &[1, 2, 4]).await;
+    meddle_with_moves(async |cluster, balance, [leader, follower, newcomer]| {
+        // Each fault also sets the delay anew.
+        let damage = InjectFaultRequest { garble_group: Some(balance.group), ..slow_disk() };
+        cluster.inject(leader, damage).await;
+        join_all([follower, newcomer].map(|node| balance.try_to_condemn(cluster, node))).await;
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_group_serves_though_all_its_copies_gave_way_to_one_that_was_leaving() {
-    const SYNC: Duration = Duration::from_millis(120);
-    let cluster = Cluster::start_with(4, &FLAGS).await;
-    cluster.shell("cluster pause-rebalancer").await.succeeds();
-    let mut groups = cluster.groups_on_first_three();
-    groups.retain(|&group| cluster.client.map().nodes_of(group)[0] != 3);
-    let balances = join_all(groups.iter().map(|&group| Balance::new(&cluster, group))).await;
-    let slow = InjectFaultRequest { sync_delay_micros: SYNC.as_micros() as u64, ..<_>::default() };
-    join_all([1, 2, 3, 4].map(|node| cluster.inject(node, slow))).await;
-    // Each group gets its orders at another step of its move.
-    let race = async |(step, balance): (u32, &Balance)| {
-        let moving =
-            tokio::spawn(Move::new(&[balance.group], 3, 4).insist(cluster.connect(1).await));
-        until("node 4 has a copy", async || cluster.role(4, balance.group).await != Role::Absent)
-            .await;
-        sleep(SYNC * step * 2 / 3).await;
-        join_all([1, 2, 4].map(|node| balance.try_to_condemn(&cluster, node))).await;
-        balance.assert_is_read(&cluster).await;
-        tokio::time::timeout(TIMEOUT, moving).await.unwrap().unwrap();
-        balance.await_right_on(&cluster, &[1, 2, 4]).await;
-    };
-    join_all((0..).zip(&balances).map(race)).await;
+    meddle_with_moves(async |cluster, balance, staying| {
+        join_all(staying.map(|node| balance.try_to_condemn(cluster, node))).await;
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Writes whose every answer is checked, and data to be found again later.
 
-use super::{Cluster, GROUPS, account_in, request, until};
+use super::{Cluster, GROUPS, account_among, account_in, request, until};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use quillmark_client::{Client, Op};
@@ -34,8 +34,9 @@ impl Load {
 
     /// Enough on every group to overflow a small spool at once.
     pub(crate) fn heavy_everywhere(cluster: &Cluster) -> Load {
-        let accounts = |group| ["one", "two", "three"].map(|name| account_in(group, name));
-        Load::start(cluster, (0..GROUPS).flat_map(accounts), 2000, Duration::from_millis(10))
+        let groups = cluster.client.map().groups();
+        let accounts = |group| ["one", "two", "three"].map(|it| account_among(groups, group, it));
+        Load::start(cluster, (0..groups).flat_map(accounts), 2000, Duration::from_millis(10))
     }
 
     /// More bytes in flight than one group admits.

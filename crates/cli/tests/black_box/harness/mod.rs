@@ -169,8 +169,13 @@ pub(crate) async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) 
 
 /// An account in `group`, one of a family that share `prefix`.
 pub(crate) fn account_in(group: u64, prefix: &str) -> String {
+    account_among(GROUPS, group, prefix)
+}
+
+/// The same for a cluster of so many `groups`.
+pub(crate) fn account_among(groups: u64, group: u64, prefix: &str) -> String {
     let mut names = (0..).map(|number| format!("{prefix}-{number}"));
-    names.find(|name| group_of(name.as_bytes(), GROUPS) == group).unwrap()
+    names.find(|name| group_of(name.as_bytes(), groups) == group).unwrap()
 }
 
 /// A request with an id and a deadline, so that it can be sent more than once.

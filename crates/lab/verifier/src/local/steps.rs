@@ -90,6 +90,7 @@ impl Cluster {
                 self.recorder.log(&Event::Paused { node: id, from, to: now() });
                 node.signal(Signal::SIGCONT)?;
             }
+            "condemn" => _ = self.recorder.condemn(id).await,
             "copy" => node.copy_disk().await?,
             "unmount" => node.unmount()?,
             "put-back" => node.put_back()?,

@@ -1,5 +1,6 @@
 //! A connection to one node, which sends one copy of a request and never retries.
 
+use crate::api::admin_client::AdminClient;
 use crate::api::archive_client::ArchiveClient;
 use crate::api::{self, cluster_client::ClusterClient, ledger_client::LedgerClient, reply};
 use anyhow::Result;
@@ -36,6 +37,10 @@ impl Link {
 
     pub(super) fn cluster(&self) -> ClusterClient<Channel> {
         ClusterClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    pub(super) fn admin(&self) -> AdminClient<Channel> {
+        AdminClient::new(self.channel.clone())
     }
 
     pub(super) fn archive(&self) -> ArchiveClient<Channel> {

@@ -45,6 +45,18 @@ impl Recorder {
         }
     }
 
+    /// Tells a node to have its copy of group 0 replaced. It may have none, and may refuse.
+    pub(crate) async fn condemn(&self, node: u32) -> Option<()> {
+        let link = self.link(node)?;
+        let order = async {
+            let request = api::GetStatusRequest { groups: vec![0] };
+            let status = link.cluster().get_status(request).await.ok()?.into_inner();
+            let replica = status.described.first()?.replica;
+            link.admin().condemn(api::CondemnRequest { replica, ..<_>::default() }).await.ok()
+        };
+        timeout(MAP_TIMEOUT, order).await.ok()?.map(drop)
+    }
+
     pub(super) async fn ask_roles(&self, link: &Link) -> Option<()> {
         let sent = now();
         let request = api::GetStatusRequest { groups: self.groups.clone() };
