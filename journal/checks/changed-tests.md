@@ -1487,3 +1487,10 @@ Someone who wrote none of it compared each test above with its form in 79fb89a9,
 | `the_longest_durations_and_largest_sizes_crash_nothing` | As strict. Both `500000000000y` and `19998y` come to a hundred years. The first is now refused, which `what_is_unclear_is_refused` holds. |
 | `every_built_in_threshold_names_a_figure_and_every_summary_is_short` | It allows 32 lines where it allowed 20, and now bounds the end in bytes. It stages no fault. |
 | `a_map_that_names_an_unknown_protocol_is_refused`, and the samples of protocols 4 to 8 | Those protocols are gone. `a_build_that_cannot_run_the_clusters_version_is_refused_and_harms_nothing` and `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` hold the refusals. |
+
+## A move to a replica that was called back
+
+Not yet checked by a second reader. `disks_rightly_awaited` in the simulator says when its operator may bring back or destroy an absent disk. It assumed that a silent replica which had been a voter
+before never holds up a move. The replica's rule is narrower (`may_vote` in `reconfigure.rs`): such a one gets its vote early only in the place of an absent voter, since otherwise the group would lose a copy that answers.
+Seed 600000186, with two failed mounts beside filling disks, left such a move waiting for an unmounted disk, as the recovery rule demands, and no operator acted. Every group served.
+The operator now acts in that case too, and the move must then end. No demand on service, time or seeds changed.

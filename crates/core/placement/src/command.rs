@@ -1,6 +1,6 @@
 //! What can be asked of the map, and the possible answers.
 
-use crate::{CommandId, Holder, Location, Map, NodeState};
+use crate::{CommandId, Holder, Location, Map, NodeState, Space};
 use quillmark_model::{
     ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId, Versions,
 };
@@ -22,6 +22,10 @@ pub struct Conditions {
     pub unwilling: BTreeSet<NodeId>,
     /// The nodes whose disks are believed to be too full to take a replica.
     pub full: BTreeSet<NodeId>,
+    /// What the nodes have lately said of their disks. One that has said nothing is taken to have room.
+    pub spaces: BTreeMap<NodeId, Space>,
+    /// The nodes that are about to say it. The rebalancer waits for them.
+    pub unheard: BTreeSet<NodeId>,
     /// What nodes have lately said that they can run.
     pub versions: BTreeMap<NodeId, Versions>,
     /// The time, by a [`CommandClock`](crate::CommandClock).
@@ -92,7 +96,7 @@ pub enum Change {
     Resume(NodeId),
     /// Moves everything off a node, and then shuts it out for good.
     Retire(NodeId),
-    /// Pauses or resumes evening out and retirements. Repairs go on regardless.
+    /// Pauses or resumes every move that nobody has asked for, and retirements. Repairs go on regardless.
     PauseRebalancer(bool),
     /// Raises the cluster's version to this, if every node can follow. It never lowers it.
     Upgrade(ClusterVersion),

@@ -49,6 +49,7 @@ mod rng;
 mod runner;
 mod scenario;
 mod simulation;
+mod space;
 #[cfg(test)]
 mod staged;
 mod surrender;
@@ -61,5 +62,5 @@ pub use founding::{Founder, found};
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SURRENDERS,
+    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
 };

@@ -6,6 +6,7 @@
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     rng::Rng,
+    space::GROUP_BYTES,
     world::{Damage, Fault},
 };
 use quillmark_config::{ClusterFile, NodeEntry};
@@ -35,6 +36,10 @@ pub(crate) struct Scenario {
     pub(crate) has_disaster: bool,
     /// Whether one node often has no room for a snapshot beside the copy that it would replace.
     pub(crate) has_surrenders: bool,
+    /// Whether disks are short of room during the storms.
+    pub(crate) has_small_disks: bool,
+    /// What one large account takes.
+    pub(crate) merchant_bytes: u64,
     /// The kinds of damage, if any.
     pub(crate) damages: Vec<Damage>,
     /// The chance in a hundred that damage does not spare a group's last sound copy.
@@ -65,10 +70,18 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
+/// In these, disks fill up and empty again.
+pub const SEEDS_WITH_SMALL_DISKS: Range<u64> = 600_000_000..700_000_000;
 /// In these, copies, caches, results and messages are damaged on any node, and no read reports it.
 pub const SEEDS_WITH_DAMAGE: Range<u64> = 800_000_000..900_000_000;
 
 impl Scenario {
+    pub(crate) fn add_small_disks(&mut self) {
+        self.has_small_disks = true;
+        self.groups += 4;
+        self.merchant_bytes = self.groups * GROUP_BYTES;
+    }
+
     pub(crate) fn add_damage(&mut self, rng: &mut Rng) {
         let share = rng.pick(&[20, 50, 100]);
         self.damages = Damage::ALL.into_iter().filter(|_| rng.percent(share)).collect();
@@ -145,6 +158,8 @@ impl Scenario {
             storms: (0..rng.within(1..5)).map(|_| rng.within(2 * SECOND..12 * SECOND)).collect(),
             has_disaster: false,
             has_surrenders: false,
+            has_small_disks: false,
+            merchant_bytes: 0,
             damages: Vec::new(),
             ruin: 0,
             has_heritage: false,

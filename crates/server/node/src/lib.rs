@@ -21,6 +21,7 @@ mod path;
 mod reload;
 mod settings;
 mod snapshots;
+mod space;
 mod start;
 mod stop;
 

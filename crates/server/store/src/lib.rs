@@ -41,7 +41,7 @@ pub use recovery::Recovered;
 pub use room::Room;
 pub use spool::Spool;
 pub use state::{
-    ChunkBuilder, Fault, Mark, Origin, Shelved, Shelving, SnapshotReader, Staging, State,
+    ChunkBuilder, Fault, Mark, Origin, Shelved, Shelving, SnapshotReader, Staging, State, Usage,
     decode_chunk,
 };
 pub use store::Store;

@@ -41,6 +41,7 @@ mod table_writer;
 mod tables;
 mod tuning;
 mod unfinished;
+mod usage;
 mod warming;
 mod window;
 
@@ -54,6 +55,7 @@ pub(crate) use manifest::cut_torn_end;
 pub use marks::Mark;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
+pub use usage::Usage;
 
 use crate::{
     Descriptors, OpenError, Options, Room,
