@@ -56,20 +56,22 @@ Each has a staged test, or a test in its crate, unless it says otherwise. A seed
 | 2 of 4,000 | A group without sums had lost one voter while another was leaving. It could not move until it was adopted, nor be adopted until a replacement had voted. | A voter that is gone, and to be replaced, is not waited for. |
 | Staged | An entry that was damaged in the spool was sent, dropped and sent again for ever. | The laggard gets a snapshot. |
 | 1 of 5,000 | A damaged leader reached only a laggard, to which it could send no snapshot. The laggard stayed loyal, though it reached the sound third member. | The leader resigns, and stays out of the election for 2 s. |
-| 1 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. |
+| 2 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. |
+| About 1 in 50 | A restarted replica built its log on a stored position and membership that nothing had checked. Its node then failed at every start, or acknowledged entries that it lacked. | Two bytes of the head's link check those alone, which leaves it 48 bits. If they are bad, the directory counts as damaged. |
+| 1 of 30,000 | **A wrong answer.** A sole survivor read carefully, but on top of a draft that it had made only once, from a bad filter. | It reads only what it has stored. |
 
 ### Wrong guesses
 
 - For the bad head, the first plan was to take the older snapshot along with the entries that follow it. But recovery and checkpoints both assume that a replica's stored index never goes back.
+- Dropping just the replica with a bad head looked simpler than checking its place. But most bad heads have a good log, and two replicas that dropped theirs could lose a write in silence.
 - For the leader that makes way, resigning was not enough: it had the longest log, and won again within 2 ms. Stopping its copy did not help either, since a stopped leader with no successor goes on leading.
   The rule at first also fired for a follower that was itself damaged, and so took the lead from a sound copy that was about to be needed.
 - Counting the entries as stranded cured only the leader. It asked for receipts in the very turn in which it discarded its drafts, so its followers never learned that they differed.
 
 ## Limits
 
-- **A stored head's position and membership are not damaged.** When they were, about 1 seed in 50 failed: a restarted replica builds its log on them before anything has checked the head.
-  The node then fails at every start, or acknowledges entries that it lacks. Dropping such a replica as lost would be worse, since a bad head does not show which part of it is bad,
-  and two replicas that dropped their logs could lose a write in silence. A checksum of those two fields alone would tell the cases apart.
+- No seed damages a stored head's position or membership, since the node then sets its whole directory aside, which is a lost disk. A test of the replica covers that check.
+  It is made at the start only, and misses one such fault in 65,536.
 - Terms and indexes in messages are not damaged, nor is the head of a group that was never written. Only the link's checksum covers those.
 - Stored records are not damaged before a group is adopted, nor on a sole survivor. Nothing could prove them.
 - No operator gives `cluster mend --accept`. A backup is one proved reading of a copy, and shares only the proof with the real one.

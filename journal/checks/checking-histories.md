@@ -44,3 +44,28 @@ later undoes is left out and counted, since nobody outside can tell when the new
 | Reads answered | 2,835,329 | 1,690,924 |
 | Removals acknowledged; attempts at removed replicas | 13,683; 542,285 | 322; 161,961 |
 | Violations, of any of the 15 kinds | 0 | 0 |
+
+## Damage, exports and backups
+
+The fault `damage` goes ahead of two in three of the faults that take no disk away. It has one node damage about fifteen of its copies, each in one of eight ways, and at times its copy of the
+metadata group. A group is damaged on one node only, until that copy is gone. The damage stays through the kills, cuts and moves that follow. Before a disk is taken away, and at the end, each
+damaged copy is proved, and must be sound or be replaced within a minute.
+
+Such a run takes exports and backups in turn, and restores each backup that is confirmed into a second cluster. Every account in them must hold each write that was acknowledged before the command began,
+none that was sent after it ended, and no write without those before it. Its other keys must be what those writes left. Either command may fail during the faults, but not after them.
+
+`quillmark chaos --seed 62035 --duration 30m` passed on 7298b8d3, built with the `quick` profile, on 32 cores with a load of 90 to 200. It was the only long run with damage.
+
+| | |
+|---|---|
+| Faults | 265, of all 23 kinds: 78 of damage, 18 kills and 59 power cuts |
+| Damage injected | 1,099 times, 118 to 159 in each way. 936 of those copies were seen to be replaced or moved away. |
+| Writes acknowledged; refused at every attempt | 1,467,196; 464,716 |
+| Reads answered | 1,664,264 |
+| Removals acknowledged | 3,689 |
+| Backups confirmed and restored; failed under faults | 20; 4 |
+| Exports confirmed; failed under faults | 21; 3 |
+| Violations, of any of the 16 kinds | 0 |
+
+**What it cannot see.** Damage to two copies of one group, or to messages, which only [the simulator](../48-simulated-damage.md) makes. Whether the scrubber would have found untouched damage unasked. An injection that finds
+no record to act on is counted all the same.

@@ -1,7 +1,8 @@
 //! A copy's head, its receipt, and the proof of a copy against it.
 //!
 //! The head is the copy's [`Applied`]. Its summary ends with a link, which covers the previous receipt,
-//! the last entry and its replies, and then with the receipt: a hash of the whole head.
+//! the last entry and its replies, and then with the receipt: a hash of the whole head. The link's
+//! last two bytes check the head's *place* alone, which is its position and its membership.
 
 use crate::{Sums, format, summary::Summary};
 use quillmark_model::{Applied, Membership, Position, Receipt, ReplicaId};
@@ -11,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The link and the receipt.
 pub(crate) const SIGNATURE_BYTES: usize = 16;
+const PLACE_CHECK_BYTES: usize = 2;
 
 /// What a copy says of itself.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -84,9 +86,23 @@ pub fn receipt_of(applied: &Applied) -> Result<Option<Receipt>, BadHead> {
         return Ok(None);
     }
     let (signed, stored) = summary.split_last_chunk().ok_or(BadHead)?;
-    let hash = hash(*position, membership, signed);
+    let hash = hash(hash_place(*position, membership), signed);
     let is_good = hash == u64::from_le_bytes(*stored);
     is_good.then_some(Some(Receipt { position: *position, hash })).ok_or(BadHead)
+}
+
+/// Whether a head is bad in its place, and not only in its summary. A log cannot be built on it then.
+pub fn is_misplaced(applied: &Applied) -> bool {
+    let Applied { position, membership, summary, .. } = applied;
+    if receipt_of(applied).is_ok() {
+        return false;
+    }
+    let Some((signed, stored)) = summary.split_last_chunk() else { return true };
+    let Some((rest, check)) = signed.split_last_chunk() else { return true };
+    let place = hash_place(*position, membership);
+    // The check itself may be all that is damaged.
+    let mended = [rest, &check_of(place)].concat();
+    *check != check_of(place) && hash(place, &mended) != u64::from_le_bytes(*stored)
 }
 
 /// What the receipt of a bad head may have been: the one that it ends with, or the one that the rest of
@@ -94,7 +110,7 @@ pub fn receipt_of(applied: &Applied) -> Result<Option<Receipt>, BadHead> {
 pub fn salvage_receipt(applied: &Applied) -> Option<[Receipt; 2]> {
     let Applied { position, membership, summary, .. } = applied;
     let (signed, stored) = summary.split_last_chunk().filter(|_| Head::of(applied).is_none())?;
-    let hashes = [u64::from_le_bytes(*stored), hash(*position, membership, signed)];
+    let hashes = [u64::from_le_bytes(*stored), hash(hash_place(*position, membership), signed)];
     Some(hashes.map(|hash| Receipt { position: *position, hash }))
 }
 
@@ -108,12 +124,22 @@ pub(crate) fn sign(
     let start = summary.len() - SIGNATURE_BYTES;
     summary[start..][..8].copy_from_slice(&link.to_le_bytes());
     let (signed, end) = summary.split_at_mut(start + 8);
-    let hash = hash(position, membership, signed);
+    let place = hash_place(position, membership);
+    signed[start + 8 - PLACE_CHECK_BYTES..].copy_from_slice(&check_of(place));
+    let hash = hash(place, signed);
     end.copy_from_slice(&hash.to_le_bytes());
     Receipt { position, hash }
 }
 
-fn hash(position: Position, membership: &Membership, summary: &[u8]) -> u64 {
+fn hash_place(position: Position, membership: &Membership) -> u64 {
     let place = postcard::to_extend(&(position, membership), SmallVec::<[u8; 128]>::new());
-    xxh3_64_with_seed(summary, xxh3_64(&place.expect("plain data always encodes")))
+    xxh3_64(&place.expect("plain data always encodes"))
+}
+
+fn check_of(place: u64) -> [u8; PLACE_CHECK_BYTES] {
+    (place as u16).to_le_bytes()
+}
+
+fn hash(place: u64, summary: &[u8]) -> u64 {
+    xxh3_64_with_seed(summary, place)
 }

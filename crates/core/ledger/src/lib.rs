@@ -31,7 +31,7 @@ pub use batch::{Batch, Oversized};
 pub use command::{Command, Decoded};
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use draft::{Desk, Draft, Findings, Stack};
-pub use head::{Adoption, BadHead, Head, Proof, prove, receipt_of, salvage_receipt};
+pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use keys::{account_of, entry_key};
 pub use memory::{Flaw, MemoryData};
 pub use sums::{Sums, weight_of};

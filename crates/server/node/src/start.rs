@@ -227,7 +227,7 @@ fn open_store(
         let (store, recovered) = Store::open(data, options, telemetry.clone())?;
         match recovered.groups.iter().find(|(_, it)| !quillmark_replica::is_loadable(it)) {
             Some((group, _)) => {
-                Err(OpenError::Damaged(format!("group {group} has a malformed log")))
+                Err(OpenError::Damaged(format!("group {group} has a malformed log or head")))
             }
             None => Ok((store, recovered)),
         }

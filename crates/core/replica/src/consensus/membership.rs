@@ -1,16 +1,24 @@
 //! Translates memberships for the Raft library, which wants differences between them.
 
-use quillmark_ledger::{Command, Decoded};
+use quillmark_ledger::{Command, Decoded, is_misplaced};
 use quillmark_model::{Entry, LogRecord, Membership, ReplicaId, Replicas, Stored};
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
 };
 
 /// Whether a replica can be loaded from `stored`. With a damaged entry in its log it might not be able
-/// to tell who votes, and as leader it could pass that entry to nobody.
+/// to tell who votes, and as leader it could pass that entry to nobody. With a head that is damaged in its
+/// position or membership, it would acknowledge entries that it lacks, or count the wrong votes.
 pub fn is_loadable(stored: &Stored) -> bool {
-    let Some(LogRecord::Tail(tail)) = &stored.record else { return true };
-    tail.entries.iter().all(Command::is_intact)
+    match &stored.record {
+        Some(LogRecord::Tombstone(_)) => true,
+        _ if stored.applied.as_ref().is_some_and(is_misplaced) => false,
+        Some(LogRecord::Tail(tail)) => {
+            !tail.restore.as_deref().is_some_and(is_misplaced)
+                && tail.entries.iter().all(Command::is_intact)
+        }
+        None => true,
+    }
 }
 
 pub(super) fn decode_membership(entry: &Entry) -> Membership {

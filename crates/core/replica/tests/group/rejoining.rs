@@ -95,3 +95,26 @@ fn a_copy_that_resumes_is_second_copy_again_though_no_snapshot_can_be_sent() {
     fail_snapshots(&mut group);
     assert_eq!(told(&mut group), [DONE; 2]);
 }
+
+#[test]
+fn a_replica_is_loaded_from_a_head_with_a_bad_summary_but_not_from_one_in_the_wrong_place() {
+    use quillmark_model::{Applied, Data, Stored};
+    let good = with_a_balance_of_100().node(1).data.applied(0).unwrap();
+    let is_loadable_after = |damage: &dyn Fn(&mut Applied)| {
+        let mut applied = good.clone();
+        damage(&mut applied);
+        quillmark_replica::is_loadable(&Stored { applied: Some(applied), ..Stored::default() })
+    };
+    assert!(is_loadable_after(&|_| {}));
+    for bit in 0..8 * good.summary.len() {
+        let mut summary = good.summary.to_vec();
+        summary[bit / 8] ^= 1 << (bit % 8);
+        assert!(is_loadable_after(&|it| it.summary = summary.clone().into()), "bit {bit}");
+    }
+    for bit in 0..64 {
+        assert!(!is_loadable_after(&|it| it.position.index ^= 1 << bit));
+        assert!(!is_loadable_after(&|it| it.position.term ^= 1 << bit));
+        assert!(!is_loadable_after(&|it| it.membership.voters[1].0 ^= 1 << bit));
+    }
+    assert!(!is_loadable_after(&|it| _ = it.membership.voters.pop()));
+}
