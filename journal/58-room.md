@@ -33,9 +33,16 @@ where it used to look up three voters twice. The group counts as serving: a merc
 
 All runs were on 32 cores that other work shared, with the data in memory. A write is missed if it is refused or takes over 1 s, so at a load average of over 100 some were missed before any disk filled.
 
-| Run | Missed in the judged 30 s, in each run |
-|---|---|
-| A zone away | 0%, three times. Disks stopped at 72 to 77% of their size. |
+These are the shares that were missed in the 30 s that each run judges:
+
+| Run | First version | With the lasting size | With lower marks on small disks, at a load of 170 | Final, at a load of 100 to 150 |
+|---|---|---|---|---|
+| A zone away | 0% | 0% | 0% | 0% |
+| The small disk | 0% | **1.7%** | **0.13%**, and 36 to 78% before any disk filled | 0% |
+| The growing account | **5.9%** | 0% | 0% | 0% |
+
+The last two columns place alike. In the final runs no write was missed at any time. Repair left the disks at 70 to 75% of their size, the small disk ended with 980 of its 3,000 replicas,
+and the account was refused at 641 MiB. In the two runs before, the machine was so slow that the account never reached its mark. Each figure is one run.
 
 A step that finds nothing to move, in ms, at best of seven, with 80,000 groups for each node and three zones:
 
@@ -59,6 +66,7 @@ A step that finds nothing to move, in ms, at best of seven, with 80,000 groups f
 ## Limits
 
 - A node that takes replicas takes their leaderships too, so a large disk's node leads more.
-- Writes of 8 kB wait up to half a second while compaction is behind. They did so with equal disks too, but for less of the run.
+- Writes of 8 kB wait up to half a second while compaction is behind. With the small disk that was the p99 from the 50th second on. With equal disks it was so in 3 spells of 5 s out of 22.
+- During a bulk load, equal disks of 1 GiB differed by enough to have up to 20 of their 270 replicas moved.
 - Sizes count overwritten values until they are merged away, so repair may stop sooner than it must, and go on later.
 - No disk over 2 GiB, and no real disk, was filled.
