@@ -24,6 +24,7 @@ mod ingest;
 mod keys;
 mod lapsed_repair;
 mod legacy;
+mod lingering;
 mod listener;
 mod manifest;
 mod marks;
@@ -42,6 +43,7 @@ mod tables;
 mod tuning;
 mod unfinished;
 mod usage;
+mod version;
 mod warming;
 mod window;
 
@@ -77,6 +79,7 @@ use garbage::Garbage;
 use history::History;
 use keys::COPY_PREFIX_BYTES;
 use legacy::Legacy;
+use lingering::Lingering;
 use marks::Marks;
 use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
 use reclaimer::Reclaimer;
@@ -92,6 +95,7 @@ use std::{
     },
     thread::JoinHandle,
 };
+use version::Latest;
 use warming::Warming;
 
 const READ: &str = "read the state store";
@@ -105,7 +109,8 @@ pub(crate) type Setting = (Vec<u8>, Option<Vec<u8>>);
 pub struct State(Arc<Inner>);
 
 struct Inner {
-    database: DB,
+    database: Arc<DB>,
+    latest: Latest,
     options: rocksdb::Options,
     flush_options: rocksdb::Options,
     /// Whether tables bypass the page cache.
@@ -123,6 +128,7 @@ struct Inner {
     compaction: Compaction,
     reclaimer: Reclaimer,
     cleanup: Cleanup,
+    lingering: Lingering,
     warming: Warming,
     damage: Damage,
     faults: Faults,
@@ -148,15 +154,17 @@ impl State {
         Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
         let is_direct = files::allows_direct_io(&directory.state_marker());
-        let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 4);
+        let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 3);
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
         let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
         listener::stop_if_manifest_fails(&mut options);
         let buffer = Buffer::new(sizes.buffer_bytes);
         let compaction = Compaction::new(filters, sizes, buffer.flush_bytes() as u64);
+        let database = Arc::new(DB::open(&options, directory.state())?);
         let state = State(Arc::new(Inner {
-            database: DB::open(&options, directory.state())?,
+            latest: Latest::new(&database),
+            database,
             options,
             flush_options: tuning::flush_options(),
             is_direct,
@@ -171,6 +179,7 @@ impl State {
             compaction,
             reclaimer: Reclaimer::default(),
             cleanup: Cleanup::new(sizes.delete_delay),
+            lingering: Lingering::new(sizes.max_lingering),
             warming: Warming::default(),
             damage: Damage::default(),
             faults: Faults::default(),
