@@ -76,19 +76,8 @@ impl<'a> Stack<'a> {
 
 impl Desk<'_> {
     /// See [`Ledger::prefetch`].
-    pub fn prefetch_reads(&self, requests: &[Request]) -> bool {
+    pub fn prefetch(&self, requests: &[Request]) -> bool {
         self.ledger.prefetch(requests)
-    }
-
-    /// The same for an entry.
-    pub fn prefetch(&self, command: &Command) -> bool {
-        match command {
-            Command::BeginTerm | Command::Configure(_) | Command::Adopt(_) => true,
-            Command::Writes(batch) if !batch.requests.is_empty() => {
-                self.ledger.prefetch(&batch.requests)
-            }
-            Command::Writes(_) | Command::Sweep(_) => false,
-        }
     }
 
     /// Answers a request that does not write, with a checksum of that answer and of all that it rests on.

@@ -32,8 +32,8 @@ pub use batch::{Batch, Oversized};
 pub use command::{Command, Decoded};
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use draft::{Desk, Draft, Findings, Stack};
-pub use head::{Adoption, BadHead, Head, Proof, prove, receipt_of, salvage_receipt};
-pub use keys::entry_key;
+pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
+pub use keys::{account_of, entry_key};
 pub use memory::{Flaw, MemoryData};
 pub use sums::{Sums, weight_of};
 
@@ -95,18 +95,10 @@ impl<'a> Ledger<'a> {
         Ledger { overlay, summary, format, sweep_after: None, backdate: None, index }
     }
 
-    /// Reads ahead what `requests` need, if the store has it all in memory, and says whether it has.
-    /// They can then be applied or answered without waiting. It changes nothing.
-    pub fn prefetch<'r>(&self, requests: impl IntoIterator<Item = &'r Request>) -> bool {
-        let (outcomes, index) = (&self.summary.outcomes, self.index.as_deref());
-        let mut numbers = self.summary.numbers;
-        let rehearse = |(place, request): (usize, &Request)| {
-            let (outcome, _) = operations::run(request, &self.overlay, &mut numbers);
-            // Once those before it have run, it might not abort, and would then read further.
-            let has_read_all = place == 0 || matches!(outcome, Outcome::Done(_));
-            has_read_all && !(request.writes() && outcomes.needs_store(&request.request_id, index))
-        };
-        self.overlay.prefetch(|| requests.into_iter().enumerate().all(rehearse))
+    /// Reads ahead what some reads need, if the store has it all in memory, and says whether it has.
+    /// They can then be answered without waiting.
+    pub fn prefetch(&self, reads: &[Request]) -> bool {
+        self.overlay.prefetch(|| reads.iter().for_each(|request| _ = self.read(request)))
     }
 
     /// Applies a committed batch, and passes each request's reply to `answer` in order.

@@ -96,12 +96,12 @@ impl<'a> Overlay<'a> {
 
     /// Runs `read` without waiting for the store, and keeps what it reads. Returns false, having
     /// shown `read` less than there is, if that would have taken a scan or a read of a file.
-    pub(crate) fn prefetch(&self, read: impl FnOnce() -> bool) -> bool {
+    pub(crate) fn prefetch(&self, read: impl FnOnce()) -> bool {
         self.prefetch.borrow_mut().is_under_way = true;
-        let is_complete = read();
+        read();
         let mut prefetch = self.prefetch.borrow_mut();
         prefetch.is_under_way = false;
-        is_complete && !prefetch.has_missed
+        !prefetch.has_missed
     }
 
     fn stored(&self, key: &[u8]) -> Option<Bytes> {

@@ -21,12 +21,15 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("disk_full", "Whether writes that add data are refused", |node| {
         node.state.room().is_full.into()
     });
+    watch("accounts_refused", "Large accounts that this disk has no more room for", |node| {
+        node.view.load().as_ref().map_or(0, |view| view.refused_accounts().len() as u64)
+    });
     watch("spool_bytes", "Disk used for members that lag", |node| node.spool.disk_bytes());
     watch("spool_limit_bytes", "The bound on that", |node| node.spool.limit_bytes());
     watch("spool_lost_bytes_total", "Entries dropped that such a member lacked", |node| {
         node.spool.lost_bytes()
     });
-    watch("cleanups_pending", "Removed replicas whose data is still on disk", |node| {
+    watch("cleanups_pending", "Removed replicas that await cleanup", |node| {
         node.state.cleanups_pending() as u64
     });
     watch("unadopted_copies", "Copies from version 0.2 that have no sums yet", |node| {

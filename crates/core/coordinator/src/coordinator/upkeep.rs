@@ -8,7 +8,7 @@ use crate::{
     outbox::Storing,
 };
 use quillmark_liveness::{Duty, LivenessSnapshot};
-use quillmark_placement::NodeState;
+use quillmark_placement::{NodeState, Space};
 use std::sync::Arc;
 
 impl Coordinator {
@@ -60,6 +60,17 @@ impl Coordinator {
             let (placement_driver, desk) = self.placement_driver_at_desk();
             placement_driver.pursue(desk);
         }
+    }
+
+    pub(super) fn observe_space(&mut self, space: Space) {
+        let [at_best, at_worst] = self.swings.observe(space, self.now);
+        self.metadata_client.space = Some(at_best);
+        let before = self.monitor.refused_accounts();
+        let refused = at_worst.accounts_to_refuse(before);
+        if before.is_empty() && !refused.is_empty() {
+            tracing::warn!("the disk is nearly full, so its largest accounts may add no data");
+        }
+        self.monitor.refuse_accounts(refused);
     }
 
     /// Draws the consequences of a newly durable map.

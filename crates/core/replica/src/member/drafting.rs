@@ -10,7 +10,7 @@ use super::{
     agreement::{Agreement, Retry, Slot, Source},
 };
 use crate::{
-    Beside, DraftOrder, Drafted, Outcome, Task, Turn,
+    Beside, DraftOrder, Drafted, Task, Turn,
     apply::{Answer, PREPAID_REPLY_BYTES},
     consensus::memory_of,
 };
@@ -23,10 +23,6 @@ use std::time::Duration;
 const OUTSTANDING: usize = 32;
 /// How many a follower that is catching up may draft before they are durable, for the same reason.
 const AHEAD_OF_DISK: u64 = 64;
-/// A larger task is never run in the replica's turn, where it would hold up other groups.
-const MAX_SMALL_TASK_COST: usize = 2 << 10;
-/// Nor are tasks that come to more in one turn.
-const MAX_TURN_COST: usize = 8 << 10;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
 
@@ -42,6 +38,7 @@ impl<T> Member<T> {
     pub(super) fn work_out(&mut self, turn: &mut Turn<'_, T>) {
         let last = self.lasting.agreement.as_ref().and_then(|it| it.last());
         if last.is_some_and(|position| !self.consensus.holds(position)) {
+            self.agreement().superseded = None;
             self.start_over(turn);
         }
         self.order_drafts(turn);
@@ -50,26 +47,6 @@ impl<T> Member<T> {
         self.store_agreed(turn);
         self.settle_doubts(turn);
         self.lasting.agreement.take_if(|it| it.is_empty());
-    }
-
-    /// Runs `task` now if it is small and needs only memory, and otherwise queues it.
-    pub(super) fn run(&mut self, task: Task, turn: &mut Turn<'_, T>) {
-        let cost = task.cost();
-        self.spent += cost;
-        let is_small = cost <= MAX_SMALL_TASK_COST || matches!(task, Task::Store { .. });
-        if !is_small || self.spent > MAX_TURN_COST {
-            return turn.hand_to_applier(task);
-        }
-        for outcome in turn.run_or_hand_over(task) {
-            match outcome {
-                Outcome::Drafted(drafted) => self.take_draft(drafted, turn),
-                Outcome::Readout(readout) => self.take_readout(readout, turn),
-                Outcome::Unreadable(_) => self.condemn(turn),
-                Outcome::Tell(_) | Outcome::SendSnapshot(_) | Outcome::Enforced(_) => {
-                    unreachable!("these are queued")
-                }
-            }
-        }
     }
 
     /// The last entry that has gone to the applier.
@@ -86,7 +63,7 @@ impl<T> Member<T> {
     /// What goes with this member's messages.
     pub(crate) fn opinion(&self) -> Option<Opinion> {
         let salvaged = || self.lasting.salvaged.as_ref().map(|guesses| guesses[0]);
-        match self.lasting.agreement.as_ref().and_then(|it| it.latest()).or_else(salvaged) {
+        match self.lasting.agreement.as_ref().and_then(|it| it.told()).or_else(salvaged) {
             Some(receipt) => Some(Opinion { receipt, is_agreed: false }),
             None => self.consensus.receipt().map(|receipt| Opinion { receipt, is_agreed: true }),
         }
@@ -175,17 +152,8 @@ impl<T> Member<T> {
                 true => Beside::Sync,
                 false => Beside::Nothing,
             };
-            static MODE: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-                std::env::var("QM_DRAFT").map_or(2, |it| it.parse().unwrap())
-            });
-            let is_inline = *MODE == 0 || *MODE == 1 && self.consensus.is_leader();
-            let beside = if *MODE == 0 { Beside::Nothing } else { beside };
             let order = DraftOrder { index, entry, generation, is_careful, is_awaited, beside };
-            if is_inline {
-                self.run(Task::Draft(order), turn)
-            } else {
-                turn.hand_to_applier(Task::Draft(order))
-            }
+            turn.hand_to_applier(Task::Draft(order));
         }
     }
 
@@ -204,12 +172,7 @@ impl<T> Member<T> {
         }
         self.consensus.agree(index, receipt);
         turn.budget.begin_applying(bytes);
-        static STORE: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("QM_STORE").is_ok());
-        if *STORE {
-            return turn.hand_to_applier(Task::Store { index, bytes });
-        }
-        self.run(Task::Store { index, bytes }, turn);
+        turn.hand_to_applier(Task::Store { index, bytes });
     }
 
     fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {
@@ -249,6 +212,7 @@ impl<T> Member<T> {
         {
             agreement.careful_through = agreement.careful_through.max(contradiction.index);
             agreement.redraft = Some(Retry::after(agreement.redraft, turn.now));
+            agreement.superseded = agreement.told();
             turn.effects.contradicted.push(turn.group);
         } else {
             return;

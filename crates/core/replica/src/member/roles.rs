@@ -126,6 +126,21 @@ impl<T> Member<T> {
                     .any(|id| id != self.id() && membership.votes(id) && live(id)))
     }
 
+    /// Whether a voter is missing, and those at hand need snapshots that keep failing. This copy may be
+    /// damaged, and they may reach the missing voter, whose copy is not.
+    pub(super) fn must_make_way(&self, turn: &Turn<'_, T>) -> bool {
+        let (id, membership) = (self.id(), self.consensus.membership());
+        // One that says it has nothing is damaged itself, and may resume with all its log.
+        let lags = |other| {
+            self.consensus.is_beyond_reach(other) && self.consensus.presumed_matched(other) > 0
+        };
+        let is_unsupplied = |other| self.lasting.followers.is_mute(other) && lags(other);
+        let is_present = |other| other == id || turn.is_present(other);
+        !membership.has_quorum(|it| is_present(it) && !is_unsupplied(it))
+            && membership.has_quorum(is_present)
+            && membership.members().any(|it| membership.votes(it) && !is_present(it))
+    }
+
     pub(super) fn resign(&mut self, turn: &mut Turn<'_, T>) {
         let (id, term) = (self.id(), self.consensus.term());
         for other in self.consensus.membership().members().filter(|&other| other != id) {

@@ -1,6 +1,6 @@
 //! What a node says of itself and of the map, without waking any group.
 
-use crate::Node;
+use crate::{Node, space};
 use quillmark_coordinator::View;
 use quillmark_model::{Condition, Disk, NodeId, Strain};
 use quillmark_placement::{Map, NodeRecord, NodeState};
@@ -78,6 +78,7 @@ pub(crate) fn census(node: &Node) -> Census {
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
     let mut census = quillmark_wiring::census(&view, condition_of);
+    census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::copies::notices(node));
     let damaged = quillmark_health::set_of(node.state.groups_marked(Mark::Damaged));
     Census { waiting, groups_moving, is_strained, damaged, ..census }

@@ -24,9 +24,10 @@ use super::{
     READ, State,
     ceiling::is_prop,
     keys::{TABLES, Table},
+    usage::Usage,
 };
 use crate::{
-    error::{OrFatal, fatal},
+    error::fatal,
     signal::{self, Signal},
 };
 use parking_lot::Mutex;
@@ -79,6 +80,7 @@ pub(super) struct Compaction {
     runs: AtomicU32,
     /// Held while the files are listed, so that an older list never replaces a newer.
     listing: Mutex<()>,
+    pub(super) usage: Mutex<Arc<Usage>>,
     shared: Signal<Shared>,
 }
 
@@ -103,8 +105,8 @@ impl Compaction {
     pub(super) fn new(filters: Filters, sizes: &crate::Options, run_bytes: u64) -> Compaction {
         let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
         let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
-        let (runs, listing, shared) = Default::default();
-        Compaction { filters, file_bytes, run_bytes, runs, listing, shared }
+        let (runs, listing, usage, shared) = Default::default();
+        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared }
     }
 
     pub(super) fn close(&self) {
@@ -198,7 +200,7 @@ impl State {
         let compaction = &self.0.compaction;
         let _listing = compaction.listing.lock();
         let mut tables = <[Vec<File>; TABLES]>::default();
-        let files = self.0.database.live_files().or_fatal(READ).into_iter().map(File::from);
+        let files = self.0.latest.renew(&self.0.database).into_iter();
         for file in files.filter(|file| !is_prop(file)) {
             let table = file.first.first().and_then(|&table| tables.get_mut(usize::from(table)));
             table.unwrap_or_else(|| fatal(READ, "a file is of no known table")).push(file);
@@ -211,6 +213,8 @@ impl State {
             runs = runs.max(depth);
         }
         compaction.runs.store(runs, Relaxed);
+        let usage = Arc::new(Usage::of(&tables));
+        *compaction.usage.lock() = usage;
         self.0.room.note_tables(tables.iter().map(Vec::len).sum());
         compaction.filters.pace.is_short.store(self.room().is_short(), Relaxed);
         self.0
