@@ -17,6 +17,8 @@ pub struct Options {
     pub delete_delay: Duration,
     /// How long a removed replica may stay in files that hold mostly other data.
     pub max_lingering: Duration,
+    /// How long a deleted key waits for a flush, after which merges can free its space.
+    pub deletion_timeout: Duration,
     /// How many syncs of the log may overlap. A store keeps the number that it was made with.
     pub log_lanes: u64,
     /// The size of one log file.
@@ -65,6 +67,8 @@ impl Options {
             delete_delay: Duration::ZERO,
             // A full node's data turns over twice in that time, so merges get there first.
             max_lingering: Duration::from_secs(3 * 24 * 3600),
+            // A full node flushes about as often anyway.
+            deletion_timeout: Duration::from_secs(30),
             log_lanes: 3,
             log_file_bytes: checkpoint_bytes / 8,
             checkpoint_bytes,

@@ -9,7 +9,7 @@ use super::{
 use crate::signal::{self, Signal};
 use std::{
     hint, mem,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -30,6 +30,9 @@ pub(super) struct Flusher {
     waiters: Signal<Waiters>,
     /// The log's growth since a flush last began, or was called for on its account.
     logged_bytes: AtomicUsize,
+    /// Whether an entry or a number has been deleted since a flush was last called for on that account.
+    has_deletion: AtomicBool,
+    deletion_timeout: Duration,
 }
 
 #[derive(Default)]
@@ -39,7 +42,24 @@ struct Waiters {
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
 }
 
+impl Waiters {
+    fn hasten(&mut self, deadline: Instant) {
+        self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
+    }
+}
+
 impl Flusher {
+    pub(super) fn new(deletion_timeout: Duration) -> Flusher {
+        Flusher { deletion_timeout, ..Flusher::default() }
+    }
+
+    /// Until it is flushed, a deletion frees nothing, and every scan that passes it pays for it.
+    pub(super) fn note_deletion(&self) {
+        if !self.has_deletion.load(Relaxed) {
+            self.has_deletion.store(true, Relaxed);
+        }
+    }
+
     pub(super) fn close(&self) {
         self.waiters.close();
     }
@@ -54,7 +74,7 @@ impl State {
     /// Calls `then` once all earlier writes are durable, forcing a flush after `timeout`.
     pub fn after_flush(&self, timeout: Duration, then: impl FnOnce() + Send + 'static) {
         let (mut waiters, deadline) = (self.0.flusher.waiters.lock(), Instant::now() + timeout);
-        waiters.deadline = Some(waiters.deadline.map_or(deadline, |other| other.min(deadline)));
+        waiters.hasten(deadline);
         waiters.callbacks.push(Box::new(then));
         self.0.flusher.waiters.notify();
     }
@@ -88,6 +108,10 @@ impl State {
 
     fn flush_if_due(&self) -> Option<()> {
         let (signal, buffer) = (&self.0.flusher.waiters, &self.0.buffer);
+        if self.0.flusher.has_deletion.swap(false, Relaxed) {
+            let due = Instant::now() + self.0.flusher.deletion_timeout;
+            signal.lock().hasten(due);
+        }
         let deadline = signal.lock().deadline;
         let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
         let timeout = left.unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL);

@@ -172,7 +172,7 @@ impl State {
             caching: Caching::new(cache_bytes),
             buffer,
             progress: DashMap::default(),
-            flusher: Flusher::default(),
+            flusher: Flusher::new(sizes.deletion_timeout),
             history: History::default(),
             readers_ahead: Arc::default(),
             arrivals: Arrivals::new(sizes.buffer_bytes / 4),
@@ -306,6 +306,9 @@ impl State {
         }
         let is_outcome = keys::number_in(key).is_some()
             && key.get(COPY_PREFIX_BYTES) == Some(&section::OUTCOMES);
+        if value.is_none() && !is_outcome && keys::number_in(key).is_some() {
+            self.0.flusher.note_deletion();
+        }
         match value {
             None if is_outcome => stripe.delete_unique(key),
             value => stripe.set(key, value),

@@ -5,6 +5,7 @@ mod bad_blocks;
 mod bad_blocks_at_random;
 mod cleanup;
 mod damage;
+mod deletions;
 mod directory;
 mod fixture;
 mod footers;

@@ -240,7 +240,7 @@ impl State {
         let Some((table, levels)) = due else {
             let seen = shared.version;
             drop(shared);
-            if room.is_full && tables.contains(&Table::Garbage) && self.settle_next()? {
+            if tables.contains(&Table::Garbage) && self.settle_next(room.is_full)? {
                 return Some(());
             }
             if tables.contains(&Table::Garbage) && self.join_next()? {

@@ -1,35 +1,60 @@
-//! Frees what snapshots have kept, once the disk is full.
+//! Frees what no merge would come back for, in files that have nothing beneath them.
 //!
-//! A merge keeps every value that an open snapshot can see, beside the deletion or the value that
-//! replaced it. In the bottom run no later merge would come back for them.
+//! A flush of keys that were put and deleted again may be such a file, and scans pass over each of its deletions.
+//! And a merge keeps every value that an open snapshot can see, beside the deletion or the value that replaced it.
 
-use super::{BOTTOM, File, Speed, Table, bound_to, ffi};
+use super::{BOTTOM, File, Speed, Table, bound_to, ffi, step::overlapping};
 use crate::state::State;
 
+/// A scan passes fewer than this in about the time of one read.
+const MIN_DELETIONS: u64 = 256;
+
 impl State {
-    /// Rewrites one file that holds such values, and returns whether there was one. `None` once closed.
-    pub(super) fn settle_next(&self) -> Option<bool> {
+    /// Rewrites one such file, and returns whether there was one. Unless the disk `is_full`, a third
+    /// of its keys must be deletions. `None` once closed.
+    pub(super) fn settle_next(&self, is_full: bool) -> Option<bool> {
+        let tables = Table::DATA.into_iter().chain([Table::Meta]);
+        let tables = Vec::from_iter(tables.map(|table| (table, self.0.compaction.files(table))));
+        let mut due = Vec::new();
+        for (table, files) in &tables {
+            let is_due = |file: &&File| {
+                let is_littered = matches!(table, Table::Entries | Table::Numbers)
+                    && file.deletions >= MIN_DELETIONS.max(file.entries / 3);
+                (is_full && file.level == BOTTOM)
+                    || (is_littered && file.level > 0 && is_lowest(files, file))
+            };
+            due.extend(files.iter().filter(is_due).map(|file| (*table, files, file)));
+        }
+        if due.is_empty() {
+            return Some(false);
+        }
         let seen_by_all = match self.property("rocksdb.num-snapshots") {
             0 => u64::MAX,
             _ => self.property("rocksdb.oldest-snapshot-sequence"),
         };
         let numbers = ffi::sequence_numbers(&self.0.database);
-        // Rewritten at the bottom, a file loses its deletions, and all its sequence numbers become 0.
-        let can_settle = |file: &&File| {
+        // Rewritten with nothing beneath, a file loses its deletions, and all its sequence numbers become 0.
+        let can_settle = |file: &File| {
             let Some(&(lowest, highest)) = numbers.get(&file.name) else { return false };
-            file.level == BOTTOM
-                && (file.deletions > 0 || lowest < highest)
+            (file.deletions > 0 || lowest < highest)
                 && highest <= seen_by_all
                 && file.bytes <= self.room().free_bytes / 3
         };
-        for table in Table::DATA.into_iter().chain([Table::Meta]) {
-            let files = self.0.compaction.files(table);
-            let is_sound = |file: &&File| !self.has_damage(bound_to(&files, file));
-            if let Some(file) = files.iter().filter(can_settle).find(is_sound) {
-                self.compact(&[file], BOTTOM, u64::MAX, Speed::Table(table as usize))?;
+        for (table, files, file) in due {
+            if can_settle(file) && !self.has_damage(bound_to(files, file)) {
+                self.compact(&[file], file.level, u64::MAX, Speed::Table(table as usize))?;
                 return Some(true);
             }
         }
         Some(false)
     }
+}
+
+/// Whether no deeper file overlaps `file`, or the neighbours that are bound to it.
+fn is_lowest(files: &[File], file: &File) -> bool {
+    let chain = bound_to(files, file);
+    let (first, last) = (chain.first().unwrap_or(file), chain.last().unwrap_or(file));
+    let deeper = &files[files.partition_point(|it| it.level <= file.level)..];
+    let mut runs = deeper.chunk_by(|one, other| one.level == other.level);
+    runs.all(|run| overlapping(run, &first.first, &last.last).is_empty())
 }

@@ -87,7 +87,7 @@ fn reach<'a>(runs: &[&'a [File]], output: i32, done: &[u8], through: &[u8]) -> V
     files
 }
 
-fn overlapping<'a>(run: &'a [File], first: &[u8], last: &[u8]) -> &'a [File] {
+pub(super) fn overlapping<'a>(run: &'a [File], first: &[u8], last: &[u8]) -> &'a [File] {
     let rest = &run[run.partition_point(|file| *file.last < *first)..];
     &rest[..rest.partition_point(|file| *file.first <= *last)]
 }
