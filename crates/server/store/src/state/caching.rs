@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// Roughly what an entry's filter, and a number, take in the cache.
 const FILTER_BYTES: u64 = 2;
 const NUMBER_BYTES: u64 = 56;
+const FULL_FILTER_BYTES: usize = 5 << 30;
+const FIRST_BALANCE_BYTES: usize = 800 << 20;
 /// One read in this many fills the cache. That soon brings in the blocks that are used most.
 const ADMISSION_INTERVAL: u32 = 16;
 
@@ -42,6 +44,11 @@ impl Caching {
             false => &self.filling,
         }
     }
+}
+
+/// A third of the cache. But filters spare more reads, so a full node's come before all but the first balances.
+pub(super) fn share_of_balances(cache_bytes: usize) -> usize {
+    (cache_bytes / 3).min(cache_bytes.saturating_sub(FULL_FILTER_BYTES).max(FIRST_BALANCE_BYTES))
 }
 
 /// For reads that would only push useful blocks out of the cache.

@@ -154,7 +154,8 @@ impl State {
         Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
         let is_direct = files::allows_direct_io(&directory.state_marker());
-        let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 3);
+        let (balances, balance_bytes) =
+            Balances::within(caching::share_of_balances(sizes.cache_bytes));
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
         let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
