@@ -154,7 +154,8 @@ impl State {
         Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
         let is_direct = files::allows_direct_io(&directory.state_marker());
-        let (balances, balance_bytes) = Balances::within(sizes.cache_bytes / 3);
+        let (balances, balance_bytes) =
+            Balances::within(caching::share_of_balances(sizes.cache_bytes));
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
         let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
@@ -172,7 +173,7 @@ impl State {
             caching: Caching::new(cache_bytes),
             buffer,
             progress: DashMap::default(),
-            flusher: Flusher::default(),
+            flusher: Flusher::new(sizes.deletion_timeout),
             history: History::default(),
             readers_ahead: Arc::default(),
             arrivals: Arrivals::new(sizes.buffer_bytes / 4),
@@ -306,6 +307,9 @@ impl State {
         }
         let is_outcome = keys::number_in(key).is_some()
             && key.get(COPY_PREFIX_BYTES) == Some(&section::OUTCOMES);
+        if value.is_none() && !is_outcome && keys::number_in(key).is_some() {
+            self.0.flusher.note_deletion();
+        }
         match value {
             None if is_outcome => stripe.delete_unique(key),
             value => stripe.set(key, value),
