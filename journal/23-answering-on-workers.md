@@ -1,6 +1,6 @@
 # Answering from memory, and mail that wakes nobody
 
-**Status:** both kept (957f8c6, df2ebf8).
+**Status:** both kept (957f8c6, df2ebf8), but only reads are still answered on the worker. Entries are now [drafted in the pool, during their sync](47-drafts-and-receipts.md#where-a-draft-is-made).
 
 ## Answering on the worker
 

@@ -1,6 +1,6 @@
 # Drafts and receipts
 
-**Status:** in use (21e48fb5). It replaces corroboration. What happens on a proof is in the entries that follow this one.
+**Status:** in use (21e48fb5, 38aa2422). It replaces corroboration. What happens on a proof is in the entries that follow this one.
 
 ## The problem
 
@@ -21,7 +21,7 @@ to its head's sums is right, whatever its ancestry, and no decision to replace a
 ## Choices
 
 **The replica decides, and the applier only evaluates.** The other way round, the applier would have held the tickets, and the replica would have needed
-to hear from it what may be trimmed and what to send. As it is, every reply leaves from a turn that has just obeyed the map, the applier has five outcomes
+to hear from it what may be trimmed and what to send. As it is, every reply leaves from a turn that has just obeyed the map, the applier has six outcomes
 in place of nine, and its tasks have no type parameter.
 
 **The sums and the receipt are inside the summary.** The store's records and the log's keep their layout, so the migration rewrites nothing.
@@ -40,9 +40,32 @@ for a cold read. Both followers are asked, since with one a slow follower would 
 
 **A damaged entry in a node's own memory ends the process.** No follower would take it, and no snapshot would get past it. A restart reads it from the log again.
 
+## Where a draft is made
+
+Two designs were built. In the first (21e48fb5) a small draft is made in the replica's own turn, after a rehearsal has shown that it needs only memory, and is stored there too.
+In the second every draft goes to the apply pool, and is made while the disks sync. The follower's acknowledgement takes the receipt from the applier when its sync ends, so no turn is added.
+af2f8bb2 has both behind switches.
+
+`storm --short --scale 1` on a quiet 32-core machine. Each cell has all its runs, in ms. The first two rows took turns, with link-time optimisation, and the second had the old comparison before moves switched off.
+The other three took turns on another machine of the same kind, without link-time optimisation, so their CPU is not comparable with the first two. The limit's p99 was 2.6 to 3.1, but once 28.
+
+| | Calm | Wave | Hot writes/s, thousands | CPU a write, µs | 16 cores: calm | 16 cores: wave |
+|---|---|---|---|---|---|---|
+| 7c70588, which compares nothing | 5.8, 5.4, 4.7 | 8.3, 5.9, 6.0 | 33, 62, 62 | 283, 248, 260 | 5.5, 4.9, 5.0 | 11.8, 10.1, 10.4 |
+| Drafts and stores in the turn | 7.7, 6.0, 6.2 | 10.2, 9.5, 9.9 | 37, 31, 43 | 293, 273, 274 | 6.7, 6.3, 6.3 | 76, 40, 28 |
+| Drafts in the pool, stores in the turn | 4.9 | 7.7 | 61 | 344 | 7.2, 6.7, 6.5 | 75, 58, 36 |
+| **Both in the pool** | 4.3 | 7.7 | 62 | 345 | 6.1, 5.7, 6.1 | 28, 40, 78 |
+| The same, with no beat | 4.5 | 7.9 | 62 | 364 | 6.2, 5.7, 8.3 | 24, 35, 50 |
+
+I chose the turn first, since it takes the fewest turns and pieces of mail, and expected the counts to decide. They did not: all three drafts of a write then ran on pollers, where
+7c70588 had run one, and the poller was already the bottleneck. In the pool a write takes 13 pieces of mail in place of 10, and six turns there in place of none. But it is no longer rehearsed,
+which took its allocations from 127 to 97, and there is one way to apply.
+
+I also expected the pool to cure the wave on 16 cores, and it did not. There the cores run out, so the wave goes by the CPU of a write, and the pool's wake-ups add to that.
+
 ## What went wrong on the way
 
-- A draft that is made in the replica's turn can overtake one whose result is still in the mailbox. Three tests failed on the assumption that results come in order.
+- A draft that was made in the replica's turn could overtake one whose result was still in the mailbox. Three tests failed on the assumption that results come in order.
 - A read was answered as of an entry that Raft had committed, but that the leader had not taken up, since a membership before it was not yet durable there. The value was right. Seed 288 noticed, and it now waits.
 - The first mark of a typed entry, 0x83, was one bit away from the start of an older membership. The test that flips every bit found that.
 - A leader asked for receipts, and drafted again, on timers of the same length. So it never had a receipt of its own when it asked, and the follower never learned that they differed.
