@@ -1,4 +1,4 @@
-//! The data directories of earlier versions. Never make a sample anew: a new format gets its own.
+//! The data directories of earlier versions. `samples/README.md` says what each holds.
 
 use crate::{
     harness::{Cluster, run, scratch, until},
@@ -6,9 +6,10 @@ use crate::{
 };
 use quillmark_model::METADATA_GROUP;
 use std::fs;
+use tempfile::TempDir;
 use tokio::process::Command;
 
-const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/samples");
+pub(crate) const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/black_box/samples");
 
 #[tokio::test]
 async fn the_disks_of_version_0_2_can_still_be_read_and_written() {
@@ -32,19 +33,32 @@ async fn disks_of_format_8_can_still_be_read_and_written() {
     read_and_write("disks-8").await;
 }
 
-/// A sample is three nodes that were killed, with some writes in the state store and later ones
-/// only in the log. Its map has been edited, and one disk was filled by snapshots.
-pub(crate) async fn start_on_sample(name: &str, flags: &[&str]) -> Cluster {
-    let sample = format!("{SAMPLES}/{name}");
-    let (mut cluster, disks) = (Cluster::start_with(3, flags).await, scratch());
-    let mut unpack = Command::new("tar");
-    run(unpack.args(["-xf", &format!("{sample}.tar.gz"), "-C"]).arg(disks.path())).await.succeeds();
+/// Unpacks a sample into a new folder.
+pub(crate) async fn unpack(name: &str) -> TempDir {
+    let (folder, mut tar) = (scratch(), Command::new("tar"));
+    run(tar.args(["-xf", &format!("{SAMPLES}/{name}.tar.gz"), "-C"]).arg(folder.path()))
+        .await
+        .succeeds();
+    folder
+}
+
+/// A cluster that has the disks of a sample, and has not been started on them.
+pub(crate) async fn stopped_on_sample(name: &str, flags: &[&str]) -> Cluster {
+    let disks = unpack(name).await;
+    let nodes = fs::read_dir(disks.path()).unwrap().count() as u32;
+    let mut cluster = Cluster::start_with(nodes, flags).await;
     cluster.nodes.kill_all().await.unwrap();
-    for node in 1..=3 {
+    for node in 1..=nodes {
         cluster.nodes.restore_data(node, &disks.path().join(format!("node-{node}"))).await.unwrap();
     }
+    cluster
+}
+
+pub(crate) async fn start_on_sample(name: &str, flags: &[&str]) -> Cluster {
+    let mut cluster = stopped_on_sample(name, flags).await;
     cluster.restart_all().await;
     cluster.shell("cluster wait").await.succeeds();
+    cluster.reconnect().await;
     cluster
 }
 

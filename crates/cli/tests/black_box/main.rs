@@ -50,6 +50,7 @@ mod malformed;
 mod map_damage;
 mod membership;
 mod mend;
+mod migration;
 mod monitoring;
 mod mounts;
 mod moves;

@@ -16,7 +16,7 @@ use crate::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Envelope, NodeId, ProtocolVersion, Urgency, Versions};
+use quillmark_model::{Envelope, NodeId, Urgency, Versions};
 use quillmark_telemetry::Telemetry;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -129,11 +129,6 @@ impl Transport {
     /// From now on, links only to peers that can run one of `versions`. At first they are this build's.
     pub fn set_versions(&self, versions: Versions) {
         *self.0.own_versions.write() = versions;
-    }
-
-    /// Whether `peer` spoke `version` or a later one when it last connected.
-    pub fn speaks(&self, peer: NodeId, version: ProtocolVersion) -> bool {
-        self.0.versions.read().get(&peer).is_some_and(|theirs| theirs.newest >= version)
     }
 
     /// Wakes the links that have something queued. Each then writes one frame, if that holds it all.

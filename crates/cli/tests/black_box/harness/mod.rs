@@ -80,10 +80,13 @@ impl Cluster {
         let tls = options.tls.clone();
         let mut nodes = LocalCluster::start(options).await.unwrap();
         nodes.wait_ready(TIMEOUT).await.unwrap_or_else(|error| panic!("{error}"));
-        let options =
-            quillmark_client::Options { timeout: TIMEOUT, tls: tls.clone(), ..<_>::default() };
-        let client = Client::connect(nodes.client_addresses(), options).await.unwrap();
+        let client = connect(&nodes, tls.clone()).await;
         Cluster { nodes, client, tls, directory, _room: room }
+    }
+
+    /// A client keeps to the cluster that it first met, so disks of another need a new one.
+    pub(crate) async fn reconnect(&mut self) {
+        self.client = connect(&self.nodes, self.tls.clone()).await;
     }
 
     pub(crate) fn path(&self, name: &str) -> PathBuf {
@@ -129,6 +132,11 @@ impl Cluster {
     fn assert_alive(&mut self) {
         self.nodes.check_alive().unwrap_or_else(|error| panic!("{error}"));
     }
+}
+
+async fn connect(nodes: &LocalCluster, tls: Option<Credentials>) -> Client {
+    let options = quillmark_client::Options { timeout: TIMEOUT, tls, ..<_>::default() };
+    Client::connect(nodes.client_addresses(), options).await.unwrap()
 }
 
 impl Drop for Cluster {
