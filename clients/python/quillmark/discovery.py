@@ -126,7 +126,6 @@ class Discovery:
     async def _first_span(self, address: str, cluster: str, timeout: float) -> wire.ClusterMap:
         async with aclosing(Node(address, self._credentials, cluster)) as node:
             page = await node.get_map(0, 1, timeout)
-        # Nodes of version 0.2 give no name, and ignore the one in a call.
         if cluster and page.cluster != cluster:
             raise ConnectionError("it belongs to another cluster")
         return page

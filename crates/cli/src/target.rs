@@ -83,8 +83,7 @@ impl Target {
             Ok(client) => {
                 let map = client.map();
                 let first = self.reached.get_or_init(|| map.cluster().into());
-                // Nodes of version 0.2 give no name.
-                ensure!(first.is_empty() || first == map.cluster(), Supplanted);
+                ensure!(first == map.cluster(), Supplanted);
                 return Ok(client);
             }
             Err(error) => error,

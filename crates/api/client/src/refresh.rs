@@ -254,9 +254,7 @@ async fn greet<'a>(address: &'a str, map: &Map, options: &Options) -> Found<'a> 
 
 async fn newer_map(address: &str, node: NodeConnection, known: &Map) -> Option<Map> {
     let page = time::timeout(PAGE_TIMEOUT, fetch_page(address, &node, 0)).await.ok()?.ok()?;
-    // Nodes of version 0.2 give no name, and ignore the one in a call.
-    let is_ours = known.cluster().is_empty() || page.cluster == known.cluster();
-    if !is_ours || page.version <= known.version() {
+    if page.cluster != known.cluster() || page.version <= known.version() {
         return None;
     }
     complete(address, node, page).await.ok()
