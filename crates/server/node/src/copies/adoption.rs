@@ -142,7 +142,11 @@ async fn attempt(node: &Node, group: GroupId) -> Vote {
     if disputes.lock().get(&group).is_some_and(still_holds) {
         return Vote::Disputed;
     }
-    match survey.decide(node, vote).await.unwrap_or(Vote::Early) {
+    let Some(view) = node.view.load_full() else { return Vote::Early };
+    let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
+    let is_replaced = |id| is_gone(&view, id) && !wanted.contains(&id);
+    let rule = |own: &_, others: &[_]| vote(own, others, is_replaced);
+    match survey.decide(node, rule).await.unwrap_or(Vote::Early) {
         Vote::Adopt(adoption) if propose(node, group, adoption, PROPOSAL_TIMEOUT).await => {
             let may_differ =
                 |it: &&CopyReport| it.has_receipt && adoption_in(&it.adoption) != Some(adoption);
