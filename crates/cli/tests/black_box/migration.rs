@@ -4,7 +4,7 @@
 use crate::{
     backup::export,
     formats::{SAMPLES, exported_from, start_on_sample, stopped_on_sample, unpack},
-    harness::{Cluster, GROUPS, Load, Move, account_in, run, scratch, until},
+    harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, run, scratch, until},
     scrub::{await_all_alike, holders, total},
 };
 use quillmark_model::{METADATA_GROUP, Versions};
@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 /// Nothing may depend on the scrubber's coming by.
 const FLAGS: [&str; 1] = ["--scrub-every=0s"];
+const LATE: [&str; 3] = [FLAGS[0], "--allow-fault-injection", "--inject-late-adoption"];
 
 #[tokio::test]
 async fn disks_of_format_5_that_were_stopped_are_migrated_whole() {
@@ -47,8 +48,7 @@ async fn copies_that_were_condemned_or_silently_damaged_are_replaced_and_never_w
 
 #[tokio::test]
 async fn a_silently_damaged_leader_gives_no_wrong_answer_before_its_group_is_adopted() {
-    let flags = [FLAGS[0], "--allow-fault-injection", "--inject-late-adoption"];
-    let mut cluster = stopped_on_sample("disks-8-damaged", &flags).await;
+    let mut cluster = stopped_on_sample("disks-8-damaged", &LATE).await;
     cluster.restart_all().await;
     cluster.reconnect().await;
     let name = cluster.client.get(account_in(0, "still"), "name").await.unwrap();
@@ -56,23 +56,41 @@ async fn a_silently_damaged_leader_gives_no_wrong_answer_before_its_group_is_ado
     assert_holds(&cluster, "disks-8-damaged").await;
 }
 
-/// Version 0.2 had already sent the damage to all but one copy, so nothing can choose the right value.
 #[tokio::test]
-async fn the_last_right_copy_stays_on_the_shelf_or_goes_there() {
+async fn a_damaged_copy_that_has_missed_its_groups_adoption_is_replaced_when_it_returns() {
+    let mut cluster = start_on_sample("disks-8-damaged", &LATE).await;
+    cluster.kill(2).await;
+    cluster.nodes.set_node_arguments(FLAGS.map(Into::into).into());
+    assert!(cluster.nodes.terminate(3, TIMEOUT).await.unwrap().success());
+    cluster.restart(3).await;
+    until("it is adopted", async || cluster.copy(3, 30).await.is_adopted).await;
+    cluster.restart(2).await;
+    await_all_alike(&cluster, &[1, 2, 3], 30).await;
+    assert_holds(&cluster, "disks-8-damaged").await;
+}
+
+/// In both groups, version 0.2 had already sent the leader's damage to a second copy.
+#[tokio::test]
+async fn the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_adopted() {
     let mut cluster = start_on_sample("disks-8-shelved", &FLAGS).await;
-    await_adoption(&cluster).await;
-    cluster.restart_all().await;
     let right = exported_from("disks-8-shelved");
-    // The first was shelved by version 0.2. The second still lagged, and was a witness to a caveat.
-    for group in [1, 2] {
-        let line = format!("export --group {group} --node 3 --shelved");
-        let shelved = cluster.shell(&line).await;
-        let account = format!("\"{}\"", account_in(group, "precious"));
-        assert!(shelved.stdout().contains(&account), "{shelved:?}");
-        assert!(shelved.stdout().lines().all(|it| right.lines().any(|known| known == it)));
-    }
-    let load = Load::everywhere(&cluster);
-    load.finish().await;
+    let is_right = |exported: &str| {
+        exported.lines().count() > 0
+            && exported.lines().all(|it| right.lines().any(|known| known == it))
+    };
+    let named = "the copies of these groups differ: 2;";
+    until(named, async || cluster.shell("status").await.stdout().contains(named)).await;
+    cluster.shell("cluster mend 2 --accept --node 3 --yes").await.succeeds();
+    await_adoption(&cluster).await;
+    await_alike_everywhere(&cluster).await;
+    assert!(is_right(&cluster.shell("export --group 2").await.succeeds()));
+
+    // There the third copy had been replaced too.
+    cluster.restart_all().await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert!(!is_right(&cluster.shell("export --group 1").await.succeeds()));
+    assert!(is_right(&cluster.shell("export --group 1 --node 3 --shelved").await.stdout()));
+    Load::everywhere(&cluster).finish().await;
     cluster.shell("cluster retire 3 --no-wait").await.fails_with("discard-shelved 3");
 }
 
