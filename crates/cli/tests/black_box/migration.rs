@@ -82,15 +82,17 @@ async fn the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_ad
     until(named, async || cluster.shell("status").await.stdout().contains(named)).await;
     cluster.shell("cluster mend 2 --accept --node 3 --yes").await.succeeds();
     await_adoption(&cluster).await;
-    await_alike_everywhere(&cluster).await;
-    assert!(is_right(&cluster.shell("export --group 2").await.succeeds()));
+    await_all_alike(&cluster, &[1, 2, 3], 2).await;
+    assert!(is_right(&cluster.shell("export --group 2 --node 1").await.succeeds()));
 
     // There the third copy had been replaced too.
     cluster.restart_all().await;
     cluster.shell("cluster wait").await.succeeds();
-    assert!(!is_right(&cluster.shell("export --group 1").await.succeeds()));
+    assert!(!is_right(&cluster.shell("export --group 1 --node 1").await.succeeds()));
     assert!(is_right(&cluster.shell("export --group 1 --node 3 --shelved").await.stdout()));
     Load::everywhere(&cluster).finish().await;
+    await_alike_everywhere(&cluster).await;
+    assert_eq!(total(&cluster, "scrub_damaged_total").await, 0);
     cluster.shell("cluster retire 3 --no-wait").await.fails_with("discard-shelved 3");
 }
 
@@ -142,6 +144,8 @@ async fn migrate_through_crashes(sample: &str) {
     }
     cluster.restart_all().await;
     await_adoption(&cluster).await;
+    cluster.reconnect().await;
+    Load::everywhere(&cluster).finish().await;
     assert_holds(&cluster, sample).await;
     await_alike_everywhere(&cluster).await;
 }
@@ -185,6 +189,7 @@ async fn await_adoption(cluster: &Cluster) {
     }
 }
 
+/// Write to every group first. Version 0.2 had two ways to say that one was never written.
 async fn await_alike_everywhere(cluster: &Cluster) {
     cluster.shell("cluster wait").await.succeeds();
     for group in 0..GROUPS {

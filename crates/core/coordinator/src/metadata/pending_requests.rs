@@ -173,12 +173,15 @@ impl PendingRequests {
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
-            if pending_request.asked.is_some() || pending_request.redirections == 0 {
-                pending_request.is_relayed |= self.detours.follow(request, outbox);
-            }
-            if let Some(silent) = pending_request.asked {
-                self.detours.search((request, silent), (map, monitor), now, outbox);
-                pending_request.is_relayed = true;
+            // An operator's command takes no detour. Its caller can ask another node.
+            if !matches!(pending_request.purpose, Purpose::Operator(_)) {
+                if pending_request.asked.is_some() || pending_request.redirections == 0 {
+                    pending_request.is_relayed |= self.detours.follow(request, outbox);
+                }
+                if let Some(silent) = pending_request.asked {
+                    self.detours.search((request, silent), (map, monitor), now, outbox);
+                    pending_request.is_relayed = true;
+                }
             }
             if pending_request.asked == Some(self.leader) || map.node(self.leader).is_none() {
                 let members = members_to_ask(map);

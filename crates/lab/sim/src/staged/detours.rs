@@ -178,14 +178,3 @@ fn a_command_that_was_refused_is_not_carried_out_by_a_late_copy() {
     let is_back = simulation.run_until(5 * SECOND, |it| it.nodes_of(group).contains(&old));
     assert!(!is_back, "a refused move has undone a later one");
 }
-
-#[test]
-fn an_operators_command_is_carried_out_by_a_node_that_is_cut_off_from_the_metadata_leader() {
-    for seed in 0..SEEDS {
-        let (mut simulation, _, [node, ..]) = Simulation::away_from_the_leader(seed);
-        simulation.cut_from_the_leader(node);
-        let command = quillmark_placement::Change::PauseRebalancer(false).into();
-        let token = simulation.command_at(node, command);
-        simulation.await_state("it is answered", |it| it.accepted.contains(&token));
-    }
-}

@@ -3,6 +3,7 @@
 use super::{
     comes_true,
     peers::is_gone,
+    proof::{self, Pace},
     report,
     survey::{Names, Survey, expose},
 };
@@ -45,6 +46,8 @@ type Dispute = (Names, Instant);
 pub(crate) struct Adoptions {
     /// The groups whose copies here may not be adopted.
     pending: Mutex<BTreeSet<GroupId>>,
+    /// The term in which each of those was last read in this boot, as for a vote.
+    read_in: Mutex<BTreeMap<GroupId, u64>>,
     disputes: Mutex<BTreeMap<GroupId, Dispute>>,
 }
 
@@ -67,6 +70,12 @@ impl Adoptions {
 
     pub(crate) fn note(&self, group: GroupId) {
         self.pending.lock().insert(group);
+    }
+
+    /// For a copy that has just been read, and found not adopted.
+    pub(super) fn note_reading(&self, node: &Node, group: GroupId) {
+        self.note(group);
+        self.read_in.lock().extend(term(node, group).map(|term| (group, term)));
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -125,9 +134,15 @@ fn may_need_adoption(copy: &CopyReport, has_entries: bool) -> bool {
 }
 
 async fn attempt(node: &Node, group: GroupId) -> Vote {
-    let Adoptions { pending, disputes } = &node.copies.adoptions;
+    let Adoptions { pending, read_in, disputes } = &node.copies.adoptions;
     let own = block_in_place(|| report::describe(node, group)).unwrap_or_default();
     if !may_need_adoption(&own, own.logged > own.index) {
+        // The leader exposes a copy that it has outvoted, but not one that was away, or if either crashes.
+        let has_voted =
+            read_in.lock().remove(&group).is_some_and(|it| Some(it) == term(node, group));
+        if !has_voted && pending.lock().contains(&group) {
+            proof::prove(node, group, Pace::Awaited).await;
+        }
         pending.lock().remove(&group);
         disputes.lock().remove(&group);
         return Vote::Needless;
@@ -163,6 +178,10 @@ async fn attempt(node: &Node, group: GroupId) -> Vote {
         }
         vote => vote,
     }
+}
+
+fn term(node: &Node, group: GroupId) -> Option<u64> {
+    node.replicas.inspect(group, |it| it.status().term)
 }
 
 /// Shows which copies are alike.

@@ -26,6 +26,8 @@ pub(crate) fn standing(node: &Node, group: GroupId, copy: CopyId) -> Standing {
 pub(crate) fn note_damage(node: &Node, group: GroupId, copy: CopyId) {
     if node.state.amend_mark(group, copy, |mark| mark.or(Some(Mark::Damaged))) {
         tracing::error!(group, "this node's copy fails its proof: check the memory and the disk");
+        // Or a crash would leave it to the scrubber to find that again.
+        node.state.after_vouching(|| ());
     }
 }
 

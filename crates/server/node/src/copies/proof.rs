@@ -28,7 +28,7 @@ pub(super) async fn prove(node: &Node, group: GroupId, pace: Pace) -> Option<Cop
 pub(super) fn note(node: &Node, group: GroupId, mut report: CopyReport) -> CopyReport {
     node.metrics.scrub.proved.add(u64::from(group != METADATA_GROUP));
     if report.finding() == Finding::Unadopted {
-        node.copies.adoptions.note(group);
+        node.copies.adoptions.note_reading(node, group);
     }
     block_in_place(|| marks::note_proof(node, group, &mut report));
     report
