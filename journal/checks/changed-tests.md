@@ -1464,3 +1464,22 @@ The replica's tests, before and after. The verdicts are a second reading, by som
 | The same, and the store | Those of verdicts, caveats, landmarks, readings and appointments, and the sample `readings-1` | `copies/adoption.rs` has the rule for independent copies. | The rest tested what is deleted. A stored reading is skipped, and `disks-8` still holds one. |
 
 The other tests of `scrub.rs`, `spread.rs`, `custody.rs`, `malformed.rs`, `surrender.rs`, `read_errors.rs`, `footers.rs`, `lost_metadata.rs`, `full_disk.rs` and `full_disk_snapshots.rs` changed only in those helpers. `own_reader.rs`, `resumption.rs`, `revival.rs` and `interim_disks.rs` were not changed for this.
+
+## A move to a replica that was called back
+
+Not yet checked by a second reader. `disks_rightly_awaited` in the simulator says when its operator may bring back or destroy an absent disk. It assumed that a silent replica which had been a voter
+before never holds up a move. The replica's rule is narrower (`may_vote` in `reconfigure.rs`): such a one gets its vote early only in the place of an absent voter, since otherwise the group would lose a copy that answers.
+Seed 600000186, with two failed mounts beside filling disks, left such a move waiting for an unmounted disk, as the recovery rule demands, and no operator acted. Every group served.
+The operator now acts in that case too, and the move must then end. No demand on service, time or seeds changed.
+
+## One protocol, and one cluster version
+
+No second reader has checked these yet.
+
+| Before | Now | Why |
+|---|---|---|
+| The transport's tests that links of protocols 6, 7 and 8 are understood, and `notes_of_protocol_5_and_later_are_still_understood` | `the_wire_sample_of_a_link_is_current`, `the_wire_sample_of_every_note_is_current` | Those protocols are gone. |
+| `a_link_of_protocol_4_or_5_is_refused_before_any_of_it_is_read`, and the versions in `a_wrong_hello_is_not_answered` | `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` | The peer gets a hello before the connection is closed, so that it can say why. |
+| `a_map_that_names_an_unknown_protocol_is_refused` | `an_old_build_starts_neither_on_a_disk_of_an_upgraded_cluster_nor_on_an_empty_one` | Such a map must decode, or the node would call it damaged. The coordinator refuses it. |
+| The simulator's check that no two maps share a version | The same, but not for a node whose map a test has damaged | Those tests demand the right map everywhere at the end, and again after a restart with the check in force. In all other runs, replacing a map now fails the seed. |
+| The first draft of `crashes_throughout_the_migration_let_no_damaged_copy_win` | The same name. It writes to every group before it compares copies. | It failed twice. By hand, unwritten groups of 0.2 differed in their heads' bytes and in nothing else. Its kills and limits are as they were. |

@@ -72,6 +72,7 @@ mod second_copy;
 mod security;
 mod shutdown;
 mod slow_names;
+mod space;
 mod spread;
 mod stalled_log;
 mod stalled_store;

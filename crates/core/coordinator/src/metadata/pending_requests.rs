@@ -33,7 +33,7 @@ pub(crate) enum Purpose {
     Versions,
     Done,
     Absent,
-    Full,
+    Filling,
     Needs,
     Destroy,
 }

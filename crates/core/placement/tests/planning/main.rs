@@ -12,5 +12,6 @@ mod rebalancing;
 mod recall;
 mod refusals;
 mod seats;
+mod space;
 mod sums;
 mod zones;
