@@ -41,7 +41,8 @@ An acceptor used to hang up on a stranger's version, so only its own debug log k
 | The export, and every acknowledged posting | Equal; 89,056 | Equal; 69,584 |
 | Copies shelved | 0 | 0 |
 
-CRASHES
+Then five of the samples were opened 186 times, at random, with the scrubber off. Each time one to four nodes were killed with SIGKILL, up to six times, from 4 ms to 4 s after a start. Every other trial had writers.
+That made 1,993 kills. Each trial ended with the sample's export, every acknowledged posting, and three adopted, sound and equal copies of every group. Power cuts were not tried.
 
 ## What was found
 
