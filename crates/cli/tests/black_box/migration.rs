@@ -89,7 +89,7 @@ async fn the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_ad
     cluster.restart_all().await;
     cluster.shell("cluster wait").await.succeeds();
     assert!(!is_right(&cluster.shell("export --group 1 --node 1").await.succeeds()));
-    assert!(is_right(&cluster.shell("export --group 1 --node 3 --shelved").await.stdout()));
+    assert!(is_right(cluster.shell("export --group 1 --node 3 --shelved").await.stdout()));
     Load::everywhere(&cluster).finish().await;
     await_alike_everywhere(&cluster).await;
     assert_eq!(total(&cluster, "scrub_damaged_total").await, 0);
