@@ -4,7 +4,7 @@
 
 ## The problem
 
-[The map's records have checksums](bugs/95-metadata-damage.md), but the map in a node's memory had none. By reading, one flipped bit there could do three things.
+[The map's records have checksums](bugs/95-damaged-metadata.md), but the map in a node's memory had none. By reading, one flipped bit there could do three things.
 A replica whose id had changed would remove itself for good. The next edit would store the damaged page under a fresh checksum, on that disk or in the metadata group. And a new node could be sent it.
 
 ## The options
