@@ -6,7 +6,7 @@ use quillmark_client::Op;
 /// Over the three replicas. A change that lowers a count lowers its ceiling too.
 const CEILINGS: [(&str, f64); 5] = [
     ("replica_turns_total", 8.0),
-    ("replica_mail_total", 11.0),
+    ("replica_mail_total", 14.0),
     ("raft_rebuilds_total", 3.5),
     ("peer_messages_sent_total", 7.0),
     ("state_lookups_total", 3.5),

@@ -1,7 +1,9 @@
 //! Works out what an entry would make of a copy, without storing it.
 
 use crate::{
-    Batch, Cache, Command, Decoded, Ledger, Oversized, format,
+    Batch, Cache, Command, Decoded, Ledger, Oversized,
+    filter::Filter,
+    format,
     head::{self, BadHead},
     overlay::Overlay,
 };
@@ -17,6 +19,7 @@ pub struct Draft {
     pub applied: Applied,
     /// Ascending by key.
     pub changes: Vec<Change>,
+    pub(crate) filter: Filter,
 }
 
 /// What else comes of an entry.
@@ -73,19 +76,8 @@ impl<'a> Stack<'a> {
 
 impl Desk<'_> {
     /// See [`Ledger::prefetch`].
-    pub fn prefetch_reads(&self, requests: &[Request]) -> bool {
+    pub fn prefetch(&self, requests: &[Request]) -> bool {
         self.ledger.prefetch(requests)
-    }
-
-    /// The same for an entry.
-    pub fn prefetch(&self, command: &Command) -> bool {
-        match command {
-            Command::BeginTerm | Command::Configure(_) | Command::Adopt(_) => true,
-            Command::Writes(batch) if !batch.requests.is_empty() => {
-                self.ledger.prefetch(&batch.requests)
-            }
-            Command::Writes(_) | Command::Sweep(_) => false,
-        }
     }
 
     /// Answers a request that does not write, with a checksum of that answer and of all that it rests on.
@@ -146,7 +138,10 @@ impl Desk<'_> {
         if is_signed || !head.summary.is_empty() || matches!(command, Command::Writes(_)) {
             applied.summary = summary.into();
         }
-        (Draft { applied, changes }, Findings { receipt, sweep_after, backdate })
+        (
+            Draft { applied, filter: Filter::of(&changes), changes },
+            Findings { receipt, sweep_after, backdate },
+        )
     }
 }
 

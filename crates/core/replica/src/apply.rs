@@ -7,12 +7,12 @@ mod task;
 
 pub(crate) use answers::{Answer, Answers, PREPAID_REPLY_BYTES};
 pub(crate) use task::Question;
-pub use task::{DraftOrder, Drafted, Outcome, Reading, Readout, Task};
+pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 
 use crate::{Budget, SnapshotOrder};
-use evaluate::{NotInMemory, Reach};
-use quillmark_ledger::{Cache, Draft, Stack};
-use quillmark_model::{Applied, Data, GroupId};
+use evaluate::Reach;
+use quillmark_ledger::{Cache, Draft, Stack, receipt_of};
+use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
 
 /// A task that stores more than this leaves the last of the store's buffer to those that do not.
 const MAX_SMALL_WRITE_BYTES: usize = 2 << 10;
@@ -56,39 +56,32 @@ impl Applier {
     ) {
         let cached_bytes = self.cache.bytes();
         for task in tasks {
-            assert!(self.run(context, &task, Reach::Disk, emit).is_ok(), "a task may use the disk");
+            self.run(context, &task, emit);
         }
         self.account(cached_bytes, context.budget);
     }
 
-    /// Runs `task` if that takes no waiting, and says whether it did. It never passes on an order.
-    pub(crate) fn try_in_memory(
-        &mut self,
-        context: Context<'_>,
-        task: &Task,
-        emit: &mut dyn FnMut(Outcome),
-    ) -> bool {
-        let Context { data, budget, .. } = context;
-        let is_prompt = match task {
-            Task::Draft(_) | Task::Read(_) => true,
-            Task::Store { .. } => data.has_buffer_room() && self.early_orders.is_empty(),
-            _ => false,
-        };
-        let cached_bytes = self.cache.bytes();
-        let has_run = is_prompt
-            && self.stored.is_some()
-            && self.run(context, task, Reach::Memory, emit).is_ok();
-        self.account(cached_bytes, budget);
-        has_run
+    /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.
+    pub fn opinion(&self, replica: ReplicaId) -> Option<Opinion> {
+        let head = self.drafts.last().map(|draft| &draft.applied).or(self.stored.as_deref());
+        let head = head.filter(|head| head.replica == replica && !self.is_condemned)?;
+        Some(Opinion { receipt: receipt_of(head).ok()??, is_agreed: self.drafts.is_empty() })
     }
 
-    fn run(
-        &mut self,
+    /// Works `reading` out, if that takes no waiting and the copy is in service.
+    pub(crate) fn read_in_memory(
+        &self,
         context: Context<'_>,
-        task: &Task,
-        reach: Reach,
-        emit: &mut dyn FnMut(Outcome),
-    ) -> Result<(), NotInMemory> {
+        reading: &Reading,
+    ) -> Option<Readout> {
+        let Context { group, data, budget, unix_micros } = context;
+        let copy = self.stored.as_ref().filter(|_| !self.is_condemned)?.copy;
+        let stack = stack(context, &self.stored, &self.drafts);
+        let readout = evaluate::read(stack, reading, Reach::Memory, budget, unix_micros);
+        readout.filter(|_| !data.is_condemned(group, copy))
+    }
+
+    fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
             Task::Install(applied) => {
@@ -102,7 +95,7 @@ impl Applier {
             Task::Draft(order) if self.is_in_service(context, emit) => {
                 let Applier { stored, drafts, cache, .. } = self;
                 let stack = stack(context, stored, drafts);
-                let result = evaluate::draft(stack, cache, order, reach, budget)?;
+                let result = evaluate::draft(stack, cache, order, budget);
                 // A read that failed has found less than there is.
                 if self.is_in_service(context, emit)
                     && let Some((draft, drafted)) = result
@@ -117,8 +110,13 @@ impl Applier {
                 self.agreed = index;
                 self.store(context, emit);
                 budget.finish_applying(bytes);
-                if reach == Reach::Disk && bytes > MAX_SMALL_WRITE_BYTES {
+                if bytes > MAX_SMALL_WRITE_BYTES {
                     data.spare_reserve();
+                }
+            }
+            Task::Tell(envelope) => {
+                if let opinion @ Some(_) = self.opinion(envelope.from) {
+                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }));
                 }
             }
             Task::Discard => self.discard(),
@@ -126,7 +124,7 @@ impl Applier {
                 let mut readout = None;
                 if self.is_in_service(context, emit) {
                     let stack = stack(context, &self.stored, &self.drafts);
-                    readout = Some(evaluate::read(stack, reading, reach, budget, unix_micros)?);
+                    readout = evaluate::read(stack, reading, Reach::Disk, budget, unix_micros);
                 }
                 let readout = readout.filter(|_| self.is_in_service(context, emit));
                 budget.finish_applying(reading.cost());
@@ -155,7 +153,6 @@ impl Applier {
             }
             Task::Enforced(version) => emit(Outcome::Enforced(*version)),
         }
-        Ok(())
     }
 
     /// Loads the head if need be, and tells the replica when its copy is first found to be condemned.

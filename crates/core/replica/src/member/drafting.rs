@@ -10,7 +10,7 @@ use super::{
     agreement::{Agreement, Retry, Slot, Source},
 };
 use crate::{
-    DraftOrder, Drafted, Outcome, Task, Turn,
+    Beside, DraftOrder, Drafted, Task, Turn,
     apply::{Answer, PREPAID_REPLY_BYTES},
     consensus::memory_of,
 };
@@ -23,10 +23,6 @@ use std::time::Duration;
 const OUTSTANDING: usize = 32;
 /// How many a follower that is catching up may draft before they are durable, for the same reason.
 const AHEAD_OF_DISK: u64 = 64;
-/// A larger task is never run in the replica's turn, where it would hold up other groups.
-const MAX_SMALL_TASK_COST: usize = 2 << 10;
-/// Nor are tasks that come to more in one turn.
-const MAX_TURN_COST: usize = 8 << 10;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
 
@@ -51,24 +47,6 @@ impl<T> Member<T> {
         self.store_agreed(turn);
         self.settle_doubts(turn);
         self.lasting.agreement.take_if(|it| it.is_empty());
-    }
-
-    /// Runs `task` now if it is small and needs only memory, and otherwise queues it.
-    pub(super) fn run(&mut self, task: Task, turn: &mut Turn<'_, T>) {
-        let cost = task.cost();
-        self.spent += cost;
-        let is_small = cost <= MAX_SMALL_TASK_COST || matches!(task, Task::Store { .. });
-        if !is_small || self.spent > MAX_TURN_COST {
-            return turn.hand_to_applier(task);
-        }
-        for outcome in turn.run_or_hand_over(task) {
-            match outcome {
-                Outcome::Drafted(drafted) => self.take_draft(drafted, turn),
-                Outcome::Readout(readout) => self.take_readout(readout, turn),
-                Outcome::Unreadable(_) => self.condemn(turn),
-                Outcome::SendSnapshot(_) | Outcome::Enforced(_) => unreachable!("these are queued"),
-            }
-        }
     }
 
     /// The last entry that has gone to the applier.
@@ -103,8 +81,9 @@ impl<T> Member<T> {
         let Some(agreement) = self.lasting.agreement.as_mut().filter(|_| is_current) else {
             return;
         };
-        self.owes_receipt |=
-            drafted.findings.receipt.is_some() && !agreement.is_settled_elsewhere(drafted.index);
+        self.owes_receipt |= drafted.beside == Beside::Nothing
+            && drafted.findings.receipt.is_some()
+            && !agreement.is_settled_elsewhere(drafted.index);
         if drafted.answers.bytes > PREPAID_REPLY_BYTES {
             self.lasting.pace.spend(drafted.answers.bytes, turn);
         }
@@ -124,7 +103,9 @@ impl<T> Member<T> {
         if others.is_empty() {
             return None;
         }
-        let is_due = earlier.is_some_and(|it| it.at <= turn.now);
+        // The others learn that they differ only from this copy's receipt, which it has just made again.
+        let has_redrafted = self.owes_receipt && agreement.redraft.is_some();
+        let is_due = has_redrafted || earlier.is_some_and(|it| it.at <= turn.now);
         for &other in others.iter().filter(|_| is_due) {
             for body in [consensus.notice(other, self.lasting.retention.settled), Body::AskReceipt]
             {
@@ -166,10 +147,13 @@ impl<T> Member<T> {
             self.agreement().push(Slot { position, bytes, is_careful, drafted: None });
             let (generation, is_awaited) =
                 (self.lasting.generation, self.requests.awaits(position));
-            self.run(
-                Task::Draft(DraftOrder { index, entry, generation, is_careful, is_awaited }),
-                turn,
-            );
+            let beside = match self.consensus.is_fresh(index) && !is_careful {
+                true if self.consensus.is_leader() => Beside::Replication,
+                true => Beside::Sync,
+                false => Beside::Nothing,
+            };
+            let order = DraftOrder { index, entry, generation, is_careful, is_awaited, beside };
+            turn.hand_to_applier(Task::Draft(order));
         }
     }
 
@@ -188,7 +172,7 @@ impl<T> Member<T> {
         }
         self.consensus.agree(index, receipt);
         turn.budget.begin_applying(bytes);
-        self.run(Task::Store { index, bytes }, turn);
+        turn.hand_to_applier(Task::Store { index, bytes });
     }
 
     fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {

@@ -7,6 +7,10 @@ use std::mem;
 
 /// Twice as many as a leader has under way.
 const MAX_READINGS: usize = 16;
+/// A larger one is never run in the replica's turn, where it would hold up other groups.
+const MAX_SMALL_COST: usize = 2 << 10;
+/// Nor are those that come to more in one turn.
+const MAX_TURN_COST: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct Readings {
@@ -53,10 +57,22 @@ impl<T> Member<T> {
                 self.pass_on(Readout::without_result(reading.question), turn);
             } else if position.index <= last && self.consensus.holds(position) {
                 self.readings.running.push(reading.question);
-                turn.budget.begin_applying(reading.cost());
-                self.run(Task::Read(Box::new(reading)), turn);
+                self.run(reading, turn);
             } else {
                 self.readings.push(reading);
+            }
+        }
+    }
+
+    /// Works `reading` out now if it is small and needs only memory, and otherwise queues it.
+    fn run(&mut self, reading: Reading, turn: &mut Turn<'_, T>) {
+        self.spent += reading.cost();
+        let is_small = reading.cost() <= MAX_SMALL_COST && self.spent <= MAX_TURN_COST;
+        match is_small.then(|| turn.read_in_memory(&reading)).flatten() {
+            Some(readout) => self.take_readout(readout, turn),
+            None => {
+                turn.budget.begin_applying(reading.cost());
+                turn.hand_to_applier(Task::Read(Box::new(reading)));
             }
         }
     }
