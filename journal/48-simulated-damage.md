@@ -56,7 +56,7 @@ Each has a staged test, or a test in its crate, unless it says otherwise. A seed
 | 2 of 4,000 | A group without sums had lost one voter while another was leaving. It could not move until it was adopted, nor be adopted until a replacement had voted. | A voter that is gone, and to be replaced, is not waited for. |
 | Staged | An entry that was damaged in the spool was sent, dropped and sent again for ever. | The laggard gets a snapshot. |
 | 1 of 5,000 | A damaged leader reached only a laggard, to which it could send no snapshot. The laggard stayed loyal, though it reached the sound third member. | The leader resigns, and stays out of the election for 2 s. |
-| 2 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. |
+| Staged, after 2 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. Past one and a half times that memory, others still get [only small requests](checks/changed-tests.md) through. |
 | About 1 in 50 | A restarted replica built its log on a stored position and membership that nothing had checked. Its node then failed at every start, or acknowledged entries that it lacked. | Two bytes of the head's link check those alone, which leaves it 48 bits. If they are bad, the directory counts as damaged. |
 | 1 of 30,000 | **A wrong answer.** A sole survivor read carefully, but on top of a draft that it had made only once, from a bad filter. | It reads only what it has stored. |
 

@@ -1494,3 +1494,10 @@ Not yet checked by a second reader. `disks_rightly_awaited` in the simulator say
 before never holds up a move. The replica's rule is narrower (`may_vote` in `reconfigure.rs`): such a one gets its vote early only in the place of an absent voter, since otherwise the group would lose a copy that answers.
 Seed 600000186, with two failed mounts beside filling disks, left such a move waiting for an unmounted disk, as the recovery rule demands, and no operator acted. Every group served.
 The operator now acts in that case too, and the move must then end. No demand on service, time or seeds changed.
+
+## Reads beside a stranded group, in the simulator's seeds with damage
+
+In those seeds every other read is a scan, and so was the read that each sound group had to answer beside one that has no sound copy. Seeds 800000485 and 800131929 failed on that:
+the stranded group's entries had filled the node's 8 KiB for entries, and the scan was refused `BUSY` for two minutes while writes went on. A node in that state takes only small requests, and a scan is never one.
+
+That read is now the two gets that all other seeds use there. Scans are still judged during the storms, and still demanded at the end unless a group is stranded. This is less strict in that one place.

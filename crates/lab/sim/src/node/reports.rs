@@ -45,7 +45,9 @@ impl Simulation {
         let is_cut = |other: NodeId| {
             self.network.cut_until[node as usize][other as usize] > self.event_queue.now()
         };
-        let others = members.map(ReplicaId::node).filter(|&it| it != node);
+        // The map may list a node twice, with one replica on each of two disks.
+        let others =
+            BTreeSet::from_iter(members.map(ReplicaId::node)).into_iter().filter(|&it| it != node);
         others.filter(|&it| self.reaches(node, it) && !is_cut(it)).collect()
     }
 
