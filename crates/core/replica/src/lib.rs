@@ -2,8 +2,8 @@
 //!
 //! A [`Replica`] takes [`Input`]s in turns and returns [`Effects`]. It asks for a timer only while
 //! it has unfinished work, and between writes it is parked in a few hundred bytes. Its entries and
-//! reads go, as [`Task`]s, to the group's [`Applier`]. That runs within the turn if it needs only
-//! memory, and otherwise elsewhere.
+//! reads go, as [`Task`]s, to the group's [`Applier`]. That may block on the disk, and so
+//! runs elsewhere, but for small reads that need only memory.
 //!
 //! A replica is generic over a ticket `T`: whatever the caller needs to deliver a request's reply.
 //! Every ticket that goes in comes out exactly once, with a reply.
@@ -21,7 +21,7 @@ mod status;
 mod turn;
 mod writes;
 
-pub use apply::{Applier, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
+pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 pub use budget::{Budget, Limits};
 pub use consensus::{is_loadable, memory_of};
 pub use replica::{Replica, redirect};

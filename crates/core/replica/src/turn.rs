@@ -1,7 +1,7 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Outcome, Readout, Snapshot, SpoolTask, Task,
+    Applier, Budget, Context, Delivery, Drafted, Reading, Readout, Snapshot, SpoolTask, Task,
 };
 use quillmark_ledger::Adoption;
 use quillmark_model::{
@@ -9,7 +9,6 @@ use quillmark_model::{
     ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
-use smallvec::SmallVec;
 
 /// Something for a replica to act on.
 pub enum Input<T> {
@@ -163,20 +162,17 @@ impl<T> Turn<'_, T> {
         self.effects.tasks.push((self.group, task));
     }
 
-    /// Returns what comes of `task`, if the applier has no earlier one and can run it without waiting.
-    pub(crate) fn run_or_hand_over(&mut self, task: Task) -> SmallVec<[Outcome; 1]> {
-        let Turn { group, budget, unix_micros, .. } = *self;
-        let (mut outcomes, mut has_run) = (SmallVec::new(), false);
-        if self.effects.tasks.iter().rev().all(|(other, _)| *other != group) {
+    /// What comes of `reading`, if the applier has no earlier task and can tell without waiting.
+    pub(crate) fn read_in_memory(&self, reading: &Reading) -> Option<Readout> {
+        let (Turn { group, budget, unix_micros, .. }, mut readout) = (self, None);
+        if self.effects.tasks.iter().rev().all(|(other, _)| other != group) {
             (self.with_idle_applier)(&mut |applier, data| {
-                let context = Context { group, data, budget, unix_micros: &|| unix_micros };
-                has_run = applier.try_in_memory(context, &task, &mut |it| outcomes.push(it));
+                let context =
+                    Context { group: *group, data, budget, unix_micros: &|| *unix_micros };
+                readout = applier.read_in_memory(context, reading);
             });
         }
-        if !has_run {
-            self.hand_to_applier(task);
-        }
-        outcomes
+        readout
     }
 
     pub(crate) fn hand_to_spool(&mut self, task: SpoolTask) {

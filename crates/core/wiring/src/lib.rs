@@ -11,7 +11,7 @@
 //!                             +-> (the peers) -> receive -+
 //! ```
 //!
-//! An entry or a read that needs the disk also goes through [`apply`], and comes back as mail.
+//! Beside the sync, each entry is drafted in [`apply`], and comes back as mail. So does a read that needs the disk.
 //!
 //! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up,
 //! [`snapshots`], and the [`custody`] of copies.

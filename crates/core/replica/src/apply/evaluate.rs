@@ -17,27 +17,20 @@ pub(super) enum Reach {
     Disk,
 }
 
-/// It would have taken the disk, and nothing has changed.
-pub(super) struct NotInMemory;
-
 /// There is no draft if the entry is malformed, and the copy is then marked as unreadable.
 pub(super) fn draft(
     stack: Stack<'_>,
     cache: &mut Cache,
     order: &DraftOrder,
-    reach: Reach,
     budget: &Budget,
-) -> Result<Option<(Draft, Drafted)>, NotInMemory> {
-    let &DraftOrder { index, ref entry, generation, is_careful, is_awaited } = order;
+) -> Option<(Draft, Drafted)> {
+    let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
     let Some(decoded) = Command::decode(entry) else {
         // The copy cannot go on without it, and a snapshot takes the place of both.
         stack.data.note_malformed(stack.group, "an entry of its log");
-        return Ok(None);
+        return None;
     };
     let desk = Stack { is_careful, ..stack }.open(cache);
-    if reach == Reach::Memory && (is_careful || !desk.prefetch(&decoded.command)) {
-        return Err(NotInMemory);
-    }
     let (position, mut answers) = (Position { index, term: entry.term }, Answers::default());
     let (draft, findings) = desk.draft(position, &decoded, |request, result| {
         if is_awaited {
@@ -51,32 +44,35 @@ pub(super) fn draft(
         Command::Adopt(adoption) => (false, adoption.trusted),
     };
     let replica = draft.applied.replica;
-    Ok(Some((draft, Drafted { replica, index, generation, findings, is_sweep, trusted, answers })))
+    Some((
+        draft,
+        Drafted { replica, index, generation, beside, findings, is_sweep, trusted, answers },
+    ))
 }
 
 /// On the leader, each read's deadline is judged by `unix_micros` just before it would run. A follower
-/// judges none, since its clock may be wrong.
+/// judges none, since its clock may be wrong. `None` if the reads are beyond `reach`.
 pub(super) fn read(
     stack: Stack<'_>,
     reading: &Reading,
     reach: Reach,
     budget: &Budget,
     unix_micros: &dyn Fn() -> u64,
-) -> Result<Readout, NotInMemory> {
+) -> Option<Readout> {
     let &Reading { question, position, is_careful, ref requests } = reading;
     let mut readout = Readout::without_result(question);
     let count = position.index.checked_sub(stack.stored.position.index);
     let drafts = count.and_then(|count| stack.drafts.get(..count as usize));
     let requests = RequestBatch::decode(requests.clone()).ok().map(|batch| batch.requests);
-    let (Some(drafts), Some(requests)) = (drafts, requests) else { return Ok(readout) };
+    let (Some(drafts), Some(requests)) = (drafts, requests) else { return Some(readout) };
     let stack = Stack { drafts, is_careful, ..stack };
     if stack.head().position != position || requests.iter().any(|request| request.writes()) {
-        return Ok(readout);
+        return Some(readout);
     }
     let mut cache = Cache::default();
     let desk = stack.open(&mut cache);
-    if reach == Reach::Memory && !desk.prefetch_reads(&requests) {
-        return Err(NotInMemory);
+    if reach == Reach::Memory && !desk.prefetch(&requests) {
+        return None;
     }
     let is_own = question.leader == stack.stored.replica;
     for request in &requests {
@@ -103,5 +99,5 @@ pub(super) fn read(
             false => answers.bytes += reply.encoded_len(),
         }
     }
-    Ok(readout)
+    Some(readout)
 }

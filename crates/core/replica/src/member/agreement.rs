@@ -165,8 +165,7 @@ impl Agreement {
         self.slots.drain(..count).collect()
     }
 
-    /// Those that have come back, up to the first that has not. One that is run in the replica's turn
-    /// can overtake another that is still in its mailbox.
+    /// Those that have come back, up to the first that has not.
     fn returned(&self) -> &[Slot] {
         &self.slots[..self.slots.iter().take_while(|slot| slot.drafted.is_some()).count()]
     }

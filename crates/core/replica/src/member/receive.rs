@@ -5,6 +5,7 @@ use crate::{
     Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Dormant,
     writes::Writes,
 };
+use quillmark_ledger::Command;
 use quillmark_model::{
     Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
 };
@@ -212,6 +213,8 @@ impl<T> Member<T> {
         }
         let later = (position.index + 1..).map_while(|index| self.consensus.entry(index));
         let kept = if reaches { later.collect() } else { Vec::new() };
+        // No snapshot would ever get past it. A restart reads it from the log again.
+        assert!(kept.iter().all(Command::is_intact), "an entry has been damaged in memory");
         (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
         self.lasting.forget_drafts();
         self.requests.abandon(snapshot.from.node(), turn);
@@ -233,7 +236,8 @@ impl<T> Member<T> {
         if is_from_leader {
             self.lasting.election.follow(from, turn.world);
             let body = Body::AppendAccepted { index: applied.position.index };
-            held.push(Envelope::new(turn.group, self.id(), from, term, body));
+            let envelope = Envelope::new(turn.group, self.id(), from, term, body);
+            held.push(Envelope { opinion: self.opinion(), ..envelope });
         }
         let first_index = applied.position.index + 1;
         let entries = (first_index..).map_while(|index| self.consensus.entry(index)).collect();
