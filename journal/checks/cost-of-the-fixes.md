@@ -111,3 +111,34 @@ b91b6c4d held the fourth promise in two runs of three, and 7c70588 in one. The s
 **The later build is slower all the same.** Against the two undisturbed runs of 7c70588, its p99 was about 1.5 ms higher in the calm, 2 in the cleanup and 3 in the wave, where that leaves about 1 ms of room or less.
 The hot groups got 42 to 60% as much in the wave. The whole run took about 13% more CPU, by the medians, where the last section had 6%.
 b91b6c4d did not take turns with the build just before it, so these runs do not show how much of that is due to bug 254's fix. Three runs cannot say how often either build misses. Later fixes were not timed.
+
+## Drafts and receipts, against corroborated writes
+
+c16870ab has [drafts and receipts](../47-drafts-and-receipts.md), made and stored in the apply pool. It took turns with 79fb89a9 on a 32-core EPYC virtual machine. Both were release builds with fat link-time optimisation and no debug information,
+and both got their load from c16870ab's generator, by `--node-binary`. Each round ran the storm on 32 cores and then on 16. The first also ran `quiet-reads`, and the third `overwrites --scale 0.25`.
+A star marks the round that waited 456 s for its host. c16870ab's third waited 29 s, and the others about 2 s or less. The wait is known only for a whole round. Latencies are the stressed node's p99, in ms.
+
+| | c16870ab, 32 cores | 79fb89a9, 32 cores | c16870ab, 16 cores | 79fb89a9, 16 cores |
+|---|---|---|---|---|
+| Calm | 4.2, 36\*, 5.4 | 6.4, 6.1, 6.0 | 5.7, 11.8\*, 8.8 | 7.0, 6.5, 6.7 |
+| Hot | 5.5, 35\*, 6.7 | 7.0, 7.9, 6.8 | 12.5, 16.1\*, 21 | 11.0, 9.2, 9.3 |
+| Wave | 6.9, 55\*, 8.6 | 9.5, 9.0, 9.7 | 23, 31\*, 91 | 41, 79, 57 |
+| Cleanup | 6.5, 49\*, 8.5 | 7.6, 7.7, 7.7 | 14.7, 15.1\*, 51 | 17.2, 15.6, 15.2 |
+| The 10 ms | met, **missed**\*, met | met, met, met | **missed**, **missed**\*, **missed** | **missed**, **missed**, **missed** |
+| Worst second | 9.7, 73\*, 27 | 10.8, 11.1, 11.0 | 42, 41\*, 100 | 48, 96, 69 |
+| The limit | 2.9, 2.9\*, 2.9 | 3.0, 2.8, 2.9 | 2.6, 5.6\*, 3.2 | 2.6, 2.6, 2.7 |
+| Slowest hot group, thousands of writes/s | 12.3, 1.3\*, 7.7 | 5.2, 6.8, 6.4 | 3.7, 3.5\*, 1.9 | 2.8, 1.7, 2.0 |
+| Removals acknowledged, s | 4.9, 6.4\*, 5.4 | 5.7, 5.8, 5.5 | 5.6, 6.2\*, 6.5 | 6.4, 5.8, 5.9 |
+| CPU for a calm write over all nodes, µs | 336, 334\*, 353 | 300, 303, 287 | 322, 328\*, 346 | 285, 291, 290 |
+| The hot groups' writes a second in the wave, thousands | 62, 6.8\*, 38 | 26, 34, 32 | 19.1, 17.7\*, 9.6 | 14.0, 8.9, 10.2 |
+
+No answer was wrong. [storm.csv](../../docs/data/storm.csv) and [reads-and-overwrites.csv](../../docs/data/reads-and-overwrites.csv) have the runs.
+
+On 32 cores 79fb89a9 held the fourth promise in three runs, and c16870ab in two. Only c16870ab's first round was as undisturbed as the other build's. There it was 2.2 ms faster in the calm and 2.6 in the wave,
+and its hot groups got over twice as much in the wave. The disturbed round was not repeated, and no round shows what 79fb89a9 does on so crowded a host.
+**A calm write takes more CPU:** 336 µs against 300, by the medians, where 7c70588 took about 260.
+
+On 16 cores both builds missed in every run. c16870ab was slower beside the hot groups each time, and in its third run 0.19% of the wave's quiet writes were not served.
+The generator shares those cores, and its own lag had a p99 of 18 ms in that run, and 2 to 3 in the others. 7c70588 had had [10.1 to 11.8 ms](../47-drafts-and-receipts.md#where-a-draft-is-made) in that wave, so both later builds are far slower there.
+
+In single runs, a read took 200 µs of CPU against 179, at a p99 of 3.39 ms against 3.10. A blind overwrite took 1,335 µs against 1,036, and 2.64 disk reads against 0.03, at a p99 of 3.58 ms against 3.78.
