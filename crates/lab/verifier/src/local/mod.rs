@@ -144,6 +144,7 @@ impl Cluster {
                 format!("--cluster={}", file.display()),
                 format!("--id={id}"),
                 "--repair-after=8s".into(),
+                "--allow-fault-injection".into(),
             ]);
             command.extend(options.node_flags.split_whitespace().map(String::from));
             let (data, user) =

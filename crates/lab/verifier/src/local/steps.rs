@@ -34,6 +34,9 @@ impl Cluster {
                 self.recorder.log(&Event::ClockSet { node, at: now(), seconds_ahead });
                 self.nodes[node as usize - 1].set_clock(seconds_ahead)?;
             }
+            ("damage", [_, ..]) => {
+                self.recorder.damage(rest.split(' ').next().unwrap_or_default(), &nodes).await?
+            }
             ("clone", &[node]) => self.prepare_clone(node).await?,
             ("ousted", _) => {
                 let gave_up = self.await_ousting().await?;
@@ -91,6 +94,7 @@ impl Cluster {
                 node.signal(Signal::SIGCONT)?;
             }
             "condemn" => _ = self.recorder.condemn(id).await,
+            "prove" => self.recorder.prove(id).await?,
             "copy" => node.copy_disk().await?,
             "unmount" => node.unmount()?,
             "put-back" => node.put_back()?,

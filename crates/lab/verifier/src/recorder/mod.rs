@@ -2,6 +2,7 @@
 
 mod calls;
 mod copies;
+mod damage;
 mod export;
 mod link;
 mod load;
