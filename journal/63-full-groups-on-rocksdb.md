@@ -25,6 +25,13 @@ They are loaded at a start, and when a copy arrives. The `postings` example ran 
 Each group was written 4 times as often as on a real node, and all blocks of numbers fitted in the block cache, which flatters "before".
 **With 128 MiB it got worse.** The balances there fill four fifths of their slots, so some are evicted, and their blocks have less cache than they had. That cause was not confirmed.
 
+On three real nodes, `full-keys` ran at a two-hundredth of its size, with shorter windows. Each group had its true rate, but the memory was not scaled down. This pair differs by a whole release, and not by this change alone.
+
+| Disk reads for each posting, on its three replicas | First 10 s after the restart | Next 40 s |
+|---|---|---|
+| 79fb89a9 | 1.79 | 0.442 |
+| Now | 0.008 | 0.004 |
+
 *The cache of numbers had two generations,* and forgot the older when the newer was full. So it was sure to keep only half of what its memory held, and was capped at 29 million, of a full node's 48.
 Doubling it would have taken 3.3 GB. It is now set-associative, with 16 ways and 24 bytes a slot, and may take a third of the store's cache.
 A flat third would have left a full node of 8 GiB too little for its filters, so beyond 800 MiB the first 5 GiB go to those.
