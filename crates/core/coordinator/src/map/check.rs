@@ -14,7 +14,7 @@ use quillmark_placement::{Map, Sum};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const PROOF_INTERVAL: Duration = Duration::from_secs(1);
-/// This many take about a millisecond, on the thread that sends heartbeats.
+/// This many take about 1.4 ms, on the thread that sends heartbeats.
 const SPANS_PER_PROOF: usize = 16_384;
 /// For how long a heartbeat's sum counts.
 const SUM_LIFE: Duration = Duration::from_secs(1);

@@ -173,7 +173,7 @@ impl PendingRequests {
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
-            // A leader of an earlier release forgets its refusals, and could obey a later copy.
+            // An operator's command takes no detour. Its caller can ask another node.
             if !matches!(pending_request.purpose, Purpose::Operator(_)) {
                 if pending_request.asked.is_some() || pending_request.redirections == 0 {
                     pending_request.is_relayed |= self.detours.follow(request, outbox);

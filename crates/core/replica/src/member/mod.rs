@@ -51,7 +51,7 @@ pub(crate) struct Member<T> {
     lasting: Lasting,
     requests: Requests<T>,
     readings: Readings,
-    /// The cost of the tasks that this turn has given the applier.
+    /// The cost of this turn's readings.
     spent: usize,
     /// Whether it has a receipt that its leader may need, and has not been sent.
     owes_receipt: bool,
