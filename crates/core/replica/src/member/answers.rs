@@ -16,8 +16,8 @@ impl<T> Member<T> {
             return 0;
         }
         let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
-        let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count()).max(1);
-        acknowledgements as u8 + u8::from(self.drafted() <= consensus.handed())
+        let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count());
+        (acknowledgements as u8 + u8::from(self.drafted() <= consensus.handed())).max(1)
     }
 
     /// Whether it leads, has sent all that it has to everyone, and has nothing else to do.
