@@ -59,6 +59,7 @@ Each has a staged test, or a test in its crate, unless it says otherwise. A seed
 | Staged, after 2 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. Past one and a half times that memory, others still get [only small requests](checks/changed-tests.md) through. |
 | About 1 in 50 | A restarted replica built its log on a stored position and membership that nothing had checked. Its node then failed at every start, or acknowledged entries that it lacked. | Two bytes of the head's link check those alone, which leaves it 48 bits. If they are bad, the directory counts as damaged. |
 | 1 of 30,000 | **A wrong answer.** A sole survivor read carefully, but on top of a draft that it had made only once, from a bad filter. | It reads only what it has stored. |
+| 66 of 7,000 | Once drafts ran in the apply pool, a leader that lacked only its own draft asked for two answers before its next turn, with no timer behind them. | It asks for one. Five of the seeds that the tests run cover this, and no staged test. |
 
 ### Wrong guesses
 
@@ -67,6 +68,38 @@ Each has a staged test, or a test in its crate, unless it says otherwise. A seed
 - For the leader that makes way, resigning was not enough: it had the longest log, and won again within 2 ms. Stopping its copy did not help either, since a stopped leader with no successor goes on leading.
   The rule at first also fired for a follower that was itself damaged, and so took the lead from a sound copy that was about to be needed.
 - Counting the entries as stranded cured only the leader. It asked for receipts in the very turn in which it discarded its drafts, so its followers never learned that they differed.
+
+## How much it has run
+
+The aim was 100,000 seeds on one commit, and was missed. Each fix began the run again, on a machine that gave it about five cores.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 445c449d | About 30,000, by the time that they took | The sole survivor's wrong answer |
+| 85978aff | 35,000, from 800,100,000 | No wrong answer. In 800129519 the simulator counted one node twice. In 800131929 it [demanded a scan of a full node](checks/changed-tests.md). In 800132232 a destroyed disk ran on. That disk seems never to have been admitted, and the cause is **not known**. |
+| 29c382ff | 7,000, from 800,135,000 | No wrong answer. In 66, a leader asked for two answers. |
+| 4de1e1b3 | 2,000, from 800,000,000 | None |
+
+Of the 35,000, 284 were excused from healing for want of a sound copy. The older excuses ended 412 more: 267 disasters that left a group no copy, and 145 with two disks of a group at fault.
+Their backups were confirmed 361,216 times, all rightly, and refused 34,156 times.
+
+## Planted mistakes
+
+All 19 are caught, and so are the simulator's 41 older ones. They ran on several commits, and not again on the last.
+
+| Patch | Caught by |
+|---|---|
+| `store-on-commit`, `answer-alone`, `receipt-without-replies`, `survivor-trusts-caches`, `take-unproved-snapshot` | A copy that no fault has touched is wrong. `receipt-without-replies` takes about 400 seeds. |
+| `count-own-receipt`, `read-one-copy` | A wrong answer |
+| `receipt-without-sums`, `proof-skips-head` | A wrong copy proves itself. |
+| `skip-old-record`, `keep-deposed-drafts` | A false alarm, in a seed without damage |
+| `store-before-commit` | The replica's own assertion |
+| `leave-entries-unchecked` | Two entries are committed at one index. |
+| `surrender-unproved` | A copy is given up beside a damaged one. |
+| `draft-without-care`, `withhold-receipt`, `await-whole-log`, `never-resume` | A group stays stopped. |
+| `draft-trusts-head` | Only a staged test, with a sole survivor. It passed 1,500 seeds, since any second copy contradicts such a draft. |
+
+Three mistakes have no patch. A snapshot has no entries to leave unchecked. A sender that counts its sums anew, and a backup that proves the live copy afterwards, would be in code that the simulator does not run.
 
 ## Limits
 
