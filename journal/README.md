@@ -73,6 +73,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 59. [Counts to tune against](59-counts.md). A posting's steps under ceilings in tests, and the huge pages that stalled the load generator.
 60. [An honest benchmark of full groups](60-honest-full-groups.md). Aged stores, a sparse wave, a cold start, and four runs that stand for 470 GiB.
 61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.
+62. [The wave on 16 cores](62-wave-on-16-cores.md). The pollers wait for cores, and no setting that was tried cures it.
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
 
 ## Checks
