@@ -30,7 +30,7 @@ Moves, their proofs, staging and the gateway cost no more than before. The map's
 **The pollers wait for cores.** With drafts in the apply pool, a poller ran for 26 to 54% of the wave, and waited for 38 to 65%. In 7c70588 those were about 65% and 23%.
 Of the time in rounds of over 4 ms, about three quarters was spent waiting for a core, a fifth running, and a twentieth asleep, which includes locks.
 
-Each node's seven reserved workers and apply threads have [the poller's weight](44-thread-priorities.md), and together they took 3.1 to 5.4 cores. They are the likely competitors, but no trace has shown who held those cores.
+Each node's seven reserved workers and apply threads have [the poller's weight](44-thread-priorities.md), and together they took 3.3 to 5.4 cores. They are the likely competitors, but no trace has shown who held those cores.
 
 ## Options
 
@@ -53,7 +53,7 @@ None was taken: they were not timed on 32 cores, and row 4 would make a draft wa
 
 ## Wrong guesses
 
-- **That quiet groups starve on bulk threads.** Those do wait four to seven times as long as they run. But keeping quiet groups off them gave the worst rows. More work at the poller's weight seems to cost more than it saves.
+- **That quiet groups starve on bulk threads.** Those do wait three to eight times as long as they run. But keeping quiet groups off them gave the worst rows. More work at the poller's weight seems to cost more than it saves.
 - **That the poller waits for locks whose holders have lost their cores.** On a crowded machine it did wait up to 49 ms in a lookup, and a reserved worker 62 ms for the copies' progress.
   The flusher, which locks all 1,021 stripes at once, looked the worst of these. But locks are a twentieth of the long rounds at most, and row 1 gained nothing.
 - **That contended locks give the core away,** since they yield before they sleep. That was 1% of the time for which pollers were displaced.
