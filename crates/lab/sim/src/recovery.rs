@@ -74,8 +74,6 @@ impl Simulation {
     /// and beside a bad copy it must become as good as new, if the map can still be edited.
     pub(crate) fn recover_the_rest(&mut self, stranded: Stranded) {
         trace!(self, "some groups are stranded");
-        // Their entries may fill a node's memory. It then takes only small requests, and no scan is one.
-        self.oracle.history.has_scans = false;
         let lost = [self.groups_lost_to_bad_copies(), self.groups_without_sound_copy()].concat();
         self.demand_service(SERVICE_TIMEOUT);
         if stranded != Stranded::TwoDisks && !lost.contains(&METADATA_GROUP) {

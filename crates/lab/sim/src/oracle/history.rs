@@ -49,8 +49,6 @@ struct Record {
     /// What came of the one time that it ran.
     outcome: Option<Reply>,
     complete: bool,
-    /// For a read.
-    is_scan: bool,
 }
 
 #[derive(Default)]
@@ -85,14 +83,7 @@ struct Group {
 
 impl History {
     pub(crate) fn begin(&mut self, operation: Operation) -> OperationId {
-        let is_scan = self.has_scans && self.operations.len() % 2 == 1;
-        self.operations.push(Record {
-            operation,
-            floor: None,
-            outcome: None,
-            complete: false,
-            is_scan,
-        });
+        self.operations.push(Record { operation, floor: None, outcome: None, complete: false });
         self.operations.len() - 1
     }
 
@@ -115,6 +106,10 @@ impl History {
         self.operations[id].complete
     }
 
+    fn is_scan(&self, read: OperationId) -> bool {
+        self.has_scans && read % 2 == 1
+    }
+
     pub(super) fn repeats(&self) -> u64 {
         self.repeats
     }
@@ -125,8 +120,7 @@ impl History {
         self.operations[id].floor.get_or_insert(self.groups.entry(group).or_default().newest_told);
         let attempt = self.attempts.len();
         self.attempts.push(Attempt { operation: id, ..Attempt::default() });
-        let read_ops =
-            if self.operations[id].is_scan { account::scan_ops } else { account::read_ops };
+        let read_ops = if self.is_scan(id) { account::scan_ops } else { account::read_ops };
         let ops = deposit.map_or_else(read_ops, |deposit| {
             account::deposit_ops(deposit.amount, receipt(id, deposit))
         });
@@ -190,6 +184,7 @@ impl History {
     }
 
     pub(crate) fn answered(&mut self, id: AttemptId, reply: &Reply) {
+        let is_scan = self.is_scan(self.operation_of(id));
         let attempt = &mut self.attempts[id];
         if let Some(refusal) = reply.refusal() {
             attempt.refused = refusal.reason() != Reason::OutcomeUnknown;
@@ -200,7 +195,7 @@ impl History {
         let state = self.groups.entry(record.operation.group).or_default();
         let writes = record.operation.deposit.is_some();
         let expected = match attempt.fate {
-            _ if !writes && record.is_scan => state.account.scan(reply.version),
+            _ if !writes && is_scan => state.account.scan(reply.version),
             _ if !writes => state.account.read(reply.version),
             Some(Fate::Ran | Fate::Repeated) => record.outcome.clone(),
             Some(Fate::TooLate) | None => None,

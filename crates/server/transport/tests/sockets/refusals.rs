@@ -135,6 +135,19 @@ fn a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard
         assert_eq!(last_words(socket), hello(2, 1));
     }
     eventually(|| node.count("refusals") == 3);
+
+    let lines = include_str!("../samples/link-9.hex").lines().skip(1);
+    let digits = lines.flat_map(|line| (0..line.len()).step_by(2).map(|at| &line[at..at + 2]));
+    let frames: Vec<u8> = digits.map(|pair| u8::from_str_radix(pair, 16).unwrap()).collect();
+    let speak = |versions| {
+        let mut socket = connect(&node);
+        socket.write_all(&[&hello_speaking(versions, 1, 2)[..], &frames].concat()).unwrap();
+        socket
+    };
+    [4..=5, 6..=8, 10..=11].into_iter().for_each(|versions| _ = last_words(speak(versions)));
+    assert!(node.record.messages.lock().is_empty() && node.record.notes.lock().is_empty());
+    let _heard = speak(9..=9);
+    node.await_messages(1);
 }
 
 #[test]
