@@ -1515,3 +1515,8 @@ the stranded group's entries had filled the node's 8 KiB for entries, and the sc
 That read was changed to two gets, which its second reader found looser than needed, and **the change is undone.** Both seeds now pass with scans, but only because a change of timing no longer strands a group in them. The limit stands, and the guarantees state it.
 
 `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` had sent only a hello. It now sends messages and notes behind it, as the test that it replaced did.
+
+## A write beside a large account on a nearly full disk
+
+`two_damaged_copies_with_no_room_for_a_second_are_mended_in_place` failed once in a full run, after both copies had been mended: its write was never taken. It wrote to the one account that fills those disks,
+and a disk that is nearly full now refuses its largest account, as the node's log said. The test had been written before that rule. Its two writes now go to a small account of the same group, which must be served. Sizes, damage and limits are as they were.

@@ -49,9 +49,11 @@ async fn two_damaged_copies_with_no_room_for_a_second_are_mended_in_place() {
         alter(&cluster, node, 0).await;
         cluster.scrub(node, 0).await;
     }
-    write(&cluster, &account, 0..1).await;
+    // On disks this full the large account may add no data, but its group must serve the others.
+    let neighbour = account_in(0, "small");
+    write(&cluster, &neighbour, 0..1).await;
     await_all_like(&cluster, &[1, 2, 3], 0, &sound).await;
     assert_eq!(total(&cluster, "scrub_mended_total").await, 2);
-    write(&cluster, &account, 0..1).await;
+    write(&cluster, &neighbour, 0..1).await;
     disks.iter().for_each(|it| umount2(&cluster.path(it), MntFlags::MNT_DETACH).unwrap());
 }

@@ -9,6 +9,7 @@ use std::{
     io::{self, ErrorKind, Read, Seek, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown},
     path::Path,
+    sync::Mutex,
     thread,
     time::Duration,
 };
@@ -35,6 +36,9 @@ pub(crate) fn make_location(path: &Path) -> io::Result<()> {
 
 /// The same within a location.
 fn make_folders(path: &Path) -> io::Result<()> {
+    // Or one thread could find a folder that another has yet to give its group.
+    static MAKING: Mutex<()> = Mutex::new(());
+    let _alone = MAKING.lock();
     let missing = path.ancestors().take_while(|it| !it.is_dir());
     missing.collect::<Vec<_>>().into_iter().rev().try_for_each(make_folder)
 }
@@ -91,9 +95,12 @@ pub(crate) fn write_gently(path: &Path, blocks: &[Bytes]) -> io::Result<Bytes> {
 
 fn make_folder(path: &Path) -> io::Result<()> {
     match DirBuilder::new().mode(FOLDER_MODE).create(path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_dir() => Ok(()),
-        made => made.map(|()| inherit_group(path)),
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_dir() => {}
+        made => made?,
     }
+    // Another node may have only just made it, and files would take the group that it has so far.
+    inherit_group(path);
+    Ok(())
 }
 
 fn make_file(path: &Path) -> io::Result<File> {
