@@ -92,6 +92,7 @@ How the promises were checked, and what each check found.
 - [A ninth time](checks/promises/ninth-check.md). The same, on commit 03d86532, with stagings of most of bugs 224 to 259.
 - [A tenth time](checks/promises/tenth-check.md). The same, on commit 257d122a. It showed no new bug, and left two alarms unsettled.
 - [An eleventh time](checks/promises/eleventh-check.md). Most of the same, on commit deea6af3. It showed a few needless elections, and no wrong answer in its records.
+- [A twelfth time](checks/promises/twelfth-check.md). The verifier, now with damaged copies, and zones and filling disks, on commit d98a024d. It showed no wrong answer.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.

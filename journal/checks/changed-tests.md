@@ -1490,14 +1490,12 @@ Someone who wrote none of it compared each test above with its form in 79fb89a9,
 
 ## A move to a replica that was called back
 
-Not yet checked by a second reader. `disks_rightly_awaited` in the simulator says when its operator may bring back or destroy an absent disk. It assumed that a silent replica which had been a voter
+`disks_rightly_awaited` in the simulator says when its operator may bring back or destroy an absent disk. It assumed that a silent replica which had been a voter
 before never holds up a move. The replica's rule is narrower (`may_vote` in `reconfigure.rs`): such a one gets its vote early only in the place of an absent voter, since otherwise the group would lose a copy that answers.
 Seed 600000186, with two failed mounts beside filling disks, left such a move waiting for an unmounted disk, as the recovery rule demands, and no operator acted. Every group served.
 The operator now acts in that case too, and the move must then end. No demand on service, time or seeds changed.
 
 ## One protocol, and one cluster version
-
-No second reader has checked these yet.
 
 | Before | Now | Why |
 |---|---|---|
@@ -1520,3 +1518,21 @@ That read was changed to two gets, which its second reader found looser than nee
 
 `two_damaged_copies_with_no_room_for_a_second_are_mended_in_place` failed once in a full run, after both copies had been mended: its write was never taken. It wrote to the one account that fills those disks,
 and a disk that is nearly full now refuses its largest account, as the node's log said. The test had been written before that rule. Its two writes now go to a small account of the same group, which must be served. Sizes, damage and limits are as they were.
+
+## A reading of the edits that had none
+
+Someone who wrote none of them read these edits: the four sections above, the mends that the two earlier second readers made themselves, and those that came with drafts in the apply pool. Only the first row was also tried by running.
+
+| Edit | Verdict |
+|---|---|
+| Gets in place of scans beside a stranded group | **Looser than needed, and undone.** With scans, 26 seeds stranded a group, one of them had a node with no memory left, and none failed for it. A later change of timing can make a seed fail so again. The strict excuse would then cover only a node that holds over one and a half times its memory for entries. |
+| `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` | **Looser, and mended.** It now also shows that the same frames are heard behind a good hello. |
+| The other tests of protocols, and the excuse for a damaged map | As strict. The excuse covers only a node that a test has damaged. |
+| `crashes_throughout_the_migration_let_no_damaged_copy_win` | It demands the sample's contents, and equal copies. Its writes change no key of the sample, but they would hide heads that differ in groups which are never written. |
+| `disks_rightly_awaited` | It excuses more than it did, and rightly: it now mirrors `may_vote`. The operator acts only on an absent disk, and the move must still end. |
+| `two_damaged_copies_with_no_room_for_a_second_are_mended_in_place` | The old test was wrong, since it demanded a write that is now refused by a documented rule. The new one demands the same of the group. That the large account takes writes there is no longer promised. |
+| The mends of `agreement.rs`, `reads.rs`, the ledger's decoder and the simulator's check of removed replicas | As strict as before they were loosened, or stricter. |
+| The mends of `wrong_values.rs`, `scrub.rs`, `laggards.rs`, `spread.rs`, `surrender.rs`, `stuck_file.rs`, `custody.rs`, `mend.rs` and `needless-verdicts` | The same. The test of a damaged leader during a move lost its `cluster wait`, but still awaits each move and three right copies. |
+| `a_prefetch_succeeds_only_if_nothing_would_wait_and_changes_nothing` | As strict for reads. The cases of writes went with their code: only reads are prefetched now. |
+| The replica's fixture | It adds a receipt to an acknowledgement as the wiring does, and no assertion changed. It never sends the late receipt, which is left to the simulator and to real nodes. |
+| The ceilings of a calm posting | **Raised,** for [a change of design](../47-drafts-and-receipts.md): pieces of mail from 10 to 13, and from 11 to 14 on real nodes, and turns in the apply pool from 0 to 6. Those of allocations were lowered. They stage no fault. |

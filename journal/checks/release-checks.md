@@ -161,6 +161,7 @@ All shared one machine of 32 cores, whose load was 100 to 340, and whose host ke
 | `scripts/check-model` | 8e6a2685 | Its first 135 searches and controls came out as expected. It was stopped after two hours. |
 | The promises | 257d122a | See [the tenth check](promises/tenth-check.md). |
 | The promises | deea6af3 and 03cc2244 | See [the eleventh check](promises/eleventh-check.md). |
+| The promises | 8bb4092f, d98a024d and 292d4881 | See [the twelfth check](promises/twelfth-check.md). |
 | The simulator | 03cc2244 | The first 25,000 seeds passed. No more were run. |
 | The review's 112 reproductions | 257d122a | 103 held, two failed, and 7 could not stage their faults. |
 | `storm-full`, the soak and `scripts/planted-bugs` | | Not run on these builds. |
