@@ -79,6 +79,7 @@ The aim was 100,000 seeds on one commit, and was missed. Each fix began the run 
 | 85978aff | 35,000, from 800,100,000 | No wrong answer. In 800129519 the simulator counted one node twice. In 800131929 it [demanded a scan of a full node](checks/changed-tests.md). In 800132232 a destroyed disk ran on. That disk seems never to have been admitted, and the cause is **not known**. |
 | 29c382ff | 7,000, from 800,135,000 | No wrong answer. In 66, a leader asked for two answers. |
 | 4de1e1b3 | 2,000, from 800,000,000 | None |
+| d98a024d | 62,800, from 800,200,000, in lots of 100. Four more lots each ended at a failure. | No wrong answer. **In 800205366 and 800257328 a group with a connected majority did not serve.** In the first, a leader that can supply no laggard makes way, and wins again by its longer log, for as long as a link stays cut. The second was not traced. Two look like faults of the oracle, by their traces alone: in 800228957 a replica sent, after a restart, the vote that it had stored before it, and in 800230545 an old disk held entries that `recover` had displaced. |
 
 Of the 35,000, 284 were excused from healing for want of a sound copy. The older excuses ended 412 more: 267 disasters that left a group no copy, and 145 with two disks of a group at fault.
 Their backups were confirmed 361,216 times, all rightly, and refused 34,156 times.
