@@ -36,7 +36,7 @@ On both commits it ran all of its 54 episodes with `--cuts`, and then more with 
 | Late postings judged | 15,570 | 18,941 | 250 |
 | Exports judged | 18 | 18 | 1 |
 | Copies damaged, in eight ways | 717 | 727 | Not counted |
-| Kills, pauses, cuts | 107, 21, 22 | 107, 20, 21 | 8, 0, 0 |
+| Kills, pauses, cuts | 107, 21, 22 | 107, 20, 21 | 13, 0, 0 |
 | Disks put back, and empty ones | 15, 17 | 15, 17 | 1, 1 |
 | Slowest group to serve, when that was promised | 4.1 s | 2.6 s | 0.2 s |
 | **Cases broken** | **0** | **0** | **0** |
