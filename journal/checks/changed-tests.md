@@ -1508,9 +1508,9 @@ The operator now acts in that case too, and the move must then end. No demand on
 ## Reads beside a stranded group, in the simulator's seeds with damage
 
 In those seeds every other read is a scan, and so was the read that each sound group had to answer beside one that has no sound copy. Seeds 800000485 and 800131929 failed on that:
-the stranded group's entries had filled the node's 8 KiB for entries, and the scan was refused `BUSY` for two minutes while writes went on. A node in that state takes only small requests, and a scan is never one.
+the stranded group's entries had filled the node's 8 KiB for entries, and the scan was refused `BUSY` for two minutes while writes went on. A node in that state takes only small requests, and a scan was never one.
 
-That read was changed to two gets, which its second reader found looser than needed, and **the change is undone.** Both seeds now pass with scans, but only because a change of timing no longer strands a group in them. The limit stands, and the guarantees state it.
+That read was changed to two gets, which its second reader found looser than needed, and **the change is undone.** The node was at fault: it counted the time of a seek as memory. A scan is now as small as its bytes, which `a_node_whose_memory_for_entries_is_exhausted_still_answers_scans` stages.
 
 `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` had sent only a hello. It now sends messages and notes behind it, as the test that it replaced did.
 

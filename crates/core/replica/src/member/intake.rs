@@ -75,7 +75,7 @@ impl<T> Member<T> {
     /// fill it may belong to groups without a majority, which must not stop those that have one.
     fn is_modest(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {
         self.requests.is_empty()
-            && self.lasting.retention.budgeted_bytes.pending == 0
+            && (self.lasting.retention.budgeted_bytes.pending == 0 || !waiting.request.writes())
             && waiting.is_small()
             && !turn.budget.is_behind_with_applying()
     }

@@ -17,6 +17,8 @@ pub(super) struct Waiting<T> {
     pub(super) ticket: T,
     /// The work of starting it. That of a large reply is charged once it is known.
     pub(super) cost: usize,
+    /// The part of `cost` that takes time, and no memory.
+    seeking: usize,
     pub(super) allowance: u32,
     /// Whether it is known to store a large reply.
     pub(super) is_oversized: bool,
@@ -25,13 +27,14 @@ pub(super) struct Waiting<T> {
 impl<T> Waiting<T> {
     pub(super) fn new(request: Request, oversized: Option<Oversized>, ticket: T) -> Waiting<T> {
         let scans = request.ops.iter().filter(|op| matches!(op.kind, Some(Kind::Scan(_)))).count();
-        let cost = request.encoded_len() + REQUEST_OVERHEAD_BYTES + scans * SCAN_OVERHEAD_BYTES;
+        let seeking = scans * SCAN_OVERHEAD_BYTES;
+        let cost = request.encoded_len() + REQUEST_OVERHEAD_BYTES + seeking;
         let allowance = match oversized {
             // With a margin, since what it reads may grow meanwhile.
             Some(Oversized { reply_bytes }) => (reply_bytes + reply_bytes / 4) as u32,
             None => Batch::usual_allowance(&request),
         };
-        Waiting { request, ticket, cost, allowance, is_oversized: oversized.is_some() }
+        Waiting { request, ticket, cost, seeking, allowance, is_oversized: oversized.is_some() }
     }
 
     /// Roughly the most that it can add to a store, if it writes.
@@ -49,7 +52,7 @@ impl<T> Waiting<T> {
     }
 
     pub(super) fn is_small(&self) -> bool {
-        self.known_bytes() <= MAX_SMALL_BYTES
+        self.known_bytes() - self.seeking <= MAX_SMALL_BYTES
     }
 
     pub(super) fn is_bulk(&self) -> bool {

@@ -8,10 +8,26 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
+use quillmark_model::NodeId;
 use quillmark_placement::{Change, Command};
 use quillmark_replica::Limits;
 
 const DAY: Micros = 86_400 * SECOND;
+
+impl Simulation {
+    /// Pauses nodes 4 and 5, and sends a write to the leader of a group that needs them. Returns that leader.
+    fn strand_write(&mut self, padding: usize) -> NodeId {
+        let stuck = self.group_where(|nodes| nodes[1..].iter().all(|&it| it > 3));
+        let leader = self.nodes_of(stuck)[0];
+        self.begin_absence(Absence::Paused(4));
+        self.begin_absence(Absence::Paused(5));
+        let deposit = Deposit { amount: 1, padding, has_id: true };
+        let write = self.begin_operation(stuck, Some(deposit), SECOND);
+        self.attempt(write, leader);
+        self.run_for(SECOND);
+        leader
+    }
+}
 
 #[test]
 fn a_follower_that_restarts_behind_a_cut_link_makes_no_leader_busy() {
@@ -44,16 +60,24 @@ fn entries_of_groups_without_a_majority_stop_no_other_group() {
     let limits = Limits { retained_bytes: 6 << 10, entry_bytes: 8 << 10, ..Limits::default() };
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm_with(seed, 5, 40, |it| it.limits = limits);
-        let stuck = simulation.group_where(|nodes| nodes[1..].iter().all(|&it| it > 3));
-        let leader = simulation.nodes_of(stuck)[0];
-        simulation.begin_absence(Absence::Paused(4));
-        simulation.begin_absence(Absence::Paused(5));
-        let deposit = Deposit { amount: 1, padding: 10_000, has_id: true };
-        let write = simulation.begin_operation(stuck, Some(deposit), SECOND);
-        simulation.attempt(write, leader);
-        simulation.run_for(SECOND);
+        let leader = simulation.strand_write(10_000);
         assert!(simulation.process(leader).budget.entry_bytes() > limits.entry_bytes);
         simulation.demand_service(5 * SECOND);
+    }
+}
+
+#[test]
+fn a_node_whose_memory_for_entries_is_exhausted_still_answers_scans() {
+    let limits = Limits { retained_bytes: 6 << 10, entry_bytes: 8 << 10, ..Limits::default() };
+    let mut simulation = Simulation::calm_with(0, 5, 40, |it| it.limits = limits);
+    let leader = simulation.strand_write(20_000);
+    assert!(simulation.process(leader).budget.entry_bytes() > 2 * limits.entry_bytes);
+    let other = simulation.group_where(|it| it[0] == leader && it[1..].iter().any(|&it| it <= 3));
+    simulation.oracle.history.has_scans = true;
+    for _ in 0..2 {
+        let read = simulation.begin_operation(other, None, SECOND);
+        simulation.attempt(read, leader);
+        assert!(simulation.run_until(SECOND, |it| it.oracle.history.is_complete(read)));
     }
 }
 
