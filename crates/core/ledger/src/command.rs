@@ -4,15 +4,16 @@
 //! |---|---|
 //! | 1 | A mark that no older entry begins with |
 //! | 4 | Its [growth](Batch::growth) |
-//! | 1 | The kind of command |
+//! | 1 | The kind of command, and in the highest bit whether it keeps history |
 //! | 8 | A checksum of all the rest |
-//! | | The last receipt that its proposer knew two copies to have had |
+//! | 8 | Its ledger time |
+//! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
 //! | | The command |
 
 use crate::{Adoption, Batch, format};
 use bytes::Bytes;
 use prost::Message;
-use quillmark_model::{Entry, EntryKind, Membership, Receipt};
+use quillmark_model::{Entry, EntryKind, Membership, Position, Receipt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MARK: u8 = 0xf3;
@@ -20,9 +21,8 @@ const MARK: u8 = 0xf3;
 const MAX_VOTERS: u8 = 15;
 const KIND_AT: usize = 5;
 const CHECKSUM_AT: usize = 6;
-const HEADER_BYTES: usize = 14;
-/// No receipt takes more, nor any command but a batch or a membership.
-const USUAL_BYTES: usize = 80;
+const HEADING_AT: usize = 14;
+const BODY_AT: usize = HEADING_AT + 32;
 /// An older entry without requests is no longer.
 const OLD_BARE_BYTES: usize = 14;
 
@@ -30,6 +30,18 @@ const WRITES: u8 = 1;
 const SWEEP: u8 = 2;
 const CONFIGURE: u8 = 3;
 const ADOPT: u8 = 4;
+const KEEPS_HISTORY: u8 = 0x80;
+
+/// What a proposer says in every entry, beside its command.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Heading {
+    /// The last receipt that it knew two copies to have had.
+    pub agreed: Option<Receipt>,
+    /// The least ledger time of the entry's writes, and of its group afterwards. 0 if it has none.
+    pub time: u64,
+    /// Whether plain writes make history in every account.
+    pub keeps_history: bool,
+}
 
 /// What an entry has a copy do.
 #[derive(Debug, Clone, PartialEq)]
@@ -53,11 +65,13 @@ pub struct Decoded {
     pub command: Command,
     /// `None` if it begins a term, or is of an older format.
     pub checksum: Option<u64>,
+    /// The default, if it has no checksum.
+    pub heading: Heading,
 }
 
 impl Command {
-    /// The entry for it, by a proposer that has stored its copy as far as `agreed`.
-    pub fn to_entry(&self, term: u64, agreed: Option<Receipt>) -> Entry {
+    /// The entry for it.
+    pub fn to_entry(&self, term: u64, heading: Heading) -> Entry {
         let (kind, growth, length) = match self {
             Command::BeginTerm => {
                 return Entry { term, kind: EntryKind::Requests, data: Bytes::new() };
@@ -67,12 +81,15 @@ impl Command {
             Command::Configure(_) => (CONFIGURE, 0, 0),
             Command::Adopt(_) => (ADOPT, 0, 0),
         };
-        let mut data = Vec::with_capacity(HEADER_BYTES + USUAL_BYTES + length);
+        let mut data = Vec::with_capacity(BODY_AT + length);
         data.push(MARK);
         data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
-        data.push(kind);
-        data.resize(HEADER_BYTES, 0);
-        let encoded = postcard::to_extend(&agreed, data).and_then(|mut data| match self {
+        data.push(if heading.keeps_history { kind | KEEPS_HISTORY } else { kind });
+        let [index, agreed_term, hash] =
+            heading.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
+        let words = [0, heading.time, index, agreed_term, hash].map(u64::to_le_bytes);
+        data.extend_from_slice(words.as_flattened());
+        let encoded = match self {
             Command::BeginTerm => Ok(data),
             Command::Writes(batch) => {
                 batch.encode_raw(&mut data);
@@ -81,10 +98,10 @@ impl Command {
             Command::Sweep(time) => postcard::to_extend(time, data),
             Command::Configure(membership) => postcard::to_extend(membership, data),
             Command::Adopt(adoption) => postcard::to_extend(adoption, data),
-        });
+        };
         let mut data = encoded.expect("plain data always encodes");
         let checksum = checksum(&data);
-        data[CHECKSUM_AT..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        data[CHECKSUM_AT..HEADING_AT].copy_from_slice(&checksum.to_le_bytes());
         let kind = if kind == CONFIGURE { EntryKind::Membership } else { EntryKind::Requests };
         Entry { term, kind, data: data.into() }
     }
@@ -101,17 +118,17 @@ impl Command {
                 EntryKind::Requests if data.is_empty() => Command::BeginTerm,
                 EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
             };
-            return Some(Decoded { command, checksum: None });
+            return Some(Decoded { command, checksum: None, heading: Heading::default() });
         }
-        let (checksum, (_, body)) = (verified_checksum(entry)?, split(data)?);
-        let command = match data[KIND_AT] {
+        let (checksum, (heading, body)) = (verified_checksum(entry)?, split(data)?);
+        let command = match kind_of(data)? {
             WRITES => Command::Writes(Batch::from_body(data.slice_ref(body), false)?),
             SWEEP => Command::Sweep(postcard::from_bytes(body).ok()?),
             CONFIGURE => Command::Configure(postcard::from_bytes(body).ok()?),
             ADOPT => Command::Adopt(postcard::from_bytes(body).ok()?),
             _ => return None,
         };
-        Some(Decoded { command, checksum: Some(checksum) })
+        Some(Decoded { command, checksum: Some(checksum), heading })
     }
 
     /// Whether an entry matches its checksum. An older one has none, so only a membership can fail.
@@ -128,7 +145,11 @@ impl Command {
 
     /// The receipt that an entry's proposer knew two copies to have had.
     pub fn agreed_in(entry: &Entry) -> Option<Receipt> {
-        entry.data.first().filter(|&&first| first == MARK).and_then(|_| split(&entry.data)?.0)
+        entry
+            .data
+            .first()
+            .filter(|&&first| first == MARK)
+            .and_then(|_| split(&entry.data)?.0.agreed)
     }
 
     /// What an entry's writes may store that its size does not show.
@@ -145,24 +166,32 @@ impl Command {
     pub fn is_bare(entry: &Entry) -> bool {
         entry.kind == EntryKind::Requests
             && match entry.data.first() {
-                Some(&MARK) => entry.data.get(KIND_AT) != Some(&WRITES),
+                Some(&MARK) => kind_of(&entry.data) != Some(WRITES),
                 _ => entry.data.len() <= OLD_BARE_BYTES,
             }
     }
 }
 
-fn split(data: &[u8]) -> Option<(Option<Receipt>, &[u8])> {
-    postcard::take_from_bytes(data.get(HEADER_BYTES..)?).ok()
+fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
+    let (header, body) = data.split_first_chunk::<BODY_AT>()?;
+    let words = header[HEADING_AT..].as_chunks().0;
+    let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
+    let agreed = (index != 0).then_some(Receipt { position: Position { index, term }, hash });
+    Some((Heading { agreed, time, keeps_history: header[KIND_AT] & KEEPS_HISTORY != 0 }, body))
+}
+
+fn kind_of(data: &[u8]) -> Option<u8> {
+    data.get(KIND_AT).map(|kind| kind & !KEEPS_HISTORY)
 }
 
 fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {
     let stored = u64::from_le_bytes(*data.get(CHECKSUM_AT..)?.first_chunk()?);
-    let is_of_its_kind = (data[KIND_AT] == CONFIGURE) == (*kind == EntryKind::Membership);
+    let is_of_its_kind = (kind_of(data)? == CONFIGURE) == (*kind == EntryKind::Membership);
     (is_of_its_kind && checksum(data) == stored).then_some(stored)
 }
 
 fn checksum(data: &[u8]) -> u64 {
     let mut front = [MARK, 0, 0, 0, 0, 0, 0, 0];
     front[1..CHECKSUM_AT].copy_from_slice(&data[1..CHECKSUM_AT]);
-    xxh3_64_with_seed(&data[HEADER_BYTES..], u64::from_le_bytes(front))
+    xxh3_64_with_seed(&data[HEADING_AT..], u64::from_le_bytes(front))
 }

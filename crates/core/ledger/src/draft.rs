@@ -31,6 +31,8 @@ pub struct Findings {
     pub sweep_after: Option<u64>,
     /// See [`Ledger::backdate`].
     pub backdate: Option<u64>,
+    /// The group's ledger time after it.
+    pub time: u64,
 }
 
 /// A stored copy, as some drafts would leave it.
@@ -95,10 +97,34 @@ impl Desk<'_> {
     pub fn draft(
         self,
         position: Position,
-        Decoded { command, checksum }: &Decoded,
-        mut answer: impl FnMut(&Request, Result<Reply, Oversized>),
+        decoded: &Decoded,
+        answer: impl FnMut(&Request, Result<Reply, Oversized>),
     ) -> (Draft, Findings) {
+        self.try_draft(position, decoded, answer).expect("it waits for whatever it reads")
+    }
+
+    /// The same without waiting. If that cannot be done it has no effect, and its results are void.
+    pub fn draft_in_memory(
+        self,
+        position: Position,
+        decoded: &Decoded,
+        answer: impl FnMut(&Request, Result<Reply, Oversized>),
+    ) -> Option<(Draft, Findings)> {
+        if self.ledger.summary.outcomes.has_records() {
+            return None;
+        }
+        self.ledger.overlay.stay_in_memory();
+        self.try_draft(position, decoded, answer)
+    }
+
+    fn try_draft(
+        self,
+        position: Position,
+        Decoded { command, checksum, heading }: &Decoded,
+        mut answer: impl FnMut(&Request, Result<Reply, Oversized>),
+    ) -> Option<(Draft, Findings)> {
         let Desk { mut ledger, head, receipt } = self;
+        ledger.entry_time = heading.time;
         assert_eq!(position.index, head.position.index + 1, "a copy skipped an entry");
         if checksum.is_some() {
             ledger.format = format::SIGNED_VERSION;
@@ -129,6 +155,12 @@ impl Desk<'_> {
             Command::Configure(membership) => applied.membership = membership.clone(),
             Command::Adopt(adoption) => ledger.adopt(adoption),
         }
+        if ledger.overlay.has_missed() {
+            *ledger.index = None;
+            return None;
+        }
+        let time = ledger.summary.time.max(heading.time);
+        ledger.summary.time = time;
         let (sweep_after, backdate) = (ledger.sweep_after(), ledger.backdate());
         let is_signed = ledger.format == format::SIGNED_VERSION;
         let (mut summary, changes) = ledger.finish();
@@ -138,10 +170,10 @@ impl Desk<'_> {
         if is_signed || !head.summary.is_empty() || matches!(command, Command::Writes(_)) {
             applied.summary = summary.into();
         }
-        (
+        Some((
             Draft { applied, filter: Filter::of(&changes), changes },
-            Findings { receipt, sweep_after, backdate },
-        )
+            Findings { receipt, sweep_after, backdate, time },
+        ))
     }
 }
 

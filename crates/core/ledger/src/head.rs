@@ -23,6 +23,8 @@ pub struct Head {
     pub sums: Sums,
     /// How many [`Adoption`]s it has taken. A group that began with sums counts as having had one.
     pub adoptions: u32,
+    /// The greatest ledger time of any entry or write.
+    pub time: u64,
 }
 
 /// A head that is malformed, or that does not match its own receipt.
@@ -58,7 +60,7 @@ impl Head {
     /// `None` if it is [bad](BadHead).
     pub fn of(applied: &Applied) -> Option<Head> {
         let (receipt, summary) = (receipt_of(applied).ok()?, Summary::decode(&applied.summary)?);
-        Some(Head { receipt, sums: summary.sums, adoptions: summary.adoptions })
+        Some(Head { receipt, sums: summary.sums, adoptions: summary.adoptions, time: summary.time })
     }
 
     /// Whether its sums cover all that the copy should hold.

@@ -29,7 +29,7 @@ mod sums;
 mod tests;
 
 pub use batch::{Batch, Oversized};
-pub use command::{Command, Decoded};
+pub use command::{Command, Decoded, Heading};
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use draft::{Desk, Draft, Findings, Stack};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
@@ -68,6 +68,8 @@ pub struct Ledger<'a> {
     summary: Summary,
     /// The latest format of any entry that has been applied.
     format: u8,
+    /// The ledger time of the present entry.
+    entry_time: u64,
     sweep_after: Option<u64>,
     backdate: Option<u64>,
     index: &'a mut Option<Box<Index>>,
@@ -92,7 +94,7 @@ impl<'a> Ledger<'a> {
         let format = summary.first().copied().unwrap_or(format::FIRST_VERSION);
         let index = &mut cache.outcomes;
         let summary = overlay.demand("its summary", Summary::decode(summary)).unwrap_or_default();
-        Ledger { overlay, summary, format, sweep_after: None, backdate: None, index }
+        Ledger { overlay, summary, format, entry_time: 0, sweep_after: None, backdate: None, index }
     }
 
     /// Reads ahead what some reads need, if the store has it all in memory, and says whether it has.
@@ -235,6 +237,9 @@ impl<'a> Ledger<'a> {
             return Err(Oversized { reply_bytes });
         }
         (self.summary.version, self.summary.numbers) = (version, numbers);
+        if is_change && self.summary.time.max(self.entry_time) != 0 {
+            self.summary.time = self.entry_time.max(self.summary.time + 1);
+        }
         self.overlay.extend(edits);
         Ok(reply)
     }

@@ -7,7 +7,7 @@ pub use flaws::Flaw;
 use crate::overlay::{Span, Visit, scan_through};
 use bytes::Bytes;
 use flaws::Flaws;
-use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+use quillmark_model::{Applied, Change, CopyId, Data, GroupId, PackedChanges};
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
@@ -137,13 +137,14 @@ impl Data for MemoryData {
         self.is_unreadable(group) || self.condemned.borrow().contains(&(group, copy))
     }
 
-    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+    fn write_packed(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) {
         let mut copies = self.copies.borrow_mut();
         let contents = copies.entry((group, applied.copy)).or_default();
         let wrong = self.flaws.borrow_mut().in_write(group, changes);
-        for (key, change) in changes.iter().chain(&wrong) {
+        let wrong = wrong.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        for (key, change) in changes.chain(wrong) {
             match change {
-                Some(value) => contents.insert(key.clone(), value.clone()),
+                Some(value) => contents.insert(key.to_vec(), Bytes::copy_from_slice(value)),
                 None => contents.remove(key),
             };
         }

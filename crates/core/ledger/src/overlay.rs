@@ -104,6 +104,15 @@ impl<'a> Overlay<'a> {
         !prefetch.has_missed
     }
 
+    /// From now on, a read that would wait finds nothing, and is noted.
+    pub(crate) fn stay_in_memory(&self) {
+        self.prefetch.borrow_mut().is_under_way = true;
+    }
+
+    pub(crate) fn has_missed(&self) -> bool {
+        self.prefetch.borrow().has_missed
+    }
+
     fn stored(&self, key: &[u8]) -> Option<Bytes> {
         let mut prefetch = self.prefetch.borrow_mut();
         if let Some((_, value)) = prefetch.found.iter().find(|(found, _)| found == key) {

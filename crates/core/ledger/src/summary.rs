@@ -22,6 +22,9 @@ pub(crate) struct Summary {
     /// A group that held nothing when its sums began counts as adopted once.
     #[serde(skip)]
     pub(crate) adoptions: u32,
+    /// The greatest ledger time of any entry or write.
+    #[serde(skip)]
+    pub(crate) time: u64,
 }
 
 impl Summary {
@@ -31,8 +34,8 @@ impl Summary {
             None => Summary { adoptions: 1, ..Summary::default() },
             Some(&format::SIGNED_VERSION) => {
                 let body = &bytes[..bytes.len().checked_sub(SIGNATURE_BYTES)?];
-                let (summary, restore_epoch, sums, adoptions) = format::decode(body)?;
-                Summary { restore_epoch, sums, adoptions, ..summary }
+                let (summary, restore_epoch, sums, adoptions, time) = format::decode(body)?;
+                Summary { restore_epoch, sums, adoptions, time, ..summary }
             }
             Some(&version) => {
                 let (summary, rest): (Summary, _) = format::decode_front(bytes)?;
@@ -54,7 +57,10 @@ impl Summary {
         match (version, self.restore_epoch) {
             (format::SIGNED_VERSION, epoch) => {
                 let signature = [0u8; SIGNATURE_BYTES];
-                format::encode(version, &(self, epoch, self.sums, self.adoptions, signature))
+                format::encode(
+                    version,
+                    &(self, epoch, self.sums, self.adoptions, self.time, signature),
+                )
             }
             (_, 0) => format::encode(version, self),
             (_, epoch) => format::encode(version, &(self, epoch.to_le_bytes())),

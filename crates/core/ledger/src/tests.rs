@@ -50,7 +50,7 @@ impl Group {
 }
 
 fn encode(batch: Batch) -> Bytes {
-    Command::Writes(batch).to_entry(1, None).data
+    Command::Writes(batch).to_entry(1, Default::default()).data
 }
 
 fn with_data(data: Bytes) -> Entry {

@@ -1,8 +1,9 @@
 //! The state that committed entries are applied to.
 
-use crate::{CopyId, GroupId, Membership, Position, ReplicaId};
+use crate::{CopyId, GroupId, Membership, PackedChanges, Position, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// How far one copy of a group's data has got. It is written atomically with that data, and it
 /// heads every snapshot.
@@ -60,7 +61,24 @@ pub trait Data {
         Some(self.get(group, copy, key))
     }
 
-    /// The same, past any cache or filter that could itself be wrong.
+    /// Appends the value of `key` to `out`, and says whether there is one.
+    fn get_into(&self, group: GroupId, copy: CopyId, key: &[u8], out: &mut Vec<u8>) -> bool {
+        self.get(group, copy, key).inspect(|value| out.extend_from_slice(value)).is_some()
+    }
+
+    /// The same without waiting, or `None` if that would take a read of a file.
+    fn get_cached_into(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        key: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Option<bool> {
+        let value = self.get_cached(group, copy, key)?;
+        Some(value.inspect(|value| out.extend_from_slice(value)).is_some())
+    }
+
+    /// The value of `key`, past any cache or filter that could itself be wrong.
     fn get_uncached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
         let mut found = None;
         self.scan(group, copy, key, &[key, &[0]].concat(), &mut |_, value| {
@@ -118,7 +136,25 @@ pub trait Data {
     }
 
     /// Advances the current copy.
-    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]);
+    fn write_packed(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>);
+
+    /// The same without waiting. If it returns false, nothing was stored.
+    fn try_write(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) -> bool {
+        self.has_buffer_room() && {
+            self.write_packed(group, applied, changes);
+            true
+        }
+    }
+
+    /// Packs changes that come in any order, and writes them. Of two to one key, the later counts.
+    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+        let sorted: BTreeMap<_, _> = changes.iter().map(|(key, value)| (key, value)).collect();
+        let mut packed = Vec::new();
+        for (key, value) in sorted {
+            PackedChanges::push(&mut packed, key, value.as_deref());
+        }
+        self.write_packed(group, applied, PackedChanges::new(&packed));
+    }
 
     /// Whether a write made now would not wait for the disk.
     fn has_buffer_room(&self) -> bool {

@@ -9,6 +9,7 @@ mod ids;
 mod log;
 mod membership;
 mod message;
+mod packed;
 mod position;
 mod receipt;
 mod stamp;
@@ -27,6 +28,7 @@ pub use ids::{
 pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, DialFailure, Envelope, Urgency};
+pub use packed::{ChangeRef, PackedChanges};
 pub use position::Position;
 pub use receipt::{Opinion, Receipt};
 pub use stamp::Stamp;

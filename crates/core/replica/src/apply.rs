@@ -3,6 +3,7 @@
 
 mod answers;
 mod evaluate;
+mod in_memory;
 mod task;
 
 pub(crate) use answers::{Answer, Answers, PREPAID_REPLY_BYTES};
@@ -68,19 +69,6 @@ impl Applier {
         Some(Opinion { receipt: receipt_of(head).ok()??, is_agreed: self.drafts.is_empty() })
     }
 
-    /// Works `reading` out, if that takes no waiting and the copy is in service.
-    pub(crate) fn read_in_memory(
-        &self,
-        context: Context<'_>,
-        reading: &Reading,
-    ) -> Option<Readout> {
-        let Context { group, data, budget, unix_micros } = context;
-        let copy = self.stored.as_ref().filter(|_| !self.is_condemned)?.copy;
-        let stack = stack(context, &self.stored, &self.drafts);
-        let readout = evaluate::read(stack, reading, Reach::Memory, budget, unix_micros);
-        readout.filter(|_| !data.is_condemned(group, copy))
-    }
-
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
@@ -95,13 +83,12 @@ impl Applier {
             Task::Draft(order) if self.is_in_service(context, emit) => {
                 let Applier { stored, drafts, cache, .. } = self;
                 let stack = stack(context, stored, drafts);
-                let result = evaluate::draft(stack, cache, order, budget);
+                let result = evaluate::draft(stack, cache, order, Reach::Disk, budget);
                 // A read that failed has found less than there is.
                 if self.is_in_service(context, emit)
                     && let Some((draft, drafted)) = result
                 {
-                    self.drafts.reserve_exact(usize::from(self.drafts.is_empty()));
-                    self.drafts.push(draft);
+                    self.keep(draft);
                     emit(Outcome::Drafted(drafted));
                 }
             }
@@ -153,6 +140,11 @@ impl Applier {
             }
             Task::Enforced(version) => emit(Outcome::Enforced(*version)),
         }
+    }
+
+    fn keep(&mut self, draft: Draft) {
+        self.drafts.reserve_exact(usize::from(self.drafts.is_empty()));
+        self.drafts.push(draft);
     }
 
     /// Loads the head if need be, and tells the replica when its copy is first found to be condemned.

@@ -3,7 +3,7 @@
 use crate::Shared;
 use bytes::Bytes;
 use quillmark_ledger::MemoryData;
-use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+use quillmark_model::{Applied, CopyId, Data, GroupId, PackedChanges};
 use std::rc::Rc;
 
 pub(crate) struct Store {
@@ -52,8 +52,8 @@ impl Data for Store {
         assert!(!is_unreadable, "group {group} is taken for damaged");
     }
 
-    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
-        self.shared.uncounted(|| self.data.write(group, applied, changes));
+    fn write_packed(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) {
+        self.shared.uncounted(|| self.data.write_packed(group, applied, changes));
     }
 
     fn install(&self, group: GroupId, applied: &Applied) {

@@ -1,7 +1,7 @@
 //! The ways in which a store can go wrong and still report success.
 
 use bytes::Bytes;
-use quillmark_model::{Change, GroupId};
+use quillmark_model::{Change, GroupId, PackedChanges};
 
 /// When a store is wrong about a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,8 +42,8 @@ impl Flaws {
     }
 
     /// What a write stores on top of `changes`.
-    pub(super) fn in_write(&mut self, group: GroupId, changes: &[Change]) -> Vec<Change> {
-        self.take(group, Flaw::Cache, |key| changes.iter().any(|it| it.0 == key));
+    pub(super) fn in_write(&mut self, group: GroupId, changes: PackedChanges<'_>) -> Vec<Change> {
+        self.take(group, Flaw::Cache, |key| { changes }.any(|it| it.0 == key));
         self.take(group, Flaw::OneWrite, |_| true)
     }
 

@@ -29,7 +29,7 @@ impl Copy {
         let (data, drafts) = (&self.data, &self.drafts[..]);
         let stack = Stack { data, group: 0, stored: &stored, drafts, is_careful: false };
         let position = Position { index: stack.head().position.index + 1, term: 1 };
-        let decoded = Command::decode(&command.to_entry(1, None)).unwrap();
+        let decoded = Command::decode(&command.to_entry(1, Default::default())).unwrap();
         let desk = stack.open(&mut self.cache);
         let (draft, findings) = desk.draft(position, &decoded, |_, it| replies.extend(it));
         self.drafts.push(draft);
@@ -151,7 +151,7 @@ fn no_changed_bit_of_an_entry_passes() {
     let agreed = Some(Receipt { position: Position::BOOTSTRAP, hash: 7 });
     let writes = Command::Writes(Batch::new(1, vec![deposit(1, 100)]));
     for command in [writes, Command::Sweep(9), Command::Configure(membership)] {
-        let good = command.to_entry(1, agreed);
+        let good = command.to_entry(1, crate::Heading { agreed, time: 5, keeps_history: true });
         assert_eq!(Command::decode(&good).unwrap().command, command);
         assert!(Command::is_intact(&good) && Command::agreed_in(&good) == agreed);
         for bit in 0..good.data.len() * 8 {
@@ -200,7 +200,7 @@ fn no_entry_with_a_damaged_mark_passes_for_one_of_an_older_format() {
     use quillmark_model::{Membership, ReplicaId};
     let voters = [1, 2, 3].map(|node| ReplicaId::new(node, 1));
     for command in [Command::Configure(Membership::bootstrap(voters.into())), Command::Sweep(1)] {
-        let entry = command.to_entry(1, None);
+        let entry = command.to_entry(1, Default::default());
         for mark in (0..=u8::MAX).filter(|&it| it != entry.data[0]) {
             let data = [&[mark], &entry.data[1..]].concat().into();
             assert!(!Command::is_intact(&Entry { data, ..entry.clone() }), "{command:?} {mark}");

@@ -47,7 +47,7 @@ impl Data for Uncompacted {
         false
     }
 
-    fn write(&self, _: GroupId, _: &Applied, _: &[Change]) {}
+    fn write_packed(&self, _: GroupId, _: &Applied, _: quillmark_model::PackedChanges<'_>) {}
 
     fn install(&self, _: GroupId, _: &Applied) {}
 

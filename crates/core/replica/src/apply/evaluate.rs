@@ -18,10 +18,12 @@ pub(super) enum Reach {
 }
 
 /// There is no draft if the entry is malformed, and the copy is then marked as unreadable.
+/// Nor is there one if it is beyond `reach`.
 pub(super) fn draft(
     stack: Stack<'_>,
     cache: &mut Cache,
     order: &DraftOrder,
+    reach: Reach,
     budget: &Budget,
 ) -> Option<(Draft, Drafted)> {
     let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
@@ -32,11 +34,15 @@ pub(super) fn draft(
     };
     let desk = Stack { is_careful, ..stack }.open(cache);
     let (position, mut answers) = (Position { index, term: entry.term }, Answers::default());
-    let (draft, findings) = desk.draft(position, &decoded, |request, result| {
+    let answer = |request: &_, result| {
         if is_awaited {
             answers.push(request, result, budget);
         }
-    });
+    };
+    let (draft, findings) = match reach {
+        Reach::Memory => desk.draft_in_memory(position, &decoded, answer)?,
+        Reach::Disk => desk.draft(position, &decoded, answer),
+    };
     let (is_sweep, trusted) = match &decoded.command {
         Command::BeginTerm | Command::Sweep(_) => (true, None),
         Command::Writes(batch) => (batch.requests.is_empty(), None),

@@ -1,7 +1,7 @@
 //! What only a leader asks of the Raft library.
 
 use super::{Consensus, membership::decode_membership, wire};
-use quillmark_ledger::Command;
+use quillmark_ledger::{Command, Heading};
 use quillmark_model::{Body, Entry, EntryKind, Membership, Position, ReplicaId};
 use raft::{
     ProgressState,
@@ -80,7 +80,8 @@ impl Consensus {
     /// Returns the new entry's index.
     pub(crate) fn propose(&mut self, command: &Command) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
-        let entry = wire::to_raft_entry(0, command.to_entry(0, self.receipt()));
+        let heading = Heading { agreed: self.receipt(), ..Heading::default() };
+        let entry = wire::to_raft_entry(0, command.to_entry(0, heading));
         assert!(self.raft.append_entry(&mut [entry]), "the library has no limit set");
         self.raft.bcast_append();
         self.last_index()

@@ -2,7 +2,7 @@
 
 use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_ledger::Command;
+use quillmark_ledger::{Command, Heading};
 use quillmark_model::{Membership, Replicas};
 
 impl Consensus {
@@ -23,7 +23,8 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let entry = Command::Configure(alone).to_entry(term, self.receipt());
+        let heading = Heading { agreed: self.receipt(), ..Heading::default() };
+        let entry = Command::Configure(alone).to_entry(term, heading);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.raft.vote = self.raft.id;
         let index = self.last_index() + 1;

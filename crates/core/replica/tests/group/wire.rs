@@ -35,8 +35,8 @@ fn position() -> impl Strategy<Value = Position> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    let batch =
-        any::<u64>().prop_map(|unix_micros| Command::Sweep(unix_micros).to_entry(0, None).data);
+    let batch = any::<u64>()
+        .prop_map(|unix_micros| Command::Sweep(unix_micros).to_entry(0, Default::default()).data);
     let contents = prop_oneof![
         7 => (Just(EntryKind::Requests), batch),
         2 => Just((EntryKind::Requests, Bytes::new())),
@@ -118,7 +118,7 @@ fn a_committed_membership_that_is_no_valid_step_stops_the_node() {
     // Joint consensus, with nobody on its new side.
     let outgoing = [1, 2, 3].map(id).into();
     let forged = Membership { outgoing, ..Membership::bootstrap(<_>::default()) };
-    let entries = vec![Command::Configure(forged).to_entry(5, None)];
+    let entries = vec![Command::Configure(forged).to_entry(5, Default::default())];
     let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
     Group::new().receive(envelope(1, 2, 5, append));
 }

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::error::OrFatal;
 use bytes::Bytes;
-use quillmark_model::{Applied, Change, CopyId, Data, GroupId};
+use quillmark_model::{Applied, CopyId, Data, GroupId, PackedChanges};
 
 /// Most keys are shorter.
 const USUAL_KEY_BYTES: usize = 128;
@@ -93,7 +93,7 @@ impl Data for State {
         self.is_unreadable(group) || self.0.marks.is_held(group, copy)
     }
 
-    fn write(&self, group: GroupId, applied: &Applied, changes: &[Change]) {
+    fn write_packed(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) {
         self.0.buffer.wait_for_room();
         let (number, (current, record)) =
             (keys::number_of(group, applied.copy), self.current(group, applied));
@@ -105,9 +105,9 @@ impl Data for State {
             if is_condemned {
                 return;
             }
-            for (key, value) in changes.iter().filter(|(key, _)| Some(&key[..]) != lost) {
+            for (key, value) in changes.filter(|&(key, _)| Some(key) != lost) {
                 Table::of(key).write_key(number, key, &mut encoded);
-                self.change(stripe, &encoded, value.as_deref());
+                self.change(stripe, &encoded, value);
             }
             self.change(stripe, &current, record.as_deref());
         });

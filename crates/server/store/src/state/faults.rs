@@ -3,7 +3,7 @@
 
 use super::{Current, Key, State, decode, encode};
 use parking_lot::Mutex;
-use quillmark_model::{Change, CopyId, Data, GroupId, section};
+use quillmark_model::{ChangeRef, CopyId, Data, GroupId, PackedChanges, section};
 use std::{
     collections::BTreeSet,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -92,17 +92,17 @@ impl State {
         &self,
         group: GroupId,
         copy: CopyId,
-        changes: &'a [Change],
+        mut changes: PackedChanges<'a>,
     ) -> Option<&'a [u8]> {
         let Faults { is_armed, losing, .. } = &self.0.faults;
         if !is_armed.load(Relaxed) || !losing.lock().contains(&group) {
             return None;
         }
-        let overwrites = |(key, value): &&Change| {
+        let overwrites = |&(key, value): &ChangeRef<'_>| {
             key.first() != Some(&section::OUTCOMES)
-                && self.get(group, copy, key).is_some_and(|old| Some(old) != *value)
+                && self.get(group, copy, key).is_some_and(|old| Some(&old[..]) != value)
         };
-        let (key, _) = changes.iter().find(overwrites)?;
+        let (key, _) = changes.find(overwrites)?;
         losing.lock().remove(&group);
         Some(key)
     }

@@ -1,0 +1,66 @@
+//! What an applier can do on a thread that must not wait. Whatever it declines goes to it as a task.
+//!
+//! None of its tasks may be waiting meanwhile, since they must run in order.
+
+use super::{
+    Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, Reading, Readout,
+    evaluate, index_of, stack,
+};
+use quillmark_model::PackedChanges;
+
+impl Applier {
+    /// Works `reading` out, if that takes no waiting and the copy is in service.
+    pub(crate) fn read_in_memory(
+        &self,
+        context: Context<'_>,
+        reading: &Reading,
+    ) -> Option<Readout> {
+        let Context { budget, unix_micros, .. } = context;
+        let stack = self.is_ready(context).then(|| stack(context, &self.stored, &self.drafts))?;
+        let readout = evaluate::read(stack, reading, Reach::Memory, budget, unix_micros);
+        readout.filter(|_| self.is_ready(context))
+    }
+
+    /// Does what [`Task::Draft`](super::Task::Draft) does. `None` if it has done nothing.
+    pub fn draft_in_memory(&mut self, context: Context<'_>, order: &DraftOrder) -> Option<Drafted> {
+        let stack = self.is_ready(context).then(|| stack(context, &self.stored, &self.drafts))?;
+        let cached_bytes = self.cache.bytes();
+        let result = evaluate::draft(stack, &mut self.cache, order, Reach::Memory, context.budget);
+        self.account(cached_bytes, context.budget);
+        let (draft, drafted) = result.filter(|_| self.is_ready(context))?;
+        self.keep(draft);
+        Some(drafted)
+    }
+
+    /// Does what [`Task::Store`](super::Task::Store) does. If it returns false, that task must do the rest.
+    pub fn store_in_memory(&mut self, context: Context<'_>, index: u64, bytes: usize) -> bool {
+        let is_simple = bytes <= MAX_SMALL_WRITE_BYTES && self.early_orders.is_empty();
+        if !is_simple || !self.is_ready(context) {
+            return false;
+        }
+        self.agreed = index;
+        while let Some(next) = self.drafts.first().filter(|it| index_of(it) <= index) {
+            let mut packed = Vec::new();
+            for (key, value) in &next.changes {
+                PackedChanges::push(&mut packed, key, value.as_deref());
+            }
+            let is_written =
+                context.data.try_write(context.group, &next.applied, PackedChanges::new(&packed));
+            if !is_written || !self.is_ready(context) {
+                return false;
+            }
+            **self.stored.as_mut().expect("it is ready") = self.drafts.remove(0).applied;
+        }
+        if self.drafts.is_empty() {
+            self.drafts = Vec::new();
+        }
+        context.budget.finish_applying(bytes);
+        true
+    }
+
+    /// Whether the head is loaded, and the copy in service.
+    fn is_ready(&self, Context { group, data, .. }: Context<'_>) -> bool {
+        !self.is_condemned
+            && self.stored.as_ref().is_some_and(|it| !data.is_condemned(group, it.copy))
+    }
+}
