@@ -56,9 +56,12 @@ impl<T> Replica<T> {
         if only_loading {
             return None;
         }
-        let was_parked = matches!(self.occupant, Occupant::Parked(_));
         self.wake(turn);
-        turn.effects.rebuilds += u64::from(was_parked && self.vouched);
+        let mut was_steady = true;
+        if let Occupant::Awake(member) = &mut self.occupant {
+            was_steady = member.consensus.is_steady();
+            member.consensus.take_path(turn.path);
+        }
         let earlier_messages = turn.effects.messages.len();
         for input in inputs {
             self.handle(input, turn);
@@ -67,6 +70,7 @@ impl<T> Replica<T> {
             return self.remind(turn);
         };
         let timer = member.advance(&mut self.writes, turn);
+        turn.effects.rebuilds += u64::from(was_steady && !member.consensus.is_steady());
         let opinion = member.opinion();
         turn.effects.messages[earlier_messages..].iter_mut().for_each(|it| it.0.opinion = opinion);
         if self.writes.is_idle()

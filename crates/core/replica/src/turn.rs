@@ -1,7 +1,7 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Reading, Readout, Snapshot, SpoolTask, Task,
+    Applier, Budget, Context, Delivery, Drafted, Path, Reading, Readout, Snapshot, SpoolTask, Task,
 };
 use quillmark_ledger::Adoption;
 use quillmark_model::{
@@ -101,7 +101,7 @@ pub struct Effects<T> {
     pub handovers: u64,
     /// Followers that were found to have forgotten entries.
     pub rewinds: u64,
-    /// Parked replicas whose Raft state was rebuilt.
+    /// Replicas that left the steady path, so that the Raft library's state was rebuilt.
     pub rebuilds: u64,
 }
 
@@ -142,6 +142,7 @@ pub struct Turn<'a, T> {
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,
     pub budget: &'a Budget,
+    pub path: Path,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,
     /// Lends the group's applier, unless that has tasks.

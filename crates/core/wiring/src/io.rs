@@ -4,7 +4,7 @@ use crate::{Job, Waiter};
 use quillmark_coordinator::{Event, Gate, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Stamp, Urgency};
 use quillmark_proto::Reply;
-use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
+use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
 use std::ops::Deref;
 
 /// One node's clocks, queues and shared state.
@@ -26,6 +26,11 @@ pub trait Io {
     /// Chooses among nodes of which nothing is known. Any number is safe, and one that varies is best.
     fn guess(&self) -> usize {
         0
+    }
+
+    /// Which code is to run Raft in the next turn.
+    fn path(&self) -> Path {
+        Path::Steady
     }
 
     /// The view that was last published. There is none until a map that admits this disk is durable.

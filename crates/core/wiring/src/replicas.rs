@@ -28,6 +28,7 @@ pub fn take_turn<I: Io>(
         steady_unix_micros,
         world: &*view,
         budget,
+        path: io.path(),
         is_withdrawn,
         with_idle_applier: &|run| io.with_idle_applier(group, run),
         effects,

@@ -8,7 +8,7 @@ const CEILINGS: [(&str, f64); 9] = [
     ("turns", 7.0),
     ("pieces of mail", 13.0),
     ("turns in the apply pool", 6.0),
-    ("rebuilds", 3.0),
+    ("rebuilds", 0.0),
     ("messages", 6.0),
     ("log writes", 3.0),
     ("store reads", 6.0),

@@ -1,23 +1,15 @@
-//! Raft between writes: only what is needed to rebuild the library's state.
+//! Raft between writes: only what is needed to go on.
 
 use super::{
     Agreed, Consensus,
+    engine::Engine,
+    library,
     log::Log,
-    spares::{self, Machine},
+    spares,
+    steady::{Follower, Followers, Output, Steady},
 };
 use crate::{Role, Status};
 use quillmark_model::{Applied, Entry, HardState, LogSummary, Membership, Position, ReplicaId};
-use raft::{Config, Raft, StateRole};
-use smallvec::SmallVec;
-use std::mem;
-
-const APPEND_BYTES: u64 = 64 << 10;
-const APPENDS_IN_FLIGHT: usize = 32;
-
-thread_local! {
-    /// One per thread, because every rebuild clones it and the workers would fight over its count.
-    static SILENCE: slog::Logger = slog::Logger::root(slog::Discard, slog::o!());
-}
 
 pub(crate) struct Dormant {
     id: ReplicaId,
@@ -26,13 +18,7 @@ pub(crate) struct Dormant {
     agreed: Agreed,
     /// Empty unless leading. It lives in memory only: a leader that crashed may have forgotten
     /// entries that it had sent, and must not reuse their indexes.
-    followers: SmallVec<[Follower; 2]>,
-}
-
-struct Follower {
-    id: ReplicaId,
-    matched: u64,
-    next: u64,
+    followers: Followers,
 }
 
 impl Dormant {
@@ -46,13 +32,13 @@ impl Dormant {
         let agreed = Agreed { index: handed, receipt };
         let mut log = Log::new(applied.position, hard_state, applied.membership);
         log.append(handed + 1, entries);
-        Dormant { id: applied.replica, log, handed, agreed, followers: SmallVec::new() }
+        Dormant { id: applied.replica, log, handed, agreed, followers: Followers::new() }
     }
 
     pub(crate) fn lead_bootstrap_term(&mut self) {
         let matched = Position::BOOTSTRAP.index;
         let others = self.log.membership.members().filter(|&id| id != self.id);
-        self.followers = others.map(|id| Follower { id, matched, next: matched + 1 }).collect();
+        self.followers = others.map(|id| Follower { id, matched, probe_at: None }).collect();
     }
 
     pub(crate) fn id(&self) -> ReplicaId {
@@ -100,72 +86,54 @@ impl Dormant {
     }
 
     pub(crate) fn wake(self) -> Consensus {
-        let last = self.log.last();
-        let mut raft = match spares::take(self.id, &self.log.membership) {
-            Some(mut spare) => {
-                spares::reset(&mut spare, self.log, self.handed);
-                spare
-            }
-            None => build(self.id, self.log, self.handed),
-        };
-        if !self.followers.is_empty() {
-            (raft.state, raft.leader_id) = (StateRole::Leader, self.id.0);
-            let own = Follower { id: self.id, matched: last, next: last + 1 };
-            for Follower { id, matched, next } in self.followers.into_iter().chain([own]) {
-                let progress = raft.mut_prs().get_mut(id.0).expect("a follower is a member");
-                (progress.matched, progress.next_idx) = (matched, next);
-                if matched == last {
-                    progress.become_replicate();
-                }
-            }
+        let Dormant { id, log, handed, agreed, followers } = self;
+        let (committed, persisted) = (log.hard_state.commit, log.last());
+        let (unwritten, leader, unconfirmed) = Default::default();
+        let engine = Engine::Steady(Steady {
+            id,
+            log,
+            unwritten,
+            committed,
+            persisted,
+            leader,
+            followers,
+            unconfirmed,
+        });
+        Consensus {
+            engine,
+            output: Output::default(),
+            is_compared: false,
+            was_reconfigured: false,
+            handed,
+            agreed,
         }
-        Consensus { raft, was_reconfigured: false, handed: self.handed, agreed: self.agreed }
     }
-}
-
-pub(super) fn build(id: ReplicaId, log: Log, applied: u64) -> Machine {
-    // `batch_append` stays off: with it the library has committed an entry held by one replica.
-    let config = Config {
-        id: id.0,
-        applied,
-        pre_vote: true,
-        skip_bcast_commit: true,
-        max_size_per_msg: APPEND_BYTES,
-        max_inflight_msgs: APPENDS_IN_FLIGHT,
-        ..Config::default()
-    };
-    let built = SILENCE.with(|logger| Raft::new(&config, log, logger));
-    Box::new(built.expect("a stored membership is valid"))
 }
 
 impl Consensus {
     /// Only for a replica with nothing left to write, send or confirm.
     pub(crate) fn park(mut self) -> Dormant {
-        assert!(self.raft.msgs.is_empty() && self.raft.raft_log.unstable_entries().is_empty());
-        assert_eq!(
-            self.raft.raft_log.persisted,
-            self.last_index(),
-            "parked with a write outstanding"
-        );
-        let (id, handed, hard_state) = (self.id(), self.handed(), self.hard_state());
-        let mut followers = SmallVec::new();
-        if self.is_leader() {
-            followers.extend(self.raft.prs().iter().filter(|(peer, _)| **peer != id.0).map(
-                |(&peer, progress)| {
-                    let replicating = progress.state == raft::ProgressState::Replicate;
-                    let next = if replicating { progress.matched + 1 } else { progress.next_idx };
-                    Follower { id: ReplicaId(peer), matched: progress.matched, next }
-                },
-            ));
-        }
-        // The library has no way to give its storage back, so it is left an empty one.
-        let empty = Log::new(Position::default(), hard_state, self.membership().clone());
-        let mut log = mem::replace(self.raft.mut_store(), empty);
+        let (id, hard_state, last) = (self.id(), self.hard_state(), self.last_index());
+        assert!(self.take_messages(0, 0).next().is_none() && self.engine.first_unwritten() > last);
+        assert_eq!(self.engine.persisted(), last, "parked with a write outstanding");
+        let (mut log, followers) = match self.engine {
+            Engine::Steady(Steady { log, mut followers, .. }) => {
+                for follower in followers.iter_mut().filter(|it| it.matched < last) {
+                    follower.probe_at.get_or_insert(follower.matched + 1);
+                }
+                (log, followers)
+            }
+            Engine::Library(mut raft) => {
+                let followers = library::followers(&raft);
+                let parts = (raft.mut_store().take(), followers);
+                if !self.was_reconfigured {
+                    spares::keep(raft);
+                }
+                parts
+            }
+        };
         log.hard_state = hard_state;
         log.shrink();
-        if !self.was_reconfigured {
-            spares::keep(self.raft);
-        }
-        Dormant { id, log, handed, agreed: self.agreed, followers }
+        Dormant { id, log, handed: self.handed, agreed: self.agreed, followers }
     }
 }

@@ -1,12 +1,9 @@
 //! What only a leader asks of the Raft library.
 
-use super::{Consensus, membership::decode_membership, wire};
+use super::{Consensus, engine::Engine, membership::decode_membership, steady::Event, wire};
 use quillmark_ledger::Command;
 use quillmark_model::{Body, Entry, EntryKind, Membership, Position, ReplicaId};
-use raft::{
-    ProgressState,
-    eraftpb::{self, Message, MessageType},
-};
+use raft::ProgressState;
 
 /// A follower this few entries behind can be promoted or handed the lead without a long wait.
 const NEARBY_ENTRIES: u64 = 16;
@@ -14,17 +11,17 @@ const NEARBY_ENTRIES: u64 = 16;
 impl Consensus {
     /// The last entry that `follower` is known to hold durably.
     pub(crate) fn matched(&self, follower: ReplicaId) -> u64 {
-        self.progress(follower).matched
+        self.engine.progress(follower).0
     }
 
     /// The entry that the next append to `follower` would follow.
     pub(crate) fn presumed_matched(&self, follower: ReplicaId) -> u64 {
-        self.progress(follower).next_idx - 1
+        self.engine.progress(follower).1 - 1
     }
 
     /// Whether `follower` needs entries that are no longer in memory.
     pub(crate) fn is_beyond_reach(&self, follower: ReplicaId) -> bool {
-        self.presumed_matched(follower) < self.raft.store().base.index
+        self.presumed_matched(follower) < self.engine.log().base.index
     }
 
     /// Takes what `follower` has acknowledged for no more than a guess, until it does so again.
@@ -34,19 +31,19 @@ impl Consensus {
 
     pub(crate) fn is_nearby(&self, follower: ReplicaId) -> bool {
         let matched = self.matched(follower);
-        matched >= self.raft.store().base.index && matched + NEARBY_ENTRIES >= self.last_index()
+        matched >= self.engine.log().base.index && matched + NEARBY_ENTRIES >= self.last_index()
     }
 
     /// Tells `follower` who leads, and as much of the commit index as it is known to hold.
     pub(crate) fn notice(&self, follower: ReplicaId, settled: u64) -> Body {
-        let held = self.raft.store().position(self.matched(follower)).unwrap_or_default();
+        let held = self.engine.log().position(self.matched(follower)).unwrap_or_default();
         Body::Notice { held, commit: self.committed().min(held.index), settled }
     }
 
     /// An append that is accepted by any follower whom the entries in memory can bring up to date.
     /// It tells the commit index, since a condemned follower goes by that in what it refuses.
     pub(crate) fn probe_of_reach(&self) -> Body {
-        let previous = self.raft.store().base;
+        let previous = self.engine.log().base;
         Body::Append { previous, entries: Vec::new(), commit: self.committed(), settled: 0 }
     }
 
@@ -65,33 +62,33 @@ impl Consensus {
     /// Assumes that everything unacknowledged was lost.
     pub(crate) fn resend(&mut self, follower: ReplicaId) {
         self.probe(follower).resume();
-        self.raft.send_append(follower.0);
+        self.library().send_append(follower.0);
         // No follower would ever take it. A restart reads it from the log again.
-        let resent = self.raft.msgs.last().into_iter().flat_map(|message| message.entries.iter());
+        let resent =
+            self.library().msgs.last().into_iter().flat_map(|message| message.entries.iter());
         let is_intact = resent.map(wire::from_raft_entry).all(|entry| Command::is_intact(&entry));
         assert!(is_intact, "an entry has been damaged in memory");
     }
 
     /// Until then a new leader knows neither the commit index nor the membership for sure.
     pub(crate) fn has_committed_in_term(&self) -> bool {
-        self.raft.commit_to_current_term()
+        self.engine.term_at(self.committed()) == self.term()
     }
 
     /// Returns the new entry's index.
     pub(crate) fn propose(&mut self, command: &Command) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
-        let entry = wire::to_raft_entry(0, command.to_entry(0, self.receipt()));
-        assert!(self.raft.append_entry(&mut [entry]), "the library has no limit set");
-        self.raft.bcast_append();
+        self.handle(Event::Propose(command.to_entry(self.term(), self.receipt())));
         self.last_index()
     }
 
     /// Changes go one at a time, and only on top of a membership that is known to be the latest.
     pub(crate) fn may_reconfigure(&self) -> bool {
         let is_change = |index| {
-            self.raft.store().get(index).is_none_or(|entry| entry.kind == EntryKind::Membership)
+            self.engine.log().get(index).is_none_or(|entry| entry.kind == EntryKind::Membership)
         };
-        self.raft.apply_to_current_term() && !(self.handed() + 1..=self.last_index()).any(is_change)
+        self.engine.term_at(self.applied()) == self.term()
+            && !(self.handed() + 1..=self.last_index()).any(is_change)
     }
 
     /// Whether the membership is joint, or an entry that has yet to be applied will make it so.
@@ -99,16 +96,16 @@ impl Consensus {
         let joins = |entry: &Entry| {
             entry.kind == EntryKind::Membership && !decode_membership(entry).outgoing.is_empty()
         };
-        let mut stored = (self.handed() + 1..).map_while(|index| self.raft.store().get(index));
-        let unstable = self.raft.raft_log.unstable_entries().iter();
-        let mut changes = unstable.filter(|it| it.entry_type != eraftpb::EntryType::EntryNormal);
+        let mut stored = (self.handed() + 1..).map_while(|index| self.engine.log().get(index));
+        let mut unwritten = (0..).map_while(|place| self.engine.unwritten(place));
         !self.membership().outgoing.is_empty()
             || stored.any(joins)
-            || changes.any(|entry| joins(&wire::from_raft_entry(entry)))
+            || unwritten.any(|entry| joins(&entry))
     }
 
     pub(crate) fn propose_membership(&mut self, membership: &Membership) {
         assert!(self.may_reconfigure(), "two membership changes at once");
+        self.library();
         self.propose(&Command::Configure(membership.clone()));
     }
 
@@ -116,21 +113,22 @@ impl Consensus {
     /// would let an old answer confirm a new read.
     pub(crate) fn confirm(&mut self, round: u64) {
         assert!(round != 0 && self.has_committed_in_term(), "the library would drop this round");
-        let context = eraftpb::Entry { data: wire::round_to_context(round), ..Default::default() };
-        let entries = vec![context].into();
-        let message =
-            Message { msg_type: MessageType::MsgReadIndex, entries, ..Message::default() };
-        self.raft.step(message).expect("only proposals can be refused");
+        self.handle(Event::Confirm(round));
     }
 
     /// Asks again, for the latest round and so for all.
     pub(crate) fn confirm_again(&mut self) {
-        self.raft.ping();
+        self.library().ping();
     }
 
     /// The rounds that have been confirmed.
     pub(crate) fn take_confirmed(&mut self) -> impl Iterator<Item = u64> {
-        self.raft.read_states.drain(..).map(|state| wire::round_of_context(&state.request_ctx))
+        if let Engine::Library(raft) = &mut self.engine {
+            let rounds =
+                raft.read_states.drain(..).map(|it| wire::round_of_context(&it.request_ctx));
+            self.output.confirmed.extend(rounds);
+        }
+        self.output.confirmed.drain(..)
     }
 
     /// The last committed entry, which is of this term once reads may begin.
@@ -138,12 +136,9 @@ impl Consensus {
         Position { index: self.committed(), term: self.term() }
     }
 
-    fn progress(&self, follower: ReplicaId) -> &raft::Progress {
-        self.raft.prs().get(follower.0).expect("a follower is a member")
-    }
-
     fn probe(&mut self, follower: ReplicaId) -> &mut raft::Progress {
-        let progress = self.raft.mut_prs().get_mut(follower.0).expect("a follower is a member");
+        let progress =
+            self.library().mut_prs().get_mut(follower.0).expect("a follower is a member");
         // Probing anew would forget how far the present probe has got.
         if progress.state == ProgressState::Replicate {
             progress.become_probe();

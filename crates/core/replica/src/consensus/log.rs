@@ -9,7 +9,7 @@ use quillmark_model::{
     Entry, EntryKind, HardState, LogSummary, Membership, Position, ReplicaId, VoteFloor,
 };
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
 /// Roughly the memory that an entry holds, or may come to as it is applied.
 pub fn memory_of(entry: &Entry) -> usize {
@@ -17,6 +17,7 @@ pub fn memory_of(entry: &Entry) -> usize {
 }
 
 /// What the Raft library treats as its storage.
+#[derive(Clone)]
 pub(super) struct Log {
     /// The last entry dropped. The state store has it, or will before any snapshot is taken.
     pub(super) base: Position,
@@ -30,6 +31,12 @@ pub(super) struct Log {
 impl Log {
     pub(super) fn new(base: Position, hard_state: HardState, membership: Membership) -> Log {
         Log { base, entries: VecDeque::new(), bytes: 0, hard_state, membership }
+    }
+
+    /// Moves the entries out, for whoever holds this log and cannot give it up.
+    pub(super) fn take(&mut self) -> Log {
+        let empty = Log::new(Position::default(), self.hard_state, self.membership.clone());
+        mem::replace(self, empty)
     }
 
     pub(super) fn last(&self) -> u64 {

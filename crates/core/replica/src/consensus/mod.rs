@@ -1,13 +1,17 @@
-//! The Raft library behind our own types. Nothing outside this module names it.
+//! Raft: a steady path of our own, and the library for all else. Nothing outside this module names that.
 //!
 //! It is never ticked. Everything a tick would do is asked for explicitly, by the parts of a member.
 
+mod comparison;
 mod dormant;
+mod engine;
 mod leading;
+mod library;
 mod log;
 mod membership;
 mod revival;
 mod spares;
+mod steady;
 mod wire;
 
 pub(crate) use dormant::Dormant;
@@ -15,6 +19,7 @@ pub use log::memory_of;
 pub use membership::is_loadable;
 
 use crate::{Role, Status, budget::LogBytes};
+use engine::Engine;
 use membership::decode_membership;
 use quillmark_model::{
     Body, Entry, EntryKind, Envelope, Excerpt, GroupId, HardState, LogSummary, Membership,
@@ -24,12 +29,30 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
+use std::iter;
+use steady::{Event, Output};
 
 /// How many entries a leader may apply that its followers hold durably and it does not yet.
 const MAX_AHEAD_OF_DISK: u64 = 64;
+/// How many appends a follower may leave unanswered.
+const APPENDS_IN_FLIGHT: usize = 32;
+
+/// Which code runs Raft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Path {
+    /// The steady path wherever it can, and otherwise the library. A node takes this.
+    Steady,
+    /// The same, and each steady step panics unless the library would have done just that.
+    Compared,
+    /// The library.
+    Library,
+}
 
 pub(crate) struct Consensus {
-    raft: spares::Machine,
+    engine: Engine,
+    /// Of the steady path. It comes before the library's.
+    output: Output,
+    is_compared: bool,
     /// Whether the library's membership has changed since it woke.
     was_reconfigured: bool,
     /// The library's own applied index may not pass what is durable here, and so can lag this.
@@ -45,48 +68,75 @@ struct Agreed {
 }
 
 impl Consensus {
+    pub(crate) fn take_path(&mut self, path: Path) {
+        self.is_compared = path == Path::Compared;
+        if path == Path::Library {
+            self.library();
+        }
+    }
+
+    /// Whether it has done without the library since it woke.
+    pub(crate) fn is_steady(&self) -> bool {
+        matches!(self.engine, Engine::Steady(_))
+    }
+
+    fn library(&mut self) -> &mut spares::Machine {
+        self.engine.library(self.handed)
+    }
+
+    fn handle(&mut self, event: Event) {
+        match &mut self.engine {
+            Engine::Steady(steady) if steady.knows(&event) => {
+                if self.is_compared {
+                    comparison::compare(steady, self.handed, &event);
+                }
+                steady.handle(event, &mut self.output);
+            }
+            _ => library::handle(self.library(), event),
+        }
+    }
+
     pub(crate) fn id(&self) -> ReplicaId {
-        ReplicaId(self.raft.id)
+        self.engine.id()
     }
 
     pub(crate) fn term(&self) -> u64 {
-        self.raft.term
+        self.hard_state().term
     }
 
     pub(crate) fn hard_state(&self) -> HardState {
-        let vote = (self.raft.vote != raft::INVALID_ID).then_some(ReplicaId(self.raft.vote));
-        HardState { term: self.term(), vote, commit: self.committed() }
+        self.engine.hard_state()
     }
 
     /// As of the last entry that has been [handed](Self::handed) on.
     pub(crate) fn membership(&self) -> &Membership {
-        &self.raft.store().membership
+        &self.engine.log().membership
     }
 
     pub(crate) fn is_leader(&self) -> bool {
-        self.raft.state == StateRole::Leader
+        self.engine.role() == StateRole::Leader
     }
 
     /// Whether it is asking for real votes.
     pub(crate) fn is_candidate(&self) -> bool {
-        self.raft.state == StateRole::Candidate
+        self.engine.role() == StateRole::Candidate
     }
 
     /// Whether it is asking for votes, real or pre-vote.
     pub(crate) fn is_campaigning(&self) -> bool {
-        matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate)
+        matches!(self.engine.role(), StateRole::PreCandidate | StateRole::Candidate)
     }
 
     pub(crate) fn last(&self) -> Position {
-        Position { index: self.last_index(), term: self.raft.raft_log.last_term() }
+        Position { index: self.last_index(), term: self.engine.term_at(self.last_index()) }
     }
 
     pub(crate) fn last_index(&self) -> u64 {
-        self.raft.raft_log.last_index()
+        self.engine.last_index()
     }
 
     pub(crate) fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
+        self.hard_state().commit
     }
 
     /// The last committed entry that has been handed on, to take effect and to be stored once agreed.
@@ -111,31 +161,29 @@ impl Consensus {
 
     /// The last agreed entry that is also durable here. Later ones stay in memory, since no snapshot has them.
     pub(crate) fn secured(&self) -> u64 {
-        self.raft.raft_log.applied.min(self.agreed())
+        self.engine.persisted().min(self.agreed())
     }
 
     /// Whether every entry is committed, and durable here.
     pub(crate) fn is_all_handed(&self) -> bool {
-        self.raft.raft_log.applied == self.last_index()
+        self.applied() == self.last_index()
     }
 
     /// Whether an entry has yet to be taken for the disk, and is not known to be committed.
     pub(crate) fn is_fresh(&self, index: u64) -> bool {
-        index >= self.raft.raft_log.unstable.offset && index > self.committed()
+        index >= self.engine.first_unwritten() && index > self.committed()
     }
 
     /// An entry that is in memory, whether or not it has been taken for the disk.
     pub(crate) fn entry(&self, index: u64) -> Option<Entry> {
-        let unstable = &self.raft.raft_log.unstable;
-        match index.checked_sub(unstable.offset) {
-            Some(place) => unstable.entries.get(place as usize).map(wire::from_raft_entry),
-            None => self.raft.store().get(index).cloned(),
+        match index.checked_sub(self.engine.first_unwritten()) {
+            Some(place) => self.engine.unwritten(place as usize),
+            None => self.engine.log().get(index).cloned(),
         }
     }
 
     pub(crate) fn holds(&self, position: Position) -> bool {
-        position.index <= self.last_index()
-            && self.raft.raft_log.match_term(position.index, position.term)
+        position.index <= self.last_index() && self.engine.term_at(position.index) == position.term
     }
 
     /// Whether the log reaches `position`, which a present leader has, and agrees with it so far.
@@ -150,14 +198,14 @@ impl Consensus {
 
     /// The applier has been through the entries up to `drafted`.
     pub(crate) fn log_bytes(&self, drafted: u64) -> LogBytes {
-        let log = self.raft.store();
+        let log = self.engine.log();
         let retained = log.bytes_through(self.secured());
         let undrafted = log.bytes - log.bytes_through(drafted);
         LogBytes { pending: log.bytes - retained, retained, stranded: 0, undrafted }
     }
 
     pub(crate) fn status(&self) -> Status {
-        let role = match self.raft.state {
+        let role = match self.engine.role() {
             StateRole::Leader => Role::Leader,
             StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
             StateRole::Follower if self.membership().votes(self.id()) => Role::Follower,
@@ -168,51 +216,46 @@ impl Consensus {
 
     /// Only between turns, when all that is new has been taken for the disk.
     pub(crate) fn summary(&self) -> LogSummary {
-        self.raft.store().summary(self.id(), self.handed)
+        self.engine.log().summary(self.id(), self.handed)
     }
 
     /// Whether a correct peer could have sent this.
     pub(crate) fn is_plausible(&self, envelope: &Envelope) -> bool {
         // Votes are asked for only once the log and the term are durable. The library panics if it wins sooner.
         let unasked = matches!(envelope.body, Body::Vote { pre_vote: false, granted: true, .. })
-            && (self.raft.raft_log.persisted < self.last_index()
-                || self.raft.store().hard_state.term < self.term());
+            && (self.engine.persisted() < self.last_index()
+                || self.engine.log().hard_state.term < self.term());
         !unasked && wire::is_plausible(envelope, self.last_index(), self.term())
     }
 
     /// Handles a plausible message.
     pub(crate) fn step(&mut self, envelope: Envelope) {
-        let from = envelope.from.0;
-        let Some(message) = wire::to_raft(envelope) else { return };
-        self.raft.step(message).expect("only proposals can be refused");
-        // After reordering, this release of the library can fall back to entries already matched.
-        if let Some(progress) = self.raft.mut_prs().get_mut(from) {
-            progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        }
+        self.handle(Event::Message(envelope));
     }
 
     /// Starts a pre-vote.
     pub(crate) fn campaign(&mut self) {
         // The library would let a learner win.
-        assert!(self.raft.promotable(), "only a voter may campaign");
+        assert!(self.library().promotable(), "only a voter may campaign");
         let message = Message { msg_type: MessageType::MsgHup, ..Message::default() };
-        self.raft.step(message).expect("only proposals can be refused");
+        self.library().step(message).expect("only proposals can be refused");
     }
 
     /// Stops leading or campaigning.
     pub(crate) fn stand_down(&mut self) {
-        self.raft.become_follower(self.term(), raft::INVALID_ID);
+        let term = self.term();
+        self.library().become_follower(term, raft::INVALID_ID);
     }
 
     pub(crate) fn persisted(&mut self, last: Position) {
-        self.raft.on_persist_entries(last.index, last.term);
+        self.handle(Event::Persisted(last));
         self.secure();
     }
 
     /// Whether the next entry to apply is a committed membership that takes this member's vote.
     pub(crate) fn is_losing_vote(&self) -> bool {
         let next =
-            self.raft.store().get(self.handed + 1).filter(|_| self.handed < self.committed());
+            self.engine.log().get(self.handed + 1).filter(|_| self.handed < self.committed());
         next.is_some_and(|entry| {
             entry.kind == EntryKind::Membership
                 && self.membership().votes(self.id())
@@ -226,36 +269,46 @@ impl Consensus {
     /// requests once both followers have them. All else waits until it is durable here.
     pub(crate) fn hand_next(&mut self) -> Option<(u64, Entry)> {
         let index = self.handed() + 1;
-        let persisted = self.raft.raft_log.persisted;
+        let persisted = self.engine.persisted();
         let ahead = if self.is_leader() { MAX_AHEAD_OF_DISK } else { 0 };
         if index > self.committed().min(persisted + ahead) {
             return None;
         }
-        let entry = self.raft.store().get(index).expect("unapplied entries are kept").clone();
+        let entry = self.engine.log().get(index).expect("unapplied entries are kept").clone();
         if entry.kind == EntryKind::Membership && index > persisted {
             return None;
         }
         if entry.kind == EntryKind::Membership {
             let next = decode_membership(&entry);
             for change in membership::conf_changes(self.membership(), &next) {
-                self.raft.apply_conf_change(&change).expect("a leader proposes only valid steps");
+                self.library()
+                    .apply_conf_change(&change)
+                    .expect("a leader proposes only valid steps");
             }
-            (self.raft.mut_store().membership, self.was_reconfigured) = (next, true);
+            (self.engine.log_mut().membership, self.was_reconfigured) = (next, true);
         }
         self.handed = index;
         self.secure();
         Some((index, entry))
     }
 
+    /// The last entry that has been handed on, and is durable here.
+    fn applied(&self) -> u64 {
+        self.handed.min(self.engine.persisted())
+    }
+
     fn secure(&mut self) {
-        self.raft.commit_apply(self.handed.min(self.raft.raft_log.persisted));
+        let applied = self.applied();
+        if let Engine::Library(raft) = &mut self.engine {
+            raft.commit_apply(applied);
+        }
     }
 
     /// Drops secured entries up to `cut`, and then more while the log exceeds `max_bytes`. Returns
     /// those of them that come after `settled`.
     pub(crate) fn trim(&mut self, settled: u64, cut: u64, max_bytes: usize) -> Excerpt {
         let secured = self.secured();
-        let log = self.raft.mut_store();
+        let log = self.engine.log_mut();
         while log.base.index < secured.min(settled) {
             log.drop_first();
         }
@@ -268,25 +321,22 @@ impl Consensus {
 
     /// Whether there are new entries, a new term or vote, or a commit index that matters, for the disk.
     pub(crate) fn has_unwritten(&self) -> bool {
-        let (written, now) = (self.raft.store().hard_state, self.hard_state());
+        let (written, now) = (self.engine.log().hard_state, self.hard_state());
         (written.term, written.vote) != (now.term, now.vote)
-            || !self.raft.raft_log.unstable_entries().is_empty()
+            || self.engine.first_unwritten() <= self.last_index()
             || written.commit < now.commit && self.is_losing_vote()
     }
 
     /// Takes whatever is new for the disk. The commit index goes along, so that whoever holds an
     /// entry durably also knows what was committed before it was sent.
     pub(crate) fn take_unwritten(&mut self) -> Tail {
-        let first_index = self.raft.raft_log.unstable.offset;
-        let entries: Vec<_> =
-            self.raft.raft_log.unstable_entries().iter().map(wire::from_raft_entry).collect();
-        if let Some(last) = entries.last() {
-            let last_index = self.last_index();
-            self.raft.raft_log.stable_entries(last_index, last.term);
-            self.raft.mut_store().append(first_index, entries.iter().cloned());
+        let first_index = self.engine.first_unwritten();
+        let entries = self.engine.take_unwritten();
+        if !entries.is_empty() {
+            self.engine.log_mut().append(first_index, entries.iter().cloned());
         }
         let hard_state = self.hard_state();
-        self.raft.mut_store().hard_state = hard_state;
+        self.engine.log_mut().hard_state = hard_state;
         Tail { replica: self.id(), hard_state, restore: None, first_index, entries }
     }
 
@@ -295,6 +345,19 @@ impl Consensus {
         group: GroupId,
         settled: u64,
     ) -> impl Iterator<Item = Envelope> {
-        self.raft.msgs.drain(..).filter_map(move |message| wire::from_raft(message, group, settled))
+        let id = self.id();
+        let steady = self.output.messages.drain(..).map(move |(to, term, mut body)| {
+            if let Body::Append { settled: told, .. } = &mut body {
+                *told = settled;
+            }
+            Envelope::new(group, id, to, term, body)
+        });
+        let mut library = match &mut self.engine {
+            Engine::Steady(_) => None,
+            Engine::Library(raft) => Some(raft.msgs.drain(..)),
+        };
+        steady.chain(iter::from_fn(move || {
+            library.as_mut()?.find_map(|message| wire::from_raft(message, group, settled))
+        }))
     }
 }

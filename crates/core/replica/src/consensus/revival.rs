@@ -24,11 +24,11 @@ impl Consensus {
             ..latest
         };
         let entry = Command::Configure(alone).to_entry(term, self.receipt());
-        self.raft.become_follower(term, raft::INVALID_ID);
-        self.raft.vote = self.raft.id;
-        let index = self.last_index() + 1;
-        self.raft.raft_log.append(&[to_raft_entry(index, entry)]);
-        self.raft.raft_log.commit_to(index);
+        let (index, raft) = (self.last_index() + 1, self.library());
+        raft.become_follower(term, raft::INVALID_ID);
+        raft.vote = raft.id;
+        raft.raft_log.append(&[to_raft_entry(index, entry)]);
+        raft.raft_log.commit_to(index);
         true
     }
 }

@@ -115,7 +115,7 @@ impl Spares {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::dormant::build, *};
+    use super::{super::library::build, *};
     use quillmark_model::{Entry, EntryKind, HardState, Position};
 
     const ID: ReplicaId = ReplicaId(2);

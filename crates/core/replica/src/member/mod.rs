@@ -47,7 +47,7 @@ use rounds::{Asking, Outvoted};
 use std::mem;
 
 pub(crate) struct Member<T> {
-    consensus: Consensus,
+    pub(crate) consensus: Consensus,
     lasting: Lasting,
     requests: Requests<T>,
     readings: Readings,

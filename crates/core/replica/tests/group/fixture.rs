@@ -342,6 +342,7 @@ impl Group {
             steady_unix_micros: now.0,
             world,
             budget,
+            path: quillmark_replica::Path::Compared,
             is_withdrawn: self.is_withdrawn,
             with_idle_applier: &|run| run(&mut own.applier.borrow_mut(), &own.data),
             effects: &mut effects,

@@ -9,7 +9,7 @@ use crate::{
 use quillmark_coordinator::{Event, Gate, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
-use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
+use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
 use quillmark_wiring::{Io, Job, Mail, revival::Log};
 use std::{
     cell::{RefCell, RefMut},
@@ -62,6 +62,15 @@ impl Io for Host<'_> {
 
     fn unix_micros(&self) -> u64 {
         self.simulation().clocks(self.node).1
+    }
+
+    /// A replica may be made to leave the steady path at any point. It draws no number, so that a seed keeps its faults.
+    fn path(&self) -> Path {
+        match self.now().0 % 16 {
+            0 => Path::Library,
+            1..8 => Path::Compared,
+            _ => Path::Steady,
+        }
     }
 
     fn view(&self) -> Option<Arc<View>> {

@@ -1,0 +1,197 @@
+//! Raft while nothing unusual happens: one term, one leader, and appends that arrive in order.
+//!
+//! Rebuilding the library's state costs more than all the rest of a quiet write. So a member wakes into
+//! this, which knows only a few [`Event`]s and does with them exactly what the library would. Anything
+//! else rebuilds the library's state from it.
+
+use super::{APPENDS_IN_FLIGHT, log::Log};
+use quillmark_model::{Body, Entry, Envelope, Position, ReplicaId};
+use smallvec::SmallVec;
+
+/// What may be handled without the library.
+#[derive(Debug, Clone)]
+pub(super) enum Event {
+    Message(Envelope),
+    Propose(Entry),
+    /// The log is durable up to here.
+    Persisted(Position),
+    /// A leader begins this round of reads.
+    Confirm(u64),
+}
+
+/// What comes of events.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Output {
+    /// Each with its receiver and its term.
+    pub(super) messages: SmallVec<[(ReplicaId, u64, Body); 2]>,
+    pub(super) confirmed: Rounds,
+}
+
+type Rounds = SmallVec<[u64; 1]>;
+
+#[derive(Clone)]
+pub(super) struct Steady {
+    pub(super) id: ReplicaId,
+    /// Its term and vote are the member's own, since only the library changes those.
+    pub(super) log: Log,
+    /// The entries after the log's, which have yet to be taken for the disk.
+    pub(super) unwritten: Vec<Entry>,
+    pub(super) committed: u64,
+    pub(super) persisted: u64,
+    /// Whom it has followed since it woke.
+    pub(super) leader: Option<ReplicaId>,
+    /// Empty unless leading.
+    pub(super) followers: Followers,
+    /// The rounds of reads that no follower has answered, oldest first.
+    pub(super) unconfirmed: Rounds,
+}
+
+pub(super) type Followers = SmallVec<[Follower; 2]>;
+
+#[derive(Clone, Copy)]
+pub(super) struct Follower {
+    pub(super) id: ReplicaId,
+    pub(super) matched: u64,
+    /// The entry that it is to be sent next, unless it has been sent all, one to an append.
+    pub(super) probe_at: Option<u64>,
+}
+
+impl Steady {
+    pub(super) fn is_leader(&self) -> bool {
+        !self.followers.is_empty()
+    }
+
+    pub(super) fn last_index(&self) -> u64 {
+        self.log.last() + self.unwritten.len() as u64
+    }
+
+    /// The term of the entry at `index`, unless that is not known.
+    pub(super) fn term_at(&self, index: u64) -> Option<u64> {
+        match index.checked_sub(self.log.last() + 1) {
+            Some(place) => self.unwritten.get(place as usize).map(|entry| entry.term),
+            None => self.log.position(index).map(|position| position.term),
+        }
+    }
+
+    pub(super) fn follower(&self, id: ReplicaId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.id == id)
+    }
+
+    /// Whether it can [`handle`](Self::handle) `event`.
+    pub(super) fn knows(&self, event: &Event) -> bool {
+        if self.is_leader() && !self.supplies_two_voters() {
+            return false;
+        }
+        let Event::Message(Envelope { from, term, body, .. }) = event else {
+            return self.is_leader() || matches!(event, Event::Persisted(_));
+        };
+        *term == self.term()
+            && match body {
+                Body::Append { previous, .. } => !self.is_leader() && *previous == self.last(),
+                Body::Notice { commit, .. } => !self.is_leader() && *commit <= self.last_index(),
+                Body::ReadIndex { round } => !self.is_leader() && *round != 0,
+                Body::AppendAccepted { .. } | Body::ReadIndexAck { .. } => {
+                    self.follower(*from).is_some()
+                }
+                _ => false,
+            }
+    }
+
+    pub(super) fn handle(&mut self, event: Event, output: &mut Output) {
+        let term = self.term();
+        match event {
+            Event::Message(Envelope { from, body, .. }) => self.receive(from, body, output),
+            Event::Propose(entry) => {
+                for follower in &self.followers {
+                    output.messages.push((follower.id, term, self.append(Some(entry.clone()))));
+                }
+                self.unwritten.reserve_exact(1);
+                self.unwritten.push(entry);
+            }
+            Event::Persisted(last) if self.log.position(last.index) == Some(last) => {
+                self.persisted = self.persisted.max(last.index);
+                self.commit_by_majority();
+            }
+            Event::Persisted(_) => {}
+            Event::Confirm(round) => {
+                self.unconfirmed.push(round);
+                let ask = |follower: &Follower| (follower.id, term, Body::ReadIndex { round });
+                output.messages.extend(self.followers.iter().map(ask));
+            }
+        }
+    }
+
+    fn receive(&mut self, from: ReplicaId, body: Body, output: &mut Output) {
+        let term = self.term();
+        let mut answer = |body| output.messages.push((from, term, body));
+        match body {
+            Body::Append { entries, commit, .. } => {
+                self.unwritten.reserve_exact(entries.len());
+                self.unwritten.extend(entries);
+                self.follow(from, commit.min(self.last_index()));
+                answer(Body::AppendAccepted { index: self.last_index() });
+            }
+            Body::Notice { commit, .. } => self.follow(from, commit),
+            Body::ReadIndex { round } => {
+                self.follow(from, 0);
+                answer(Body::ReadIndexAck { round });
+            }
+            Body::AppendAccepted { index } => {
+                for follower in self.followers.iter_mut().filter(|it| it.id == from) {
+                    follower.matched = follower.matched.max(index);
+                }
+                self.commit_by_majority();
+            }
+            Body::ReadIndexAck { round } => {
+                // An append may have been lost, which an empty one finds out.
+                if self.follower(from).is_some_and(|it| it.matched < self.last_index()) {
+                    answer(self.append(None));
+                }
+                // The leader and one follower are a majority, for this round and all before it.
+                if let Some(place) = self.unconfirmed.iter().position(|&it| it == round) {
+                    output.confirmed.extend(self.unconfirmed.drain(..=place));
+                }
+            }
+            other => unreachable!("{other:?} is for the library"),
+        }
+    }
+
+    fn term(&self) -> u64 {
+        self.log.hard_state.term
+    }
+
+    fn last(&self) -> Position {
+        let index = self.last_index();
+        Position { index, term: self.term_at(index).expect("a log knows its end") }
+    }
+
+    /// Whether it is one of three voters, and the others have been sent all and can take another append.
+    fn supplies_two_voters(&self) -> bool {
+        let (membership, last) = (&self.log.membership, self.last_index());
+        let has_room = |it: &Follower| last - it.matched + 1 < APPENDS_IN_FLIGHT as u64;
+        self.followers.len() == 2
+            && membership.voters.len() == 3
+            && membership.outgoing.is_empty()
+            && self.followers.iter().all(|it| it.probe_at.is_none() && has_room(it))
+    }
+
+    fn append(&self, entry: Option<Entry>) -> Body {
+        let entries = entry.into_iter().collect();
+        Body::Append { previous: self.last(), entries, commit: self.committed, settled: 0 }
+    }
+
+    fn follow(&mut self, leader: ReplicaId, commit: u64) {
+        (self.leader, self.committed) = (Some(leader), self.committed.max(commit));
+    }
+
+    fn commit_by_majority(&mut self) {
+        let [Follower { matched: one, .. }, Follower { matched: other, .. }] = self.followers[..]
+        else {
+            return;
+        };
+        let median = self.persisted.clamp(one.min(other), one.max(other));
+        if median > self.committed && self.term_at(median) == Some(self.term()) {
+            self.committed = median;
+        }
+    }
+}
