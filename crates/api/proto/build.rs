@@ -9,6 +9,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         protox::compile(["quillmark.proto", "admin.proto", "archive.proto"], ["proto"])?;
     let directory = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").btree_map(".").compile_fds(descriptors)?;
+    // Boxed, so that the results of other operations stay small.
+    let builder = tonic_prost_build::configure().boxed(".quillmark.v1.OpResult.statement");
+    builder.bytes(".").btree_map(".").compile_fds(descriptors)?;
     Ok(())
 }

@@ -92,7 +92,7 @@ impl TryFrom<Reply> for Committed {
                 Reason::Expired => Error::Expired,
                 Reason::NotLeader if refusal.message == OTHER_CLUSTER => Error::OtherCluster,
                 Reason::NotLeader => Error::Unavailable,
-                Reason::Invalid => Error::Invalid(refusal.message),
+                Reason::Invalid | Reason::TooOld => Error::Invalid(refusal.message),
                 Reason::Denied => Error::Denied(refusal.message),
                 Reason::OutcomeUnknown | Reason::Unspecified => Error::OutcomeUnknown,
             }),

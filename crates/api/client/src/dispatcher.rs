@@ -145,7 +145,9 @@ impl Dispatcher {
                 let pause = call.next_backoff(now);
                 self.pause(id, call, Route::After(node), pause, now);
             }
-            Reason::Busy | Reason::Expired | Reason::Invalid | Reason::Denied => call.refuse(why),
+            Reason::Busy | Reason::Expired | Reason::Invalid | Reason::Denied | Reason::TooOld => {
+                call.refuse(why)
+            }
         }
     }
 

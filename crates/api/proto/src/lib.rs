@@ -16,6 +16,7 @@ pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
 pub use credentials::{Credentials, endpoint};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;
+pub use requests::step_class;
 
 /// Has `Execute` look for the leader only once, and return a refusal as a reply.
 pub const RELAY_HEADER: &str = "quillmark-relay";

@@ -1,6 +1,10 @@
 //! The sizes that `quillmark.proto` allows, and the check that a request keeps to them.
 
-use crate::{Request, op::Kind};
+mod compound;
+
+pub use compound::check_compound;
+
+use crate::{Op, Request, op::Kind};
 use prost::Message;
 
 /// The longest account name or key.
@@ -9,6 +13,12 @@ pub const NAME_BYTES: usize = 256;
 pub const VALUE_BYTES: usize = 64 << 10;
 /// The most operations in a request.
 pub const OPERATIONS: usize = 256;
+/// The most accounts in a transaction.
+pub const LEGS: usize = 16;
+/// The longest memo.
+pub const MEMO_BYTES: usize = 1 << 10;
+/// The most keys whose values a statement gives.
+pub const STATEMENT_KEYS: usize = 8;
 /// The largest request.
 pub const REQUEST_BYTES: usize = 256 << 10;
 /// The largest batch, in either direction.
@@ -54,12 +64,57 @@ pub enum Invalid {
     IdWithoutDeadline,
     #[error("a deadline must be at most 60 s ahead; if it was, the caller's clock is ahead")]
     DeadlineTooFar,
+    #[error("a Transact or a Statement must be its request's only operation")]
+    NotAlone,
+    #[error("a Transact must have 1 to {LEGS} legs")]
+    LegCount,
+    #[error("a request's account must be that of its first leg")]
+    FirstLeg,
+    #[error("leg {0}: an account name must be 1 to {NAME_BYTES} bytes")]
+    LegAccount(usize),
+    #[error("leg {0}: an earlier leg has the same account")]
+    RepeatedAccount(usize),
+    #[error("leg {0} has no operation")]
+    EmptyLeg(usize),
+    #[error("leg {0}, operation {1}: a leg holds only Get, Put, Delete, Add, Expect and Scan")]
+    LegOperation(usize, usize),
+    #[error("leg {0}, operation {1}: a key must be 1 to {NAME_BYTES} bytes")]
+    LegKey(usize, usize),
+    #[error("leg {0}, operation {1}: a value must be at most {VALUE_BYTES} bytes")]
+    LegValue(usize, usize),
+    #[error("a memo must be at most {MEMO_BYTES} bytes")]
+    Memo,
+    #[error("a Transact that writes must hold no Get or Scan")]
+    WriteThatReads,
+    #[error("a Transact with no Put, Delete or Add must hold only Gets and Scans, and no memo")]
+    NeitherForm,
+    #[error("a Transact that writes needs a request id")]
+    WriteWithoutId,
+    #[error("a Transact that writes must have no restore epoch")]
+    RestoreEpoch,
+    #[error("a Statement must name at most {STATEMENT_KEYS} keys, all different")]
+    StatementKeys,
+    #[error("a Statement's `after` must not exceed its `through`")]
+    StatementSpan,
 }
 
-/// Checks everything that can be checked without the account's data.
+/// Checks everything that can be checked without the account's data. A `Transact` or a `Statement`
+/// counts as being of no known kind.
 pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
-    let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
-    let is_name = |name: &[u8]| (1..=NAME_BYTES).contains(&name.len());
+    check_header(request, now_unix_micros)?;
+    check_operations(&request.ops)?;
+    require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
+}
+
+fn require(holds: bool, otherwise: Invalid) -> Result<(), Invalid> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+fn is_name(name: &[u8]) -> bool {
+    (1..=NAME_BYTES).contains(&name.len())
+}
+
+fn check_header(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
     let deadline = request.deadline_unix_micros;
 
     require(is_name(&request.account), Invalid::Account)?;
@@ -67,7 +122,11 @@ pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
     require(matches!(request.request_id.len(), 0 | ID_BYTES), Invalid::RequestId)?;
     require(request.request_id.is_empty() || deadline != 0, Invalid::IdWithoutDeadline)?;
     require(deadline <= now_unix_micros + DEADLINE_AHEAD_MICROS, Invalid::DeadlineTooFar)?;
-    for (index, op) in request.ops.iter().enumerate() {
+    Ok(())
+}
+
+fn check_operations(ops: &[Op]) -> Result<(), Invalid> {
+    for (index, op) in ops.iter().enumerate() {
         let (key, value) = match op.kind.as_ref().ok_or(Invalid::UnknownOperation(index))? {
             Kind::Get(get) => (&get.key, None),
             Kind::Put(put) => (&put.key, Some(&put.value)),
@@ -82,9 +141,12 @@ pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
                 )?;
                 continue;
             }
+            Kind::Transact(_) | Kind::Statement(_) | Kind::Step(_) => {
+                return Err(Invalid::UnknownOperation(index));
+            }
         };
         require(is_name(key), Invalid::Key(index))?;
         require(value.is_none_or(|value| value.len() <= VALUE_BYTES), Invalid::Value(index))?;
     }
-    require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
+    Ok(())
 }

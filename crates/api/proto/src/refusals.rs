@@ -7,6 +7,8 @@ use tonic::{Code, Status, metadata::MetadataValue};
 pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
 
 const SUPERSEDED: &str = "its group has seen the restore epoch ";
+const HELD: &str = "it conflicts with a transaction that is not yet decided";
+const OUTRANKED: &str = "it gave way to a transaction with an earlier deadline";
 
 impl Refusal {
     /// A refusal that needs no hint.
@@ -28,6 +30,18 @@ impl Refusal {
     /// Asks the client to come back later. It has no message, so that overload allocates nothing.
     pub fn busy(retry_after_micros: u32) -> Refusal {
         Refusal { retry_after_micros, ..Refusal::new(Reason::Busy, "") }
+    }
+
+    /// For a request that can run only once a transaction has been decided. It `is_outranked` if it
+    /// is part of one itself, which must give way rather than wait long.
+    pub fn held(is_outranked: bool) -> Refusal {
+        let message = if is_outranked { OUTRANKED } else { HELD };
+        Refusal { message: message.into(), ..Refusal::busy(10_000) }
+    }
+
+    /// The reverse of [`Refusal::held`].
+    pub fn is_outranked(&self) -> bool {
+        self.message == OUTRANKED
     }
 
     /// For a write whose restore epoch is below `greatest`, which its group has seen.
@@ -60,6 +74,11 @@ impl Refusal {
 }
 
 impl Reply {
+    /// Whether it is [`Refusal::held`].
+    pub fn is_held(&self) -> bool {
+        self.refusal().is_some_and(|it| it.message == HELD || it.is_outranked())
+    }
+
     /// The refusal that this reply carries, if it is one.
     pub fn refusal(&self) -> Option<&Refusal> {
         match &self.outcome {
@@ -84,6 +103,7 @@ impl From<Refusal> for Status {
             Reason::NotLeader => Code::Unavailable,
             Reason::Invalid => Code::InvalidArgument,
             Reason::Denied => Code::PermissionDenied,
+            Reason::TooOld => Code::OutOfRange,
             Reason::OutcomeUnknown | Reason::Unspecified => Code::Unknown,
         };
         let name = reason.as_str_name();

@@ -1,19 +1,39 @@
 //! Shorthand for building and reading requests.
 
-use crate::{Add, Delete, Expect, Get, Op, Put, Request, Scan, op::Kind};
+use crate::{Add, Delete, Expect, Get, Leg, Op, Put, Request, Scan, op::Kind};
 use bytes::Bytes;
 
+/// The first byte of a step, which is all that those who only carry it need to know.
+pub mod step_class {
+    /// It changes nothing.
+    pub const READS: u8 = 0;
+    /// It begins work, which takes room.
+    pub const BEGINS: u8 = 1;
+    /// It helps to end work, so a full disk does not stop it.
+    pub const ENDS: u8 = 2;
+}
+
 impl Request {
-    /// Whether any operation could change the account.
+    /// Whether any operation could change its group.
     pub fn writes(&self) -> bool {
-        self.ops
-            .iter()
-            .any(|op| matches!(op.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_))))
+        self.ops.iter().any(Op::writes)
     }
 
-    /// Whether any operation could make the account larger.
+    /// Whether any operation could make its group larger.
     pub fn adds_data(&self) -> bool {
-        self.ops.iter().any(|op| matches!(op.kind, Some(Kind::Put(_) | Kind::Add(_))))
+        self.ops.iter().any(Op::adds_data)
+    }
+}
+
+impl Leg {
+    /// Operations on one account.
+    pub fn new(account: impl Into<Bytes>, ops: impl Into<Vec<Op>>) -> Leg {
+        Leg { account: account.into(), ops: ops.into() }
+    }
+
+    /// Whether any operation could change the account.
+    pub fn writes(&self) -> bool {
+        self.ops.iter().any(Op::writes)
     }
 }
 
@@ -24,6 +44,37 @@ impl From<Kind> for Op {
 }
 
 impl Op {
+    /// Whether it could change its group.
+    pub fn writes(&self) -> bool {
+        match &self.kind {
+            Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_)) => true,
+            Some(Kind::Transact(transact)) => transact.legs.iter().any(Leg::writes),
+            Some(Kind::Step(step)) => step.first() != Some(&step_class::READS),
+            _ => false,
+        }
+    }
+
+    fn adds_data(&self) -> bool {
+        match &self.kind {
+            Some(Kind::Put(_) | Kind::Add(_)) => true,
+            Some(Kind::Transact(it)) => it.legs.iter().flat_map(|leg| &leg.ops).any(Op::adds_data),
+            Some(Kind::Step(step)) => step.first() == Some(&step_class::BEGINS),
+            _ => false,
+        }
+    }
+
+    /// The one key that it names, unless it is of a kind that has none.
+    pub fn key(&self) -> Option<&Bytes> {
+        match self.kind.as_ref()? {
+            Kind::Get(Get { key })
+            | Kind::Put(Put { key, .. })
+            | Kind::Delete(Delete { key })
+            | Kind::Add(Add { key, .. })
+            | Kind::Expect(Expect { key, .. }) => Some(key),
+            _ => None,
+        }
+    }
+
     /// Reads `key`.
     pub fn get(key: impl Into<Bytes>) -> Op {
         Kind::Get(Get { key: key.into() }).into()

@@ -160,7 +160,7 @@ impl<'a> Ledger<'a> {
         let (outcome, edits) =
             operations::run(request, &self.overlay, &mut { self.summary.numbers });
         assert!(edits.changes.is_empty(), "a write must go through the log");
-        Reply { tag: 0, outcome: Some(outcome), version: self.summary.version }
+        Reply { tag: 0, outcome: Some(outcome), version: self.summary.version, time: 0 }
     }
 
     /// The new summary and the changes, which must be stored together.
@@ -228,7 +228,7 @@ impl<'a> Ledger<'a> {
             epoch @ 1.. if is_change && self.overlay.group == METADATA_GROUP => epoch,
             _ => self.summary.version + u64::from(is_change),
         };
-        let reply = Reply { tag: 0, outcome: Some(outcome), version };
+        let reply = Reply { tag: 0, outcome: Some(outcome), version, time: 0 };
         let reply_bytes = reply.encoded_len();
         let excess = reply_bytes.saturating_sub(allowance as usize);
         if excess > 0 && excess > request.encoded_len() {

@@ -34,7 +34,7 @@ pub(crate) fn run(
         let result = match attempt.run(kind) {
             Ok(result) => result,
             Err(Failure { reason, current }) => {
-                let aborted = Aborted { reason: reason.into(), op: index as u32, current };
+                let aborted = Aborted { reason: reason.into(), op: index as u32, current, leg: 0 };
                 return (Outcome::Aborted(aborted), Edits::default());
             }
         };
@@ -74,6 +74,7 @@ impl Attempt<'_> {
             Kind::Delete(delete) => self.set(&delete.key, None),
             Kind::Add(add) => result.value = Some(self.add(add)?),
             Kind::Scan(scan) => result = self.scan(scan),
+            Kind::Transact(_) | Kind::Statement(_) | Kind::Step(_) => {}
             Kind::Expect(expect) => {
                 let current = self.get(&expect.key);
                 if current != expect.value {

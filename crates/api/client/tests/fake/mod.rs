@@ -114,7 +114,7 @@ impl FakeNode {
                 Act::BreakStream => return Err(Status::unavailable("broken")),
             };
             let (tag, version) = (request.tag, self.id.into());
-            replies.push(Reply { tag, version, outcome: Some(outcome) });
+            replies.push(Reply { tag, version, outcome: Some(outcome), time: 0 });
         }
         Ok((!replies.is_empty()).then_some(ReplyBatch { replies, windows }))
     }

@@ -90,7 +90,7 @@ fn add_to(txn: &mut Txn, request: &Request) {
             Kind::Add(add) => put(&add.key, Bytes::new(), true),
             Kind::Get(get) => RequestOp { get: Some(Key { key: full(&get.key) }), ..none },
             Kind::Delete(old) => RequestOp { delete: Some(Key { key: full(&old.key) }), ..none },
-            Kind::Scan(_) => unreachable!("scenarios that scan are not run against etcd"),
+            _ => unreachable!("scenarios that scan are not run against etcd"),
         });
     }
 }

@@ -177,7 +177,7 @@ mod tests {
                 key: account.key_bytes(key),
                 value: name.value(key, VALUE_BYTES),
             };
-            OpResult { entries: keys.iter().map(entry).collect(), more, value: None }
+            OpResult { entries: keys.iter().map(entry).collect(), more, ..OpResult::default() }
         };
         let mut all = [&old[..], &[name.entry(0)]].concat();
         all.sort_unstable();

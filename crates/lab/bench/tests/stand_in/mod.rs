@@ -120,7 +120,7 @@ impl StandIn {
             }
             _ => Outcome::Done(Done { results }),
         };
-        let reply = Reply { tag: request.tag, outcome: Some(outcome), version };
+        let reply = Reply { tag: request.tag, outcome: Some(outcome), version, time: 0 };
         if !request.request_id.is_empty() {
             state.replies.insert(request.request_id, reply.clone());
         }

@@ -85,7 +85,7 @@ fn refusal_outcome(refusal: &Refusal) -> Outcome {
         Reason::Expired => Outcome::Refused(Refused::Expired),
         Reason::NotLeader => Outcome::Refused(Refused::NotLeader(refusal.leader)),
         Reason::OutcomeUnknown => Outcome::Unknown,
-        Reason::Invalid | Reason::Denied | Reason::Unspecified => {
+        Reason::Invalid | Reason::Denied | Reason::TooOld | Reason::Unspecified => {
             Outcome::Malformed(format!("{refusal:?}"))
         }
     }

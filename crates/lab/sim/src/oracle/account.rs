@@ -34,8 +34,8 @@ impl Account {
         let balance = before.unwrap_or(0) + amount;
         if balance < 0 {
             let (reason, current) = (Reason::BelowFloor.into(), before.map(text));
-            let outcome = Some(Outcome::Aborted(Aborted { reason, op: 0, current }));
-            return Reply { tag: 0, outcome, version: self.version() };
+            let outcome = Some(Outcome::Aborted(Aborted { reason, op: 0, current, leg: 0 }));
+            return Reply { tag: 0, outcome, version: self.version(), time: 0 };
         }
         self.0.push((balance, receipt));
         done([Some(text(balance)), None], self.version())
@@ -68,5 +68,5 @@ fn text(balance: i64) -> Bytes {
 fn done(values: [Option<Bytes>; 2], version: u64) -> Reply {
     let result = |value| OpResult { value, ..OpResult::default() };
     let results = values.into_iter().map(result).collect();
-    Reply { tag: 0, outcome: Some(Outcome::Done(Done { results })), version }
+    Reply { tag: 0, outcome: Some(Outcome::Done(Done { results })), version, time: 0 }
 }

@@ -22,6 +22,8 @@ pub(crate) struct Outline<'a> {
     pub(crate) scans: usize,
     pub(crate) writes: bool,
     operations: usize,
+    /// The first that holds lists of its own, which could take far more memory once decoded.
+    compound: Option<usize>,
 }
 
 /// Why a request could not be read.
@@ -72,8 +74,10 @@ impl<'a> Outline<'a> {
     fn count(&mut self, mut operation: &[u8]) -> Option<()> {
         let mut kind = 0;
         while !operation.is_empty() {
-            if let (number @ 1..=6, _) = take_field(&mut operation)? {
-                kind = number;
+            match take_field(&mut operation)?.0 {
+                number @ 1..=6 => kind = number,
+                7 | 8 => _ = self.compound.get_or_insert(self.operations),
+                _ => {}
             }
         }
         self.operations += 1;
@@ -92,7 +96,7 @@ impl<'a> Outline<'a> {
         } else if !(1..=OPERATIONS).contains(&self.operations) {
             Err(Invalid::OperationCount)
         } else {
-            Ok(())
+            self.compound.map_or(Ok(()), |index| Err(Invalid::UnknownOperation(index)))
         }
     }
 }

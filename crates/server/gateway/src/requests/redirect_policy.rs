@@ -68,7 +68,7 @@ impl RedirectPolicy {
             Reason::NotLeader => true,
             Reason::OutcomeUnknown | Reason::Unspecified => self.repeatable,
             Reason::Busy => self.in_doubt,
-            Reason::Expired | Reason::Invalid | Reason::Denied => false,
+            Reason::Expired | Reason::Invalid | Reason::Denied | Reason::TooOld => false,
         };
         let after = self.pause(refusal);
         // Giving up a little early lets the answer beat the caller's own timeout.
