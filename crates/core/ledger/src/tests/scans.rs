@@ -1,7 +1,7 @@
 //! What scans cost a store that steps over deleted keys.
 
 use super::*;
-use quillmark_model::{Change, GroupId};
+use quillmark_model::GroupId;
 use std::cell::Cell;
 
 /// Takes an empty value for a deleted key, and counts those that scans step over.
