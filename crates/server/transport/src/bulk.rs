@@ -65,7 +65,8 @@ impl Bulk {
             if let Some(frame) = self.deframer.pop()? {
                 return Ok(frame.freeze());
             }
-            let count = read_more(&mut self.stream, &mut self.deframer, self.stall_timeout).await?;
+            let more = read_more(&mut self.stream, &mut self.deframer);
+            let count = timeout(self.stall_timeout, more).await??;
             self.bytes_received.add(count as u64);
         }
     }

@@ -179,9 +179,8 @@ async fn hear(stream: &mut Stream) -> io::Result<(Hello, Versions)> {
 pub(crate) async fn read_more(
     stream: &mut (impl AsyncRead + Unpin),
     deframer: &mut Deframer,
-    idle_timeout: Duration,
 ) -> io::Result<usize> {
-    match timeout(idle_timeout, stream.read_buf(deframer.room())).await?? {
+    match stream.read_buf(deframer.room()).await? {
         0 => Err(io::ErrorKind::UnexpectedEof.into()),
         count => Ok(count),
     }

@@ -86,7 +86,7 @@ async fn recover(link: &Arc<Link>, error: &io::Error, is_reset: bool, shared: &S
 /// Uses a connection that this node dialed, and perhaps then the peer's, until it fails or falls idle.
 async fn carry(link: &Link, stream: Stream, shared: &Shared) -> io::Result<()> {
     let (incoming, outgoing) = tokio::io::split(stream);
-    let (mut writer, boot) = (Writer::new(outgoing), OnceLock::new());
+    let (writer, boot) = (Writer::new(outgoing), OnceLock::new());
     let return_path = || {
         let path = shared.return_paths.get(link.peer, *boot.get()?);
         path.filter(|path| path.is_in_use(shared.options.idle_timeout))
@@ -94,7 +94,7 @@ async fn carry(link: &Link, stream: Stream, shared: &Shared) -> io::Result<()> {
     let heard = |heard| _ = boot.set(heard);
     let found = tokio::select! {
         biased;
-        found = write_frames(link, &mut writer, shared, return_path) => found?,
+        found = write_frames(link, &writer, shared, return_path) => found?,
         Err(error) = read_frames(incoming, link.peer, Duration::MAX, shared, heard) => {
             return Err(error);
         }
@@ -110,9 +110,9 @@ async fn carry(link: &Link, stream: Stream, shared: &Shared) -> io::Result<()> {
 async fn carry_back(link: &Link, path: &ReturnPath, shared: &Shared) -> io::Result<()> {
     let has_lapsed = || (!path.is_in_use(shared.options.idle_timeout)).then_some(());
     // A link to the peer's former address may still be using it.
-    let Ok(mut writer) = path.writer.try_lock() else { return Ok(()) };
+    let Ok(writer) = path.writer.try_lock() else { return Ok(()) };
     shared.metrics.shared.add(1);
-    let writing = write_frames(link, &mut writer, shared, has_lapsed);
+    let writing = write_frames(link, &writer, shared, has_lapsed);
     match path.ended.run_until_cancelled(writing).await {
         Some(outcome) => outcome.map(drop).inspect_err(|_| path.ended.cancel()),
         None if has_lapsed().is_some() && link.is_drained() => Ok(()),
@@ -124,25 +124,29 @@ async fn carry_back(link: &Link, path: &ReturnPath, shared: &Shared) -> io::Resu
 /// whole messages, so that the next connection can start afresh.
 async fn write_frames<R>(
     link: &Link,
-    writer: &mut Writer,
+    writer: &Writer,
     shared: &Shared,
     reason_to_leave: impl Fn() -> Option<R>,
 ) -> io::Result<Option<R>> {
+    let write = || timeout(shared.options.stall_timeout, writer.write(&shared.metrics));
+    let mut is_idle = false;
     loop {
-        if let Some(reason) = reason_to_leave() {
-            return Ok(Some(reason));
+        // A flush may have left a frame unfinished.
+        let mut this_turn = write().await??;
+        if link.is_between_items() {
+            let reason = reason_to_leave();
+            if is_idle || reason.is_some() {
+                return Ok(reason.filter(|_| !is_idle));
+            }
         }
-        let mut this_turn = 0;
-        while link.fill(writer) {
-            let frame = writer.write(shared.inbound().stamp(), &shared.metrics);
-            this_turn += timeout(shared.options.stall_timeout, frame).await??;
+        while link.fill(writer, shared) {
+            this_turn += write().await??;
             if this_turn >= TURN_BYTES {
                 this_turn = 0;
                 yield_now().await;
             }
         }
-        if timeout(shared.options.idle_timeout, link.flushed()).await.is_err() {
-            return Ok(None);
-        }
+        let _lent = link.loan.offer(writer);
+        is_idle = timeout(shared.options.idle_timeout, link.flushed()).await.is_err();
     }
 }

@@ -93,7 +93,7 @@ impl Acceptor {
         // The dialer closes an idle link. This end only clears away those whose dialer vanished.
         let silence = shared.options.idle_timeout * 3;
         let (incoming, outgoing) = tokio::io::split(stream);
-        let mut writer = Writer::new(outgoing);
+        let writer = Writer::new(outgoing);
         if from > shared.node {
             let greeting = writer.greet(shared.inbound().stamp(), &shared.metrics);
             timeout(shared.options.handshake_timeout, greeting).await??;

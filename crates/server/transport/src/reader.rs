@@ -10,8 +10,12 @@ use crate::{
     },
 };
 use quillmark_model::{BootId, NodeId};
-use std::{convert::Infallible, io, time::Duration};
-use tokio::{io::ReadHalf, task::yield_now};
+use std::{convert::Infallible, io, pin::pin, time::Duration};
+use tokio::{
+    io::ReadHalf,
+    task::yield_now,
+    time::{Instant, sleep},
+};
 
 /// After reading this much, a link lets the others on its thread have a turn.
 const TURN_BYTES: usize = 256 << 10;
@@ -27,8 +31,19 @@ pub(crate) async fn read_frames(
     let mut deframer = Deframer::new(Lane::payload_limit());
     let mut reassembly = Reassembly::new(shared.reassembly_budget.clone());
     let mut this_turn = 0;
+    // It is set again only when it rings, and not for each read.
+    let (mut alarm, mut heard_at) = (pin!(sleep(timeout)), Instant::now());
     loop {
-        let count = read_more(&mut stream, &mut deframer, timeout).await?;
+        let count = tokio::select! {
+            biased;
+            count = read_more(&mut stream, &mut deframer) => count?,
+            () = &mut alarm => {
+                let left = timeout.checked_sub(heard_at.elapsed()).ok_or(io::ErrorKind::TimedOut)?;
+                alarm.set(sleep(left));
+                continue;
+            }
+        };
+        heard_at = Instant::now();
         shared.metrics.bytes_received.add(count as u64);
         while let Some(payload) = deframer.pop()? {
             let delivery = reassembly.accept(&payload)?;

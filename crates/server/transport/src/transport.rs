@@ -10,7 +10,7 @@ use crate::{
     wire::{
         hello::{Hello, Purpose},
         lane::Lane,
-        outbox::{Batch, Parcel},
+        outbox::Outbox,
     },
 };
 use arc_swap::ArcSwap;
@@ -108,21 +108,10 @@ impl Transport {
     ///
     /// Quiet messages keep their order, so a very large one is better sent as hot.
     pub fn queue(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
-        // A node has few peers, so a scan beats a hash table.
-        let mut batches: Vec<(NodeId, Batch)> = Vec::new();
+        let (links, now) = (self.0.links.load(), Instant::now());
         for (envelope, urgency) in messages {
-            let to = envelope.to.node();
-            let index = batches.iter().position(|(peer, _)| *peer == to).unwrap_or_else(|| {
-                batches.push((to, Batch::default()));
-                batches.len() - 1
-            });
-            if !batches[index].1.add(Lane::of_message(urgency), &envelope) {
-                self.0.metrics.dropped.add(1);
-            }
-        }
-        let now = Instant::now();
-        for (to, batch) in batches {
-            self.post(to, batch.into_parcels(now));
+            let push = |outbox: &mut Outbox| outbox.push(Lane::of_message(urgency), &envelope, now);
+            self.post(links.get(&envelope.to.node()), push);
         }
     }
 
@@ -131,20 +120,23 @@ impl Transport {
         *self.0.own_versions.write() = versions;
     }
 
-    /// Wakes the links that have something queued. Each then writes one frame, if that holds it all.
+    /// Writes what is queued, in one frame for each link if that holds it all. Never blocks: what a
+    /// socket does not take at once is left to its link's task.
     pub fn flush(&self) {
-        let links: SmallVec<[_; 16]> = self.0.unflushed.lock().drain(..).collect();
-        links.iter().for_each(|link| dialer::flush(link, &self.0));
+        let now = Instant::now();
+        for link in self.take_unflushed() {
+            if !link.try_write(now, &self.0) {
+                dialer::flush(&link, &self.0);
+            }
+        }
     }
 
     /// Sends an opaque control message. Never blocks. Notes of up to 16 KiB go before everything
     /// else, larger notes included.
     pub fn note(&self, to: NodeId, note: Bytes) {
-        match Parcel::of_note(note, Instant::now()) {
-            Some(parcel) => self.post(to, std::iter::once(parcel)),
-            None => self.0.metrics.dropped.add(1),
-        }
-        self.flush();
+        self.post(self.0.links.load().get(&to), |outbox| outbox.push_note(&note, Instant::now()));
+        // The tasks write it, so a node whose runtime is stuck sends no heartbeats.
+        self.take_unflushed().iter().for_each(|link| dialer::flush(link, &self.0));
     }
 
     /// Opens a separate connection to `to`, on the caller's runtime.
@@ -162,15 +154,19 @@ impl Transport {
         ))
     }
 
-    fn post(&self, to: NodeId, parcels: impl Iterator<Item = Parcel>) {
-        match self.0.links.load().get(&to) {
+    fn post(&self, link: Option<&Arc<Link>>, push: impl FnOnce(&mut Outbox) -> bool) {
+        match link {
             Some(link) if self.0.inbound.get().is_some() => {
-                if link.post(parcels, &self.0.metrics) {
+                if link.post(push, &self.0.metrics) {
                     self.0.unflushed.lock().push(link.clone());
                 }
             }
-            _ => self.0.metrics.dropped.add(parcels.map(|parcel| parcel.items()).sum()),
+            _ => self.0.metrics.dropped.add(1),
         }
+    }
+
+    fn take_unflushed(&self) -> SmallVec<[Arc<Link>; 16]> {
+        self.0.unflushed.lock().drain(..).collect()
     }
 }
 

@@ -1,24 +1,27 @@
 //! What callers and a link's task share: the outbox, and whether the task knows of it.
 
-use super::writer::Writer;
+use super::{loan::Loan, writer::Writer};
 use crate::{
     metrics::Metrics,
-    wire::{
-        lane::Lane,
-        outbox::{Outbox, Parcel},
-    },
+    shared::Shared,
+    wire::{lane::Lane, outbox::Outbox},
 };
 use parking_lot::Mutex;
 use quillmark_model::NodeId;
 use std::{
     mem,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Instant,
 };
 use tokio::sync::Notify;
+
+/// After writing this much, a flush leaves the rest to the task, and goes on to the next link.
+const FLUSH_BYTES: usize = 64 << 10;
 
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
     pub(crate) address: String,
+    pub(crate) loan: Loan,
     state: Mutex<State>,
     wake_task: Notify,
     /// Lets the sweep pass over a link without locking it.
@@ -38,20 +41,37 @@ struct State {
 
 impl Link {
     pub(crate) fn new(peer: NodeId, address: String) -> Link {
-        let (state, wake_task, may_hold_lazy) = Default::default();
-        Link { peer, address, state, wake_task, may_hold_lazy }
+        let (loan, state, wake_task, may_hold_lazy) = Default::default();
+        Link { peer, address, loan, state, wake_task, may_hold_lazy }
     }
 
-    /// Queues `parcels`. Returns whether the caller must see to a [`flush`](Self::flush).
+    /// Has `push` queue something. Returns whether the caller must see to a [`flush`](Self::flush).
     #[must_use]
-    pub(crate) fn post(&self, parcels: impl Iterator<Item = Parcel>, metrics: &Metrics) -> bool {
+    pub(crate) fn post(&self, push: impl FnOnce(&mut Outbox) -> bool, metrics: &Metrics) -> bool {
         let mut state = self.state.lock();
-        let dropped = parcels.map(|parcel| state.outbox.push(parcel)).sum();
-        if dropped > 0 {
-            metrics.dropped.add(dropped);
+        if !push(&mut state.outbox) {
+            metrics.dropped.add(1);
         }
         self.may_hold_lazy.store(state.outbox.holds(Lane::Lazy), Relaxed);
         state.outbox.is_due() && !mem::replace(&mut state.awaits_flush, true)
+    }
+
+    /// Writes what is due on this thread, if that needs no waiting. If false, a [`flush`](Self::flush) must follow.
+    #[must_use]
+    pub(crate) fn try_write(&self, now: Instant, shared: &Shared) -> bool {
+        self.loan.borrow(now, |writer| {
+            let mut written = 0;
+            while written < FLUSH_BYTES {
+                if !self.fill(writer, shared) {
+                    return true;
+                }
+                let Some(bytes) = writer.try_write(&shared.metrics) else { break };
+                written += bytes;
+            }
+            // Even if the outbox is empty, since the frame may be unfinished.
+            self.wake_task.notify_one();
+            false
+        })
     }
 
     /// Wakes the task if something is due. Returns whether there is none, and the caller must start it.
@@ -89,19 +109,27 @@ impl Link {
         self.state.lock().failures_in_a_row = 0;
     }
 
-    /// Starts the next frame. False if none is due.
-    pub(crate) fn fill(&self, writer: &mut Writer) -> bool {
+    /// Makes the next frame. False if none is due.
+    pub(crate) fn fill(&self, writer: &Writer, shared: &Shared) -> bool {
         let mut state = self.state.lock();
-        let is_due = state.outbox.is_due();
-        if is_due {
-            writer.fill(&mut state.outbox);
+        if !state.outbox.is_due() {
+            state.awaits_flush = false;
+            return false;
         }
-        is_due
+        writer.fill(&mut state.outbox);
+        drop(state);
+        writer.seal(shared.inbound().stamp());
+        true
     }
 
     /// Whether no message is waiting to be written, in whole or in part.
     pub(crate) fn is_drained(&self) -> bool {
         !self.state.lock().outbox.is_due()
+    }
+
+    /// Whether no item has been cut off by the end of a frame.
+    pub(crate) fn is_between_items(&self) -> bool {
+        self.state.lock().outbox.is_between_items()
     }
 
     /// Waits for a flush.
@@ -124,6 +152,9 @@ impl Link {
     pub(crate) fn try_close(&self) -> bool {
         let mut state = self.state.lock();
         state.has_task = state.outbox.is_due();
+        if state.outbox.items() == 0 {
+            state.outbox = Outbox::default(); // Frees its buffers.
+        }
         !state.has_task
     }
 }

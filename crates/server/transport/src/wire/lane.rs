@@ -45,9 +45,9 @@ impl Lane {
     /// The most bytes of it in one frame.
     pub(crate) fn share(self) -> usize {
         match self {
-            Lane::Quiet | Lane::Hot => 32 << 10,
-            Lane::SmallNotes | Lane::LargeNotes => 16 << 10,
-            Lane::Lazy => 8 << 10,
+            Lane::Quiet => 60 << 10,
+            Lane::Hot => 32 << 10,
+            Lane::SmallNotes | Lane::Lazy | Lane::LargeNotes => 16 << 10,
         }
     }
 

@@ -8,13 +8,15 @@
 //! lane       = (length:u32 item)*             one lane's pieces, joined
 //! ```
 //!
-//! Integers are little-endian. An item is a note or an envelope; envelopes and stamps are postcard.
+//! Integers are little-endian. An item is a note or a [`record`]. Stamps are postcard.
 
 pub(crate) mod frame;
 pub(crate) mod hello;
 pub(crate) mod lane;
 pub(crate) mod outbox;
 pub(crate) mod reassembly;
+mod record;
+mod rope;
 #[cfg(test)]
 mod tests;
 

@@ -3,6 +3,7 @@
 use super::{
     ITEM_LIMIT, Violation,
     lane::{Lane, PREFIX},
+    record,
 };
 use bytes::Bytes;
 use quillmark_model::{Envelope, Stamp};
@@ -23,27 +24,31 @@ pub(crate) struct Reassembly {
     unfinished: [Vec<u8>; Lane::ALL.len()],
     /// A permit for each of those bytes, from a budget that all links share.
     held: OwnedSemaphorePermit,
+    /// About the most that a frame has brought lately.
+    usual_messages: usize,
 }
 
 impl Reassembly {
     pub(crate) fn new(budget: Arc<Semaphore>) -> Reassembly {
         let held = budget.try_acquire_many_owned(0).expect("the budget is never closed");
-        Reassembly { unfinished: Default::default(), held }
+        Reassembly { unfinished: Default::default(), held, usual_messages: 0 }
     }
 
     /// Takes in the next frame. After an error the link is of no further use.
     pub(crate) fn accept(&mut self, payload: &[u8]) -> Result<Delivery, Violation> {
         let (pieces, stamp) = split(payload)?;
-        let mut delivery = Delivery { stamp, notes: Vec::new(), messages: Vec::new() };
+        let messages = Vec::with_capacity(self.usual_messages);
+        let mut delivery = Delivery { stamp, notes: Vec::new(), messages };
         for (lane, mut piece) in Lane::ALL.into_iter().zip(pieces) {
             while let Some(item) = next_item(&mut self.unfinished[lane as usize], &mut piece)? {
                 if lane.carries_notes() {
                     delivery.notes.push(Bytes::from(item.into_owned()).slice(PREFIX..));
                 } else {
-                    delivery.messages.push(whole(postcard::take_from_bytes(&item[PREFIX..]))?);
+                    delivery.messages.push(record::decode(&item[PREFIX..])?);
                 }
             }
         }
+        self.usual_messages = delivery.messages.len().max(self.usual_messages * 15 / 16);
         self.settle_budget()?;
         Ok(delivery)
     }

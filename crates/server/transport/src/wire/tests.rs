@@ -7,7 +7,7 @@ use super::{
     frame::{Deframer, Framer},
     hello::Hello,
     lane::Lane,
-    outbox::{Batch, Outbox, Parcel},
+    outbox::Outbox,
     reassembly::{Delivery, Reassembly},
 };
 use bytes::Bytes;
@@ -29,15 +29,12 @@ fn append(lane: Lane, term: u64, size: usize) -> Envelope {
 }
 
 fn queue(outbox: &mut Outbox, messages: &[Envelope]) -> u64 {
-    let mut batch = Batch::default();
-    for message in messages {
-        assert!(batch.add(Lane::ALL[message.group as usize], message));
-    }
-    batch.into_parcels(Instant::now()).map(|parcel| outbox.push(parcel)).sum()
+    let now = Instant::now();
+    messages.iter().filter(|it| !outbox.push(Lane::ALL[it.group as usize], it, now)).count() as u64
 }
 
 fn queue_note(outbox: &mut Outbox, size: usize) {
-    assert_eq!(outbox.push(Parcel::of_note(vec![7; size].into(), Instant::now()).unwrap()), 0);
+    assert!(outbox.push_note(&vec![7; size].into(), Instant::now()));
 }
 
 fn next_payload(outbox: &mut Outbox) -> Vec<u8> {
@@ -87,7 +84,7 @@ fn payload_with(lane: Lane, piece: &[u8]) -> Vec<u8> {
 fn any_messages() -> impl Strategy<Value = Vec<Envelope>> {
     let lane = prop::sample::select(&[Lane::Quiet, Lane::Lazy, Lane::Hot][..]);
     // The middle range makes frames end inside a length prefix.
-    let size = prop_oneof![6 => 0..200usize, 2 => 32_730..32_770usize, 1 => 0..100_000usize];
+    let size = prop_oneof![6 => 0..200usize, 2 => 32_660..32_700usize, 1 => 0..100_000usize];
     vec((lane, any::<u64>(), size).prop_map(|(lane, term, size)| append(lane, term, size)), 1..20)
 }
 
@@ -146,7 +143,7 @@ proptest! {
     }
 
     #[test]
-    fn an_arbitrary_item_does_not_panic(item in vec(prop_oneof![0..12u8, any::<u8>()], 0..40)) {
+    fn an_arbitrary_item_does_not_panic(item in vec(prop_oneof![4 => 0..4u8, 1 => any::<u8>()], 0..120)) {
         let piece = [&(item.len() as u32).to_le_bytes()[..], &item].concat();
         let _ = reassembly().accept(&payload_with(Lane::Quiet, &piece));
     }
@@ -228,7 +225,14 @@ fn a_full_lane_drops_only_its_own_messages() {
     let mut outbox = Outbox::default();
     assert_eq!(queue(&mut outbox, &vec![append(Lane::Hot, 1, 1 << 20); 30]), 6);
     assert_eq!(queue(&mut outbox, &[append(Lane::Quiet, 1, 10)]), 0);
-    assert!(!Batch::default().add(Lane::Quiet, &append(Lane::Quiet, 1, ITEM_LIMIT)));
+}
+
+#[test]
+fn a_message_that_is_too_large_is_dropped_and_its_neighbours_arrive() {
+    let (mut outbox, small) = (Outbox::default(), append(Lane::Quiet, 1, 10));
+    let sent = [small.clone(), append(Lane::Quiet, 1, ITEM_LIMIT), small.clone()];
+    assert_eq!(queue(&mut outbox, &sent), 1);
+    assert_eq!(reassembly().accept(&next_payload(&mut outbox)).unwrap().messages, vec![small; 2]);
 }
 
 #[test]

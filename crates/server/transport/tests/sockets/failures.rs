@@ -49,6 +49,26 @@ fn a_peers_death_is_reported_without_any_traffic() {
 }
 
 #[test]
+fn a_frame_that_a_full_socket_leaves_unfinished_is_finished_without_more_traffic() {
+    let (sender, listener) = against_a_stand_in(Options {
+        stall_timeout: TIMEOUT,
+        idle_timeout: 2 * TIMEOUT,
+        ..Options::default()
+    });
+    let send = || sender.transport.send([(message(0, 1, 20_000), Quiet)]);
+    send();
+    let mut socket = accept_link(&listener);
+    eventually(|| sender.count("bytes_sent") > 0);
+    let (frame_bytes, mut sent) = (sender.count("bytes_sent"), 1);
+    // Each message is a frame. This stops at the first that its flush has not written whole.
+    while sender.count("frames_sent") == sent {
+        send();
+        sent += 1;
+    }
+    socket.read_exact(&mut vec![0; (sent * frame_bytes) as usize]).unwrap();
+}
+
+#[test]
 fn a_refused_link_drops_its_queue_and_works_once_the_peer_is_up() {
     let port = bound_socket();
     let sender = Node::start(1, Options::default());

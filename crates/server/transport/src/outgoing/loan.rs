@@ -1,0 +1,37 @@
+//! Lets whoever flushes a link write its frames, while the link's task has nothing to write.
+//!
+//! That saves waking the task and setting its timers for each frame. The loan is brief, so the task
+//! still sees to everything else: a full socket, a failure, idleness, and moving to another connection.
+
+use super::Writer;
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
+
+const TERM: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct Loan(Mutex<Option<(Writer, Instant)>>);
+
+/// Dropping it takes the writer back, once any borrower has finished with it.
+pub(crate) struct Lent<'a>(&'a Loan);
+
+impl Loan {
+    /// The writer must have no frame unfinished.
+    pub(crate) fn offer(&self, writer: &Writer) -> Lent<'_> {
+        *self.0.lock() = Some((writer.clone(), Instant::now() + TERM));
+        Lent(self)
+    }
+
+    /// Whether the writer was on offer, and `write` finished with it. Otherwise the task must be woken.
+    pub(super) fn borrow(&self, now: Instant, write: impl FnOnce(&Writer) -> bool) -> bool {
+        let mut loan = self.0.lock();
+        loan.take_if(|(writer, until)| now > *until || !write(writer));
+        loan.is_some()
+    }
+}
+
+impl Drop for Lent<'_> {
+    fn drop(&mut self) {
+        *self.0.0.lock() = None;
+    }
+}
