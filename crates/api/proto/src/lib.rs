@@ -10,6 +10,7 @@ mod details;
 pub mod dial;
 pub mod limits;
 mod refusals;
+mod replies;
 mod requests;
 
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};

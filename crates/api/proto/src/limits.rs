@@ -23,6 +23,8 @@ pub const STATEMENT_KEYS: usize = 8;
 pub const REQUEST_BYTES: usize = 256 << 10;
 /// The largest batch, in either direction.
 pub const BATCH_BYTES: usize = 1 << 20;
+/// The most that the results of a request may take. It leaves room in a batch for their framing.
+pub const RESULT_BYTES: usize = BATCH_BYTES - (4 << 10);
 /// The most messages or strings in the lists of any other call's request.
 pub const LISTED_MESSAGES: usize = 16_384;
 /// The most groups that one status describes.

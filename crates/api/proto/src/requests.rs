@@ -23,6 +23,12 @@ impl Request {
     pub fn adds_data(&self) -> bool {
         self.ops.iter().any(Op::adds_data)
     }
+
+    /// Whether it is a step that frees what a transaction holds.
+    pub fn ends_work(&self) -> bool {
+        let first = self.ops.first().and_then(|op| op.kind.as_ref());
+        matches!(first, Some(Kind::Step(step)) if step.first() == Some(&step_class::ENDS))
+    }
 }
 
 impl Leg {

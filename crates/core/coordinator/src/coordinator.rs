@@ -260,9 +260,9 @@ impl Coordinator {
                 self.metadata_client.witnesses.wait(group, round);
             }
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
-            Event::Measured { requester, summaries } => {
+            Event::Measured { requester, summaries, horizon } => {
                 self.recovery.note_own_logs(requester, &summaries);
-                self.responder.answer(requester, summaries, &mut self.outbox);
+                self.responder.answer(requester, summaries, horizon, &mut self.outbox);
             }
             Event::Computed(computed) => {
                 let (placement_driver, desk) = self.placement_driver_at_desk();

@@ -6,7 +6,9 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_liveness::{Heartbeat, Probation};
-use quillmark_model::{BootId, ClusterId, Disk, DiskId, GroupId, MapVersion, NodeId, Versions};
+use quillmark_model::{
+    BootId, ClusterId, Disk, DiskId, GroupId, Horizon, MapVersion, NodeId, Versions,
+};
 use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused, Space, Sum};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -71,8 +73,8 @@ pub(crate) enum Body {
     Redirect(PendingId, NodeId),
     /// A restarted node asks how far the groups that it shares with the receiver have got.
     AskVoteFloors(Page),
-    /// The answer, and where its next page begins if there is one.
-    VoteFloors(Page, Answer, Option<GroupId>),
+    /// The answer, where its next page begins if there is one, and the latest that the sender has heard of.
+    VoteFloors(Page, Answer, Option<GroupId>, Horizon),
     /// An operator has declared these disks destroyed, and the receiver may not know it.
     Destroyed(Vec<Disk>),
     /// The receiver's node has had this boot, so the sender will never hear an earlier one.

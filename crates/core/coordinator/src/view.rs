@@ -107,6 +107,11 @@ impl View {
                 && !self.is_fenced()
     }
 
+    /// Whether every replica that the current map has here has its vote floor.
+    pub fn vouches_for_all(&self) -> bool {
+        self.verdict().silent == 0 && self.is_map_current()
+    }
+
     /// The nodes that some replica here waits for, after a restart.
     pub fn awaited(&self) -> BTreeSet<NodeId> {
         let others = self.verdict().awaited.iter().filter(|&&disk| disk != self.disk);

@@ -4,7 +4,7 @@
 //! gives each write an *allowance*, which it counts before it proposes. A write whose reply would
 //! exceed its own size and its allowance has no effect on any replica, and is proposed again with more.
 
-use crate::format;
+use crate::{Step, format};
 use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{Request, limits::ID_BYTES, op::Kind};
@@ -56,7 +56,7 @@ impl Batch {
     /// Enough for any numbers that `request` returns, and for a small value if it reads.
     pub fn usual_allowance(request: &Request) -> u32 {
         if request.request_id.is_empty() {
-            return 0;
+            return Step::room_for(request).unwrap_or(0);
         }
         let kinds = || request.ops.iter().filter_map(|op| op.kind.as_ref());
         let numbers = kinds().filter(|it| matches!(it, Kind::Add(_) | Kind::Expect(_))).count();

@@ -13,7 +13,7 @@
 use crate::{Adoption, Batch, format};
 use bytes::Bytes;
 use prost::Message;
-use quillmark_model::{Entry, EntryKind, Membership, Position, Receipt};
+use quillmark_model::{Entry, EntryKind, Horizon, Membership, Position, Receipt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MARK: u8 = 0xf3;
@@ -150,6 +150,17 @@ impl Command {
             .first()
             .filter(|&&first| first == MARK)
             .and_then(|_| split(&entry.data)?.0.agreed)
+    }
+
+    /// How far an intact entry takes its group. Each of its requests may add one to its time.
+    pub fn horizon_of(entry: &Entry) -> Horizon {
+        let heading = entry.data.first().filter(|&&it| it == MARK).and(split(&entry.data));
+        let time = heading.map_or(0, |(it, body)| it.time.saturating_add(body.len() as u64));
+        let membership = (entry.kind == EntryKind::Membership).then(|| Command::decode(entry));
+        match membership.flatten().map(|it| it.command) {
+            Some(Command::Configure(it)) => Horizon { time, map_version: it.epoch },
+            _ => Horizon { time, map_version: 0 },
+        }
     }
 
     /// What an entry's writes may store that its size does not show.

@@ -33,6 +33,8 @@ pub struct Findings {
     pub backdate: Option<u64>,
     /// The group's ledger time after it.
     pub time: u64,
+    /// Present if it held a step of a transaction, or begins a term with some left over.
+    pub unfinished: Option<crate::Unfinished>,
 }
 
 /// A stored copy, as some drafts would leave it.
@@ -172,7 +174,7 @@ impl Desk<'_> {
         }
         Some((
             Draft { applied, filter: Filter::of(&changes), changes },
-            Findings { receipt, sweep_after, backdate, time },
+            Findings { receipt, sweep_after, backdate, time, unfinished: None },
         ))
     }
 }

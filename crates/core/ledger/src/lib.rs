@@ -27,6 +27,8 @@ mod summary;
 mod sums;
 #[cfg(test)]
 mod tests;
+#[allow(dead_code, unused_imports, reason = "no entry runs a step yet")]
+mod transactions;
 
 pub use batch::{Batch, Oversized};
 pub use command::{Command, Decoded, Heading};
@@ -36,6 +38,9 @@ pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, 
 pub use keys::{account_of, entry_key};
 pub use memory::{Flaw, MemoryData};
 pub use sums::{Sums, weight_of};
+pub use transactions::{
+    Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Unfinished, Verdict, Work,
+};
 
 use bytes::Bytes;
 use outcomes::{Identity, Index, NEAR_MICROS, Recall};

@@ -38,6 +38,8 @@ pub mod section {
     pub const NUMBERS: u8 = b'n';
     /// The outcomes of recent writes. Each key is set only once, and deleted soon after.
     pub const OUTCOMES: u8 = b'o';
+    /// Intents, their locks, and decisions. Each is deleted soon, and a lock may be set many times.
+    pub const TRANSACTIONS: u8 = b't';
 }
 
 /// A key within a copy, and its new value or `None` to delete it.

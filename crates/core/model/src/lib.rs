@@ -32,6 +32,6 @@ pub use packed::{ChangeRef, PackedChanges};
 pub use position::Position;
 pub use receipt::{Opinion, Receipt};
 pub use stamp::Stamp;
-pub use time::{Moment, STEP_PROBATION};
+pub use time::{Horizon, Moment, STEP_PROBATION};
 pub use versions::{ClusterVersion, Versions};
 pub use world::{Bootstrap, Presence, Willingness, World};

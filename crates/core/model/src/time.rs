@@ -1,5 +1,7 @@
 //! Time as a value, so that decisions never read a clock.
 
+use crate::MapVersion;
+use serde::{Deserialize, Serialize};
 use std::{
     ops::{Add, Sub},
     time::Duration,
@@ -11,6 +13,23 @@ pub const STEP_PROBATION: Duration = Duration::from_secs(60);
 /// Microseconds on a node's monotonic clock. Moments of different nodes do not compare.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
+
+/// The latest that a node has heard of.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// A ledger time.
+    pub time: u64,
+    /// A version of the map, which the node need not have. A group's membership can name it.
+    pub map_version: MapVersion,
+}
+
+impl Horizon {
+    /// The nearest that is as far as both.
+    pub fn max(self, other: Horizon) -> Horizon {
+        let map_version = self.map_version.max(other.map_version);
+        Horizon { time: self.time.max(other.time), map_version }
+    }
+}
 
 impl Add<Duration> for Moment {
     type Output = Moment;

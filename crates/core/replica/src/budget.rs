@@ -3,6 +3,7 @@
 
 use crate::headroom::Headroom;
 use quillmark_model::{GroupId, Moment, Strain};
+use quillmark_transactions::Clock;
 use std::{
     sync::{
         Arc,
@@ -148,6 +149,8 @@ pub struct Budget {
     strain: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
+    /// The node's ledger time.
+    pub clock: Clock,
 }
 
 impl Budget {

@@ -16,6 +16,8 @@ pub(crate) enum Recovered {
 }
 
 pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
+    stored.applied.iter().for_each(|head| turn.budget.clock.hear_head(head));
+    stored.record.iter().for_each(|record| turn.budget.clock.hear_record(record));
     let mut tail = match stored.record {
         Some(LogRecord::Tombstone(replica)) => {
             if stored.applied.is_some() {

@@ -3,7 +3,7 @@
 use crate::{
     Applier, Budget, Context, Delivery, Drafted, Path, Reading, Readout, Snapshot, SpoolTask, Task,
 };
-use quillmark_ledger::Adoption;
+use quillmark_ledger::{Adoption, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
     ReadRound, ReplicaId, Urgency, World,
@@ -83,6 +83,10 @@ pub struct Effects<T> {
     pub spool_tasks: Vec<(GroupId, SpoolTask)>,
     /// Requests that end here.
     pub replies: Vec<(T, Reply)>,
+    /// Requests that have had no effect, since an intent is in their way, each with the reply that says so.
+    pub held: Vec<(GroupId, Request, T, Reply)>,
+    /// What groups that are led here have left of transactions, and their ledger times.
+    pub unfinished: Vec<(GroupId, Unfinished, u64)>,
     /// Moves that are done, by the map version that wanted them.
     pub sealed: Vec<(GroupId, MapVersion)>,
     /// A sole voter's rounds of reads, which wait for [`Input::Witnessed`].
@@ -113,6 +117,8 @@ impl<T> Default for Effects<T> {
             tasks: Vec::new(),
             spool_tasks: Vec::new(),
             replies: Vec::new(),
+            held: Vec::new(),
+            unfinished: Vec::new(),
             sealed: Vec::new(),
             unwitnessed: Vec::new(),
             obstructed: Vec::new(),
@@ -153,6 +159,15 @@ pub struct Turn<'a, T> {
 impl<T> Turn<'_, T> {
     pub(crate) fn is_present(&self, replica: ReplicaId) -> bool {
         self.world.presence(replica).is_some()
+    }
+
+    /// The first of `count` ledger times that nothing here has had.
+    pub(crate) fn ledger_time(&self, count: usize) -> u64 {
+        self.budget.clock.take(count as u64, self.steady_unix_micros)
+    }
+
+    pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {
+        self.effects.held.push((self.group, request, ticket, reply));
     }
 
     pub(crate) fn refuse(&mut self, ticket: T, refusal: Refusal) {

@@ -5,12 +5,28 @@ use quillmark_coordinator::Event;
 use quillmark_model::{GroupId, World};
 use quillmark_proto::{Refusal, Reply, Request};
 use quillmark_replica::{Input, redirect};
+use quillmark_transactions::{Event as Managed, is_for_manager};
 
 /// Queueing a request is cheap whatever its size. The work is paced when it is proposed.
 const REQUEST_COST: u32 = 256;
 
 /// Takes requests, each of which gets exactly one reply. The caller bounds how many are unanswered.
 pub fn submit<I: Io>(
+    io: &I,
+    requests: impl IntoIterator<Item = (GroupId, Request, Waiter<I::Ticket>)>,
+) {
+    let is_here = |group| io.view().is_some_and(|view| view.own_replica(group).is_some());
+    let for_replicas = requests.into_iter().filter_map(|(group, request, ticket)| {
+        if (is_for_manager(&request) || io.is_shut(group) && request.writes()) && is_here(group) {
+            io.manage(Managed::Request { group, request, ticket });
+            return None;
+        }
+        Some((group, request, ticket))
+    });
+    submit_to_replicas(io, for_replicas);
+}
+
+pub(crate) fn submit_to_replicas<I: Io>(
     io: &I,
     requests: impl IntoIterator<Item = (GroupId, Request, Waiter<I::Ticket>)>,
 ) {
@@ -48,6 +64,10 @@ pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::
         Waiter::Client(ticket) => Some((ticket, reply)),
         Waiter::Coordinator(token) => {
             io.tell(Event::MetadataReply { token, reply });
+            None
+        }
+        Waiter::Manager(token) => {
+            io.manage(Managed::Reply { token, reply });
             None
         }
         Waiter::Local(take) => {

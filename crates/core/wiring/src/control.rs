@@ -67,6 +67,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Word(from, word) => control.keep_word(from, word),
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
+        Action::Hear(horizon) => io.budget().clock.hear_of(horizon),
         Action::Rebuilt => control.drop_set_aside(),
         Action::CondemnMetadata => control.condemn_metadata(),
         Action::Stop(reason) => return Some(reason),

@@ -60,6 +60,17 @@ pub trait Io {
     /// Queues an event for the coordinator.
     fn tell(&self, event: Event);
 
+    /// Queues an event for [the manager of transactions](crate::transactions). A process without one
+    /// must take no request that is for it.
+    fn manage(&self, _event: quillmark_transactions::Event<Waiter<Self::Ticket>>) {
+        unreachable!("this process takes part in no transaction");
+    }
+
+    /// Whether the manager wants to see every write to `group`. It is asked for each, and may lag.
+    fn is_shut(&self, _group: GroupId) -> bool {
+        false
+    }
+
     /// Queues jobs for the log, and calls [`synced`](crate::synced) once they are durable.
     fn write(&self, jobs: impl IntoIterator<Item = Job>);
 

@@ -28,5 +28,5 @@ pub fn measure(
 ) {
     let summaries =
         groups.into_iter().filter_map(|group| Some((group, summary_of(group)?))).collect();
-    io.tell(Event::Measured { requester, summaries });
+    io.tell(Event::Measured { requester, summaries, horizon: io.budget().clock.horizon() });
 }

@@ -4,6 +4,7 @@ use crate::{AfterSync, Io, Job, Waiter, Write, appliers, clients::reply, peers::
 use quillmark_coordinator::Event;
 use quillmark_model::{GroupId, Moment};
 use quillmark_replica::{Effects, Input, LogWrite, Replica, Turn};
+use quillmark_transactions::Event as Managed;
 
 /// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
 ///
@@ -40,11 +41,21 @@ pub fn take_turn<I: Io>(
 pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     // First, because one of the tasks may report that a removed replica has sent its last reply.
     reply(io, effects.replies.drain(..));
+    for (group, request, ticket, reply) in effects.held.drain(..) {
+        io.manage(match ticket {
+            Waiter::Manager(token) => Managed::Reply { token, reply },
+            ticket => Managed::Held { group, request, ticket },
+        });
+    }
+    for (group, unfinished, time) in effects.unfinished.drain(..) {
+        io.manage(Managed::Progress { group, unfinished, time });
+    }
     // Before the log, whose sync must find the drafts made or queued.
     if !effects.tasks.is_empty() {
         io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
     }
     if !effects.writes.is_empty() {
+        effects.writes.iter().for_each(|write| io.budget().clock.hear_record(&write.record));
         io.write(effects.writes.drain(..).map(job));
     }
     if !effects.messages.is_empty() {

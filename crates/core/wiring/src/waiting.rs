@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
 use quillmark_proto::Reply;
+use quillmark_transactions::Token;
 
 /// Whoever waits for a request's reply.
 pub enum Waiter<T> {
@@ -10,6 +11,8 @@ pub enum Waiter<T> {
     Client(T),
     /// The coordinator, using the metadata group.
     Coordinator(u64),
+    /// The manager of transactions.
+    Manager(Token),
     /// Some other part of the node. This must not block.
     Local(Box<dyn FnOnce(Reply) + Send>),
 }

@@ -152,7 +152,8 @@ impl Coordinator {
                     self.responder.hear(requester, page, view, outbox);
                 }
             }
-            (Body::VoteFloors(page, answer, next), _) if answer.disk.node == from => {
+            (Body::VoteFloors(page, answer, next, horizon), _) if answer.disk.node == from => {
+                outbox.push(Action::Hear(horizon));
                 self.recovery.requester.receive((page, answer, next), version, now, outbox);
             }
             (Body::AskWitness(boots), _) => {

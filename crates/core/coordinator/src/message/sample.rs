@@ -111,7 +111,12 @@ fn every_body() -> Vec<Body> {
         Body::Verdict(PENDING, Err(Refused::IdTaken(5))),
         Body::Redirect(PENDING, 2),
         Body::AskVoteFloors(page),
-        Body::VoteFloors(page, answer, Some(4)),
+        Body::VoteFloors(
+            page,
+            answer,
+            Some(4),
+            quillmark_model::Horizon { time: 5, map_version: 6 },
+        ),
         Body::Destroyed(vec![DISK]),
         Body::Superseded(BOOT),
         Body::Urge,

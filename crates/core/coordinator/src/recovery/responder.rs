@@ -3,7 +3,8 @@
 use super::{Answer, Page, answer::Change};
 use crate::{Action, View, message::Body, outbox::Actions};
 use quillmark_model::{
-    Assignment, BootId, Disk, GroupId, LogSummary, METADATA_GROUP, Membership, NodeId, ReplicaId,
+    Assignment, BootId, Disk, GroupId, Horizon, LogSummary, METADATA_GROUP, Membership, NodeId,
+    ReplicaId,
 };
 use quillmark_placement::Map;
 use std::{collections::BTreeMap, sync::Arc};
@@ -59,6 +60,7 @@ impl Responder {
         &mut self,
         node: NodeId,
         summaries: Vec<(GroupId, LogSummary)>,
+        horizon: Horizon,
         outbox: &mut Actions,
     ) {
         let Order { page, next, requester, own, map } =
@@ -69,7 +71,7 @@ impl Responder {
             answer.floors.extend((requester != own).then_some((group, summary.floor)));
             answer.changes.extend(change(&map, group, requester, &summary).map(|it| (group, it)));
         }
-        outbox.send(node, Body::VoteFloors(page, answer, next));
+        outbox.send(node, Body::VoteFloors(page, answer, next, horizon));
     }
 }
 

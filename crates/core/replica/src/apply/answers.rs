@@ -22,6 +22,8 @@ pub(crate) enum Answer {
     Reply(Reply),
     /// A write that has had no effect, and is to be proposed again.
     Oversized(Box<Request>, Oversized),
+    /// A write that an intent is in the way of, and the reply that says so.
+    Held(Box<(Request, Reply)>),
     /// A read whose deadline had passed.
     Expired,
     /// There was no room to hold its reply.
@@ -40,6 +42,9 @@ impl Answers {
         let holder = if request.writes() { Holder::Write } else { Holder::Read };
         let (bytes, answer) = match result {
             Err(by) => (by.reply_bytes, Answer::Oversized(Box::new(request.clone()), by)),
+            Ok(reply) if reply.is_held() && request.writes() => {
+                (0, Answer::Held(Box::new((request.clone(), reply))))
+            }
             Ok(reply) => match reply.encoded_len() {
                 bytes @ ..=PREPAID_REPLY_BYTES => (bytes, Answer::Reply(reply)),
                 bytes => match budget.hold_reply(holder, bytes) {

@@ -168,6 +168,9 @@ impl<T> Member<T> {
             let drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
             self.plan_sweep(drafted.is_sweep, drafted.findings, turn);
+            if let Some(left) = drafted.findings.unfinished.filter(|_| self.consensus.is_leader()) {
+                turn.effects.unfinished.push((turn.group, left, drafted.findings.time));
+            }
             self.answer(slot.position, drafted.answers.each, turn);
         }
         self.consensus.agree(index, receipt);
@@ -183,6 +186,7 @@ impl<T> Member<T> {
                 (Some(ticket), Answer::Oversized(request, by)) => {
                     self.enqueue(*request, Some(by), ticket, turn)
                 }
+                (Some(ticket), Answer::Held(held)) => turn.hold(*held, ticket),
                 (Some(ticket), Answer::Dropped | Answer::Expired) => {
                     let why = "the leader had no memory for the reply";
                     turn.refuse(ticket, Refusal::new(Reason::OutcomeUnknown, why))

@@ -20,7 +20,9 @@ impl<T> Member<T> {
     ) {
         let waiting = Waiting::new(request, oversized, ticket);
         // The metadata group must go on, since it may take a repair to free the memory.
+        // Nor is a step turned away that ends an intent, for which other requests wait.
         if turn.group != METADATA_GROUP
+            && !waiting.request.ends_work()
             && (self.lacks_memory_for(&waiting, turn)
                 || self.consensus.is_leader()
                     && self.lasting.pace.is_overbooked(&waiting.request, turn))

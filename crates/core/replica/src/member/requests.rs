@@ -140,7 +140,8 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            self.propose(writes, consensus, entry_time(pace, turn));
+            let times = (entry_time(pace, turn), turn.ledger_time(writes.len()));
+            self.propose(writes, consensus, times);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);
             }
@@ -173,7 +174,12 @@ impl<T> Requests<T> {
         self.bulk_at
     }
 
-    fn propose(&mut self, writes: Vec<Waiting<T>>, consensus: &mut Consensus, unix_micros: u64) {
+    fn propose(
+        &mut self,
+        writes: Vec<Waiting<T>>,
+        consensus: &mut Consensus,
+        (unix_micros, time): (u64, u64),
+    ) {
         let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
         let mut batch = Batch::new(unix_micros, Vec::with_capacity(writes.len()));
         let mut tickets = Vec::with_capacity(writes.len());
@@ -181,7 +187,7 @@ impl<T> Requests<T> {
             batch.push(request, allowance);
             tickets.push(Some(ticket));
         }
-        let index = consensus.propose(&Command::Writes(batch));
+        let index = consensus.propose_at(&Command::Writes(batch), time);
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
             committed_at: None,

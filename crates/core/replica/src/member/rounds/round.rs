@@ -150,9 +150,15 @@ impl<T> Round<T> {
                     continue;
                 }
                 Answer::Expired => Refusal::new(Reason::Expired, "").into(),
-                Answer::Dropped | Answer::Oversized(..) => Refusal::busy(20_000).into(),
+                Answer::Dropped | Answer::Oversized(..) | Answer::Held(_) => {
+                    Refusal::busy(20_000).into()
+                }
             };
-            turn.effects.replies.extend(waiting.take().map(|(ticket, _)| (ticket, reply)));
+            let Some((ticket, _)) = waiting.take() else { continue };
+            match reply.is_held() {
+                true => turn.hold((self.requests.requests[place].clone(), reply), ticket),
+                false => turn.effects.replies.push((ticket, reply)),
+            }
         }
         Ok(lack)
     }

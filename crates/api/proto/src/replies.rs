@@ -1,0 +1,32 @@
+//! Shorthand for building replies.
+
+use crate::{
+    Done, LegResult, OpResult, Refusal, Reply, limits::RESULT_BYTES, refusal::Reason,
+    reply::Outcome,
+};
+use prost::Message;
+
+impl Reply {
+    /// For a request of one operation, which has no version.
+    pub fn done(result: OpResult, time: u64) -> Reply {
+        let outcome = Some(Outcome::Done(Done { results: vec![result] }));
+        Reply { outcome, time, ..Reply::default() }
+    }
+}
+
+impl LegResult {
+    /// Has the last scans stop sooner, after one entry or more, until all fit in one reply.
+    pub fn fit(legs: &mut [LegResult]) -> Result<(), Refusal> {
+        let mut bytes: usize = legs.iter().map(Message::encoded_len).sum();
+        for result in legs.iter_mut().flat_map(|leg| &mut leg.results).rev() {
+            while bytes > RESULT_BYTES && result.entries.len() > 1 {
+                bytes -= result.entries.pop().map_or(0, |entry| entry.encoded_len());
+                result.more = true;
+            }
+        }
+        match bytes {
+            ..=RESULT_BYTES => Ok(()),
+            _ => Err(Refusal::new(Reason::Invalid, "the results would exceed 1 MiB")),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What the rules of transactions need from a group's ledger.
+
+use crate::Oversized;
+use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
+
+/// A copy, to be read.
+pub(crate) trait Records {
+    /// That of the present step, or else of the last.
+    fn time(&self) -> u64;
+
+    fn version(&self) -> u64;
+
+    /// What would come of a leg, whatever locks there are. It changes nothing.
+    fn try_leg(&self, leg: &Leg) -> Outcome;
+
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Shows `visit` those in `[start, end)`, ascending, until it returns false.
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+
+    /// Passes on what is `found`. If that is nothing, the copy is marked as unreadable.
+    fn demand<T>(&self, found: Option<T>) -> Option<T>;
+}
+
+/// The same, to be changed by an entry.
+pub(crate) trait Books: Records {
+    /// Changes a record, which must hold `old`.
+    fn replace(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>);
+
+    /// Makes the changes of some legs, without their conditions, and raises the group's time to theirs.
+    fn commit(&mut self, commit: Commit<'_>);
+
+    /// The reply for a write that must not run, since it has run or may have.
+    fn recall(&mut self, name: Name) -> Option<Reply>;
+
+    /// Whether the present step may store a reply of this size.
+    fn allow(&self, reply: &Reply) -> Result<(), Oversized>;
+
+    fn remember(&mut self, name: Name, reply: &Reply);
+}
+
+/// What all the copies of a client's request have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Name {
+    pub(crate) id: [u8; ID_BYTES],
+    pub(crate) deadline: u64,
+    pub(crate) digest: u64,
+}
+
+/// One group's share of a write.
+pub(crate) struct Commit<'a> {
+    /// Those that change their accounts.
+    pub(crate) legs: Vec<&'a Leg>,
+    pub(crate) time: u64,
+    pub(crate) id: [u8; ID_BYTES],
+    pub(crate) memo: &'a [u8],
+    /// How many accounts the write changes, in all groups.
+    pub(crate) accounts: u32,
+}

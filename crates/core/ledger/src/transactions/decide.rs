@@ -1,0 +1,80 @@
+//! How intents and decisions end. None of this can be refused.
+
+use super::{Answer, Attempt, Books, Counted, Role, Tally, Verdict, locks::Claim, records::Record};
+use quillmark_proto::{OpResult, Reply};
+
+impl Record {
+    pub(super) fn into_answer(self) -> Answer {
+        self.undecided().map_or(Answer::Committed(self.votes), Answer::Vote)
+    }
+
+    fn unlock(&self, tally: &Tally, books: &mut impl Books) {
+        let (work, is_home) = (&self.prepare.work, matches!(self.prepare.role, Role::Home { .. }));
+        for claim in Claim::all(work, is_home, tally, books) {
+            claim.release(work.rank(), books);
+        }
+    }
+}
+
+pub(super) fn inquire(attempt: Attempt, tally: &mut Tally, books: &impl Books) -> Answer {
+    let (_, record) = Record::find(attempt, tally, books);
+    // Even if the intent is there. Once it has ended, a deposed coordinator could get another vote.
+    tally.bar = tally.bar.max(attempt.born);
+    record.map_or(Answer::Absent, Record::into_answer)
+}
+
+/// Only the first verdict counts. A later one learns of a commit for as long as that is kept.
+pub(super) fn decide(
+    attempt: Attempt,
+    verdict: Verdict,
+    tally: &mut Tally,
+    books: &mut impl Books,
+) -> Answer {
+    let (slot, intent) = match Record::find(attempt, tally, books) {
+        (slot, Some(intent)) if intent.undecided().is_some() => (slot, intent),
+        (_, decision) => return decision.map_or(Answer::Absent, Record::into_answer),
+    };
+    intent.unlock(tally, books);
+    let (slot, work) = (tally.remove(slot, &intent, books), &intent.prepare.work);
+    match verdict {
+        Verdict::Commit(votes) => {
+            let time = votes.iter().copied().max().unwrap_or(0);
+            books.commit(work.at(time));
+            books.remember(work.name(), &Reply::done(OpResult::default(), time));
+            let decision = Record { votes, ..intent };
+            tally.insert(slot, &decision, books);
+            return decision.into_answer();
+        }
+        Verdict::Fail(reply) => books.remember(work.name(), &reply),
+        Verdict::GiveUp => {}
+    }
+    Answer::Ended
+}
+
+pub(super) fn resolve(
+    attempt: Attempt,
+    counted: Option<Counted>,
+    tally: &mut Tally,
+    books: &mut impl Books,
+) -> Answer {
+    if let (slot, Some(intent)) = Record::find(attempt, tally, books) {
+        intent.unlock(tally, books);
+        tally.remove(slot, &intent, books);
+        // One with another vote came from a late copy of the Prepare, after the first had ended.
+        if let Some(counted) = counted.filter(|it| intent.undecided() == Some(it.vote)) {
+            books.commit(intent.prepare.work.at(counted.time));
+        }
+    }
+    Answer::Ended
+}
+
+pub(super) fn forget(attempts: &[Attempt], tally: &mut Tally, books: &mut impl Books) -> Answer {
+    for &attempt in attempts {
+        if let (slot, Some(decision)) = Record::find(attempt, tally, books)
+            && decision.undecided().is_none()
+        {
+            tally.remove(slot, &decision, books);
+        }
+    }
+    Answer::Ended
+}

@@ -1,0 +1,145 @@
+//! What the intents of a group have reserved of one key.
+//!
+//! Reads share a key, and so do posts. A lock holds only totals, so a hot account's costs no more than any other's.
+
+use super::{
+    Books, Records, Tally, Work,
+    records::{Slot, lock_key},
+};
+use bytes::Bytes;
+use quillmark_proto::{Add, Leg, op::Kind};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The most different floors among the posts that are pending on one key.
+const MAX_FLOORS: usize = 32;
+
+/// What a leg does with a key.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Use {
+    #[default]
+    Read,
+    /// Its only operation there is one Add.
+    Post,
+    Write,
+    /// A write after which the key may be missing.
+    Delete,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Lock {
+    pub(super) mode: Use,
+    holders: u32,
+    /// The sum of their ranks.
+    ranks: u128,
+    /// The sums of the negative posts, and of the positive ones.
+    debits: i128,
+    credits: i128,
+    /// How many of them have each floor.
+    floors: BTreeMap<i64, u32>,
+}
+
+/// What some work wants of one key, and the lock that is there.
+pub(super) struct Claim<'a> {
+    pub(super) leg: u32,
+    pub(super) key: &'a [u8],
+    pub(super) post: Option<&'a Add>,
+    pub(super) lock: Option<Lock>,
+    mode: Use,
+    slot: Slot,
+}
+
+impl Use {
+    pub(super) fn conflicts_with(self, other: Use) -> bool {
+        self != other || self >= Use::Write
+    }
+}
+
+impl Lock {
+    /// Whether work of this rank must give way to the holders. They are judged by their mean. Only those in
+    /// a deadlock stay for long, and the last in rank of those is not before the mean of any of them.
+    pub(super) fn outranks(&self, rank: u128) -> bool {
+        rank >= self.ranks / u128::from(self.holders.max(1))
+    }
+
+    /// Whether `add` and the pending posts keep their floors and stay in range, whichever of them
+    /// commit, and in any order. The key holds `balance`.
+    pub(super) fn has_escrow_for(&self, add: &Add, balance: i64) -> bool {
+        let least = self.debits.saturating_add(i128::from(balance) + i128::from(add.delta.min(0)));
+        let most = self.credits.saturating_add(i128::from(balance) + i128::from(add.delta.max(0)));
+        let theirs = self.floors.keys().next_back().copied().filter(|_| add.delta < 0);
+        let floor = add.floor.max(theirs).unwrap_or(i64::MIN);
+        let has_place = |floor| self.floors.len() < MAX_FLOORS || self.floors.contains_key(&floor);
+        least >= floor.into() && most <= i64::MAX.into() && add.floor.is_none_or(has_place)
+    }
+
+    /// Counts one holder in, or with a `sign` of -1 out. A lock that was damaged must not overflow.
+    fn count(&mut self, sign: i32, rank: u128, post: Option<&Add>) {
+        self.holders = self.holders.saturating_add_signed(sign);
+        self.ranks = self.ranks.wrapping_add_signed(rank as i128 * i128::from(sign));
+        let Some(&Add { delta, floor, .. }) = post else { return };
+        let total = if delta < 0 { &mut self.debits } else { &mut self.credits };
+        *total = total.wrapping_add(i128::from(delta) * i128::from(sign));
+        if let Some(floor) = floor {
+            let count = self.floors.remove(&floor).unwrap_or(0).saturating_add_signed(sign);
+            self.floors.extend((count > 0).then_some((floor, count)));
+        }
+    }
+}
+
+impl<'a> Claim<'a> {
+    /// One for each key of `work`. At home it claims its request's id too, so that a resend waits.
+    pub(super) fn all(
+        work: &'a Work,
+        is_home: bool,
+        tally: &Tally,
+        copy: &impl Records,
+    ) -> Vec<Claim<'a>> {
+        let claim = |leg, account: &[u8], key: &'a [u8], (mode, post)| {
+            let (slot, lock) = Slot::read(lock_key(account, key), tally.has_intents(), copy);
+            Claim { leg, key, post, lock, mode, slot }
+        };
+        let mut claims = Vec::new();
+        claims.extend(is_home.then(|| claim(u32::MAX, &[], &work.attempt.id, (Use::Write, None))));
+        for (place, leg) in work.legs() {
+            claims
+                .extend(uses(leg).into_iter().map(|(key, it)| claim(place, &leg.account, key, it)));
+        }
+        claims
+    }
+
+    /// The lock that is in its way, if any.
+    pub(super) fn obstacle(&self) -> Option<&Lock> {
+        self.lock.as_ref().filter(|lock| lock.mode.conflicts_with(self.mode))
+    }
+
+    pub(super) fn take(self, rank: u128, books: &mut impl Books) {
+        let mut lock = self.lock.unwrap_or(Lock { mode: self.mode, ..Lock::default() });
+        lock.count(1, rank, self.post);
+        self.slot.set(Some(&lock), books);
+    }
+
+    pub(super) fn release(self, rank: u128, books: &mut impl Books) {
+        let Some(mut lock) = books.demand(self.lock) else { return };
+        lock.count(-1, rank, self.post);
+        self.slot.set(Some(&lock).filter(|it| it.holders > 0), books);
+    }
+}
+
+fn uses(leg: &Leg) -> BTreeMap<&Bytes, (Use, Option<&Add>)> {
+    let mut uses = BTreeMap::<_, (Use, _)>::new();
+    for (key, kind) in leg.ops.iter().filter_map(|op| op.key().zip(op.kind.as_ref())) {
+        let alone = match kind {
+            Kind::Add(add) => (Use::Post, Some(add)),
+            Kind::Put(_) => (Use::Write, None),
+            Kind::Delete(_) => (Use::Delete, None),
+            _ => (Use::Read, None),
+        };
+        let joined = uses.get(key).map(|(earlier, _)| match alone.0.max(*earlier) {
+            Use::Post => (Use::Write, None),
+            mode => (mode, None),
+        });
+        uses.insert(key, joined.unwrap_or(alone));
+    }
+    uses
+}

@@ -1,0 +1,108 @@
+//! Checks a group's legs, and runs them at once or keeps them as an intent.
+
+use super::{Answer, Books, Prepare, Role, Tally, Work, locks::Claim, records::Record};
+use crate::Oversized;
+use quillmark_proto::{Aborted, Leg, Op, OpResult, Refusal, Reply, reply::Outcome};
+
+/// Runs a transaction that has no other group.
+pub(super) fn run_whole(
+    work: &Work,
+    tally: &Tally,
+    books: &mut impl Books,
+) -> Result<Reply, Oversized> {
+    let name = work.name();
+    if let Some(reply) = books.recall(name) {
+        return Ok(reply);
+    }
+    let claims = Claim::all(work, true, tally, books);
+    if let Some(objection) = objection(work, &claims, books) {
+        return remember_failure(work, objection, books);
+    }
+    let reply = Reply::done(OpResult::default(), books.time());
+    books.commit(work.at(reply.time));
+    books.remember(name, &reply);
+    Ok(reply)
+}
+
+/// The reply is an [`Answer`], or else says why the legs cannot run. At home it may be the outcome of
+/// an earlier attempt.
+pub(super) fn prepare(
+    prepare: Prepare,
+    tally: &mut Tally,
+    books: &mut impl Books,
+) -> Result<Reply, Oversized> {
+    let (work, is_home, time) =
+        (&prepare.work, matches!(prepare.role, Role::Home { .. }), books.time());
+    if let Some(reply) = is_home.then(|| books.recall(work.name())).flatten() {
+        return Ok(reply);
+    }
+    let (slot, earlier) = Record::find(work.attempt, tally, books);
+    if let Some(earlier) = earlier {
+        return Ok(earlier.into_answer().at(time));
+    }
+    if work.attempt.born <= tally.bar {
+        return Ok(Answer::Absent.at(time.max(tally.bar)));
+    }
+    if tally.is_full() {
+        let message = "a group has too many transactions under way".into();
+        return Ok(Refusal { message, ..Refusal::busy(20_000) }.into());
+    }
+    let claims = Claim::all(work, is_home, tally, books);
+    match objection(work, &claims, books) {
+        Some(objection) if is_home => return remember_failure(work, objection, books),
+        Some(objection) => return Ok(objection),
+        None => claims.into_iter().for_each(|claim| claim.take(work.rank(), books)),
+    }
+    tally.insert(slot, &Record { votes: vec![time], prepare }, books);
+    Ok(Answer::Vote(time).at(time))
+}
+
+fn remember_failure(work: &Work, reply: Reply, books: &mut impl Books) -> Result<Reply, Oversized> {
+    if reply.refusal().is_none() {
+        books.allow(&reply)?;
+        books.remember(work.name(), &reply);
+    }
+    Ok(reply)
+}
+
+/// Why the legs cannot run now: a condition fails against the true value, or an intent is in the way.
+fn objection(work: &Work, claims: &[Claim<'_>], books: &impl Books) -> Option<Reply> {
+    let held = |is_outranked| Some(Refusal::held(is_outranked).into());
+    let obstacles = claims.iter().filter_map(Claim::obstacle);
+    if let Some(is_outranked) = obstacles.map(|lock| lock.outranks(work.rank())).max() {
+        return held(is_outranked);
+    }
+    for (place, leg) in work.legs() {
+        let failure = match books.try_leg(leg) {
+            Outcome::Aborted(aborted) => Some(aborted),
+            _ => None,
+        };
+        for claim in claims.iter().filter(|claim| claim.leg == place) {
+            let Some((add, lock)) = claim.post.zip(claim.lock.as_ref()) else { continue };
+            let is_sure = match &failure {
+                Some(failure) => {
+                    let mut ran = leg.ops.iter().take(failure.op as usize + 1);
+                    ran.all(|op| op.key().is_none_or(|key| key != claim.key))
+                }
+                None => lock.has_escrow_for(add, balance(leg, Op::get(add.key.clone()), books)),
+            };
+            if !is_sure {
+                return held(lock.outranks(work.rank()));
+            }
+        }
+        if let Some(failure) = failure {
+            let outcome = Some(Outcome::Aborted(Aborted { leg: place, ..failure }));
+            return Some(Reply { outcome, time: books.time(), ..Reply::default() });
+        }
+    }
+    None
+}
+
+/// The number that `get` finds in a leg's account.
+fn balance(leg: &Leg, get: Op, books: &impl Books) -> i64 {
+    let Outcome::Done(done) = books.try_leg(&Leg::new(leg.account.clone(), [get])) else {
+        return 0;
+    };
+    let number = |text: &[u8]| str::from_utf8(text).ok()?.parse().ok();
+    done.results[0].value.as_deref().and_then(number).unwrap_or(0)
+}

@@ -1,0 +1,183 @@
+//! How intents and decisions are stored, and counted in the head.
+//!
+//! | Key, after the section | Value |
+//! |---|---|
+//! | `a`, an attempt | Its intent, and then at home its decision |
+//! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. |
+//! | `v`, an intent's vote | Nothing. It finds the oldest. |
+
+use super::{Attempt, Books, Prepare, Records};
+use quillmark_model::section::TRANSACTIONS;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+const ATTEMPTS: u8 = b'a';
+const LOCKS: u8 = b'l';
+const VOTES: u8 = b'v';
+pub(super) const ATTEMPTS_END: &[u8] = &[TRANSACTIONS, ATTEMPTS + 1];
+
+/// The most intents and decisions in a group. At 65,000 payments a second, that is 125 ms of them.
+const MAX_RECORDS: u32 = 8 << 10;
+const MAX_BYTES: u64 = 8 << 20;
+
+/// What a group's head says of its transactions.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    intents: u32,
+    decisions: u32,
+    /// Of both.
+    bytes: u64,
+    /// Among the intents. Within an entry it may be too early.
+    oldest_vote: u64,
+    /// No attempt that was born by this time is prepared any more.
+    pub(super) bar: u64,
+    #[serde(skip)]
+    has_lost_oldest: bool,
+    #[serde(skip)]
+    has_released: bool,
+    /// Whether the present entry has held a step.
+    #[serde(skip)]
+    pub(super) has_news: bool,
+}
+
+/// What a group's leader must see to the end of.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Unfinished {
+    pub intents: u32,
+    pub decisions: u32,
+    /// Whether the last entry has ended an intent.
+    pub has_released: bool,
+}
+
+/// An intent, which has the group's own vote, or a decision, which has all.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record {
+    pub(super) votes: Vec<u64>,
+    pub(super) prepare: Prepare,
+}
+
+/// A key of the section, and what it held when it was read.
+pub(super) struct Slot {
+    key: Vec<u8>,
+    old: Option<Vec<u8>>,
+}
+
+impl Tally {
+    pub(crate) fn has_intents(&self) -> bool {
+        self.intents > 0
+    }
+
+    /// No write that is still to be made here can have an earlier time, or one that the group has passed.
+    pub(crate) fn oldest_vote(&self) -> Option<u64> {
+        self.has_intents().then_some(self.oldest_vote)
+    }
+
+    /// Must follow the requests of each entry. Returns what its leader should hear of, if anything.
+    pub(crate) fn close(&mut self, begins_term: bool, copy: &impl Records) -> Option<Unfinished> {
+        if std::mem::take(&mut self.has_lost_oldest) && self.has_intents() {
+            let mut first = None;
+            copy.scan(&vote_key(self.oldest_vote), &[TRANSACTIONS, VOTES + 1], &mut |key, _| {
+                first = key.last_chunk().copied().map(u64::from_be_bytes);
+                false
+            });
+            self.oldest_vote = copy.demand(first).unwrap_or(0);
+        }
+        let unfinished = Unfinished {
+            intents: self.intents,
+            decisions: self.decisions,
+            has_released: std::mem::take(&mut self.has_released),
+        };
+        let is_inherited = begins_term && unfinished != Unfinished::default();
+        (std::mem::take(&mut self.has_news) || is_inherited).then_some(unfinished)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.intents.saturating_add(self.decisions) >= MAX_RECORDS || self.bytes >= MAX_BYTES
+    }
+
+    /// Stores a record in an empty slot.
+    pub(super) fn insert(&mut self, slot: Slot, record: &Record, books: &mut impl Books) {
+        self.bytes = self.bytes.saturating_add(slot.set(Some(record), books) as u64);
+        let Some(vote) = record.undecided() else {
+            return self.decisions = self.decisions.saturating_add(1);
+        };
+        books.replace(&vote_key(vote), None, Some(&[]));
+        self.oldest_vote = self.oldest_vote().unwrap_or(vote);
+        self.intents = self.intents.saturating_add(1);
+    }
+
+    /// Deletes the record that was found in a slot, and returns that slot.
+    pub(super) fn remove(&mut self, slot: Slot, record: &Record, books: &mut impl Books) -> Slot {
+        self.bytes = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
+        slot.set(None::<&Record>, books);
+        if let Some(vote) = record.undecided() {
+            books.replace(&vote_key(vote), Some(&[]), None);
+            self.intents = self.intents.saturating_sub(1);
+            self.has_released = true;
+            self.has_lost_oldest |= vote == self.oldest_vote;
+            self.oldest_vote = self.oldest_vote().unwrap_or(0);
+        } else {
+            self.decisions = self.decisions.saturating_sub(1);
+        }
+        Slot { old: None, ..slot }
+    }
+}
+
+impl Record {
+    pub(super) fn find(
+        attempt: Attempt,
+        tally: &Tally,
+        copy: &impl Records,
+    ) -> (Slot, Option<Record>) {
+        Slot::read(attempt_key(attempt), tally.intents > 0 || tally.decisions > 0, copy)
+    }
+
+    /// Its vote, if it is an intent.
+    pub(super) fn undecided(&self) -> Option<u64> {
+        self.votes.first().copied().filter(|_| self.votes.len() == 1)
+    }
+}
+
+impl Slot {
+    /// Reads `key`, unless the head shows that it cannot exist.
+    pub(super) fn read<T: DeserializeOwned>(
+        key: Vec<u8>,
+        may_exist: bool,
+        copy: &impl Records,
+    ) -> (Slot, Option<T>) {
+        let old = may_exist.then(|| copy.get(&key)).flatten();
+        let value = old.as_ref().and_then(|old| decode(old, copy));
+        (Slot { key, old }, value)
+    }
+
+    /// Returns the size of what it has stored.
+    pub(super) fn set(&self, value: Option<&impl Serialize>, books: &mut impl Books) -> usize {
+        let new = value.map(|it| postcard::to_stdvec(it).expect("plain data always encodes"));
+        books.replace(&self.key, self.old.as_deref(), new.as_deref());
+        new.map_or(0, |it| it.len())
+    }
+}
+
+pub(super) fn decode<T: DeserializeOwned>(value: &[u8], copy: &impl Records) -> Option<T> {
+    copy.demand(postcard::from_bytes(value).ok())
+}
+
+pub(super) fn attempt_key(Attempt { born, id, coordinator }: Attempt) -> Vec<u8> {
+    [&[TRANSACTIONS, ATTEMPTS][..], &born.to_be_bytes(), &id, &coordinator.to_be_bytes()].concat()
+}
+
+/// An account's locks sort as its keys do, and below [`locks_end`].
+pub(super) fn lock_key(account: &[u8], key: &[u8]) -> Vec<u8> {
+    let length = (account.len() as u16).to_be_bytes();
+    [&[TRANSACTIONS, LOCKS][..], &length, account, &[0], key].concat()
+}
+
+pub(super) fn locks_end(account: &[u8]) -> Vec<u8> {
+    let mut end = lock_key(account, &[]);
+    *end.last_mut().expect("it ends with a zero") = 1;
+    end
+}
+
+fn vote_key(vote: u64) -> Vec<u8> {
+    [&[TRANSACTIONS, VOTES][..], &vote.to_be_bytes()].concat()
+}

@@ -1,0 +1,256 @@
+//! What nodes ask of a group on behalf of a transaction, and what it answers.
+
+use super::{Commit, Name};
+use bytes::Bytes;
+use prost::Message;
+use quillmark_proto::{
+    Done, Leg, Op, OpResult, Reply, Request, Transact, limits::ID_BYTES, op::Kind, reply::Outcome,
+    step_class,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What a lock, or the framing of a stored key, takes at most beside the names in it.
+const OVERHEAD_BYTES: usize = 64;
+
+/// Names one try at a transaction. A request that is sent again is another.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The ledger time at which it was begun.
+    pub born: u64,
+    /// The request's.
+    pub id: [u8; ID_BYTES],
+    /// Stands for the process that began it, since two can take the same time.
+    pub coordinator: u64,
+}
+
+/// Legs for one group to run.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    /// What they are part of.
+    pub attempt: Attempt,
+    /// The request's. The earliest goes first.
+    pub deadline: u64,
+    /// The memo and the group's legs. At home it has all the others too.
+    #[serde(with = "encoded")]
+    pub transact: Transact,
+    /// A bit for each of those legs that is this group's.
+    pub own: u16,
+    /// How many accounts the whole transaction changes.
+    pub accounts: u32,
+}
+
+/// What a group is to a transaction.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Role {
+    /// It has the first leg. Each of the other groups is named by an account.
+    Home { others: Vec<Bytes> },
+    /// Its vote has this `place` among all, of which that of the account `home` is first.
+    Away { home: Bytes, place: u8 },
+}
+
+/// Asks a group for its vote.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Prepare {
+    pub work: Work,
+    pub role: Role,
+}
+
+/// How an attempt is to end.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// At the greatest of these votes.
+    Commit(Vec<u64>),
+    /// A condition has failed, and every copy of the request gets this reply.
+    Fail(#[serde(with = "encoded")] Reply),
+    /// The request may be tried again.
+    GiveUp,
+}
+
+/// Tells a group that a transaction has committed at `time`, and which `vote` was taken for its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Counted {
+    pub time: u64,
+    pub vote: u64,
+}
+
+/// A request that only nodes send. All but `Run` and a home's `Prepare` may arrive late, or many times.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Step {
+    /// A whole transaction, whose legs are all in this group.
+    Run(Work),
+    /// It also brings decisions to forget.
+    Prepare(Prepare, Vec<Attempt>),
+    /// Asks what the group knows of an attempt, and bars it from being prepared afterwards.
+    Inquire(Attempt),
+    /// Ends the home's intent.
+    Decide(Attempt, Verdict),
+    /// Ends another group's, once the home has decided.
+    Resolve(Attempt, Option<Counted>),
+    /// Drops decisions that every group has followed. With none, it only raises the group's time.
+    Forget(Vec<Attempt>),
+    /// Reads some legs. With a `reader`, the leader holds writes back for it.
+    Look {
+        #[serde(with = "encoded")]
+        legs: Transact,
+        reader: Option<Attempt>,
+    },
+    /// That reader is done. This never reaches the ledger.
+    Release(Attempt),
+    /// Lists what is unfinished though it was voted on by `through`, beginning at an attempt.
+    Survey { through: u64, from: Attempt },
+}
+
+/// What a step finds.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The group holds the intent.
+    Vote(u64),
+    /// It holds nothing of the attempt, and never will.
+    Absent,
+    /// The home has committed it, with these votes.
+    Committed(Vec<u64>),
+    /// It has done as it was told.
+    Ended,
+    /// A page of a survey, and where the next begins.
+    Leftovers(Vec<Leftover>, Option<Attempt>),
+}
+
+/// An intent or a decision that should have ended by now.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Leftover {
+    pub attempt: Attempt,
+    pub role: Role,
+    /// The group's own alone, or all of them if it has committed.
+    pub votes: Vec<u64>,
+}
+
+impl Work {
+    /// The group's legs, each with its place in `transact`.
+    pub fn legs(&self) -> impl Iterator<Item = (u32, &Leg)> {
+        (0..u16::BITS).zip(&self.transact.legs).filter(|(place, _)| self.own >> place & 1 == 1)
+    }
+
+    /// Of two that conflict, the lower goes first.
+    pub(super) fn rank(&self) -> u128 {
+        u128::from(self.deadline) << u32::BITS | u128::from(self.attempt.born as u32)
+    }
+
+    /// Only the home can tell.
+    pub(super) fn name(&self) -> Name {
+        let digest = xxh3_64(&self.transact.encode_to_vec());
+        Name { id: self.attempt.id, deadline: self.deadline, digest }
+    }
+
+    pub(super) fn at(&self, time: u64) -> Commit<'_> {
+        let legs = self.legs().map(|(_, leg)| leg).filter(|leg| leg.writes()).collect();
+        let Work { attempt: Attempt { id, .. }, accounts, .. } = *self;
+        Commit { legs, time, id, memo: &self.transact.memo, accounts }
+    }
+
+    /// Its locks, and then its values and their history.
+    fn room(&self) -> usize {
+        let of =
+            |leg: &Leg| leg.encoded_len() + leg.ops.len() * (leg.account.len() + OVERHEAD_BYTES);
+        self.legs().map(|(_, leg)| 2 * of(leg) + self.transact.memo.len()).sum()
+    }
+}
+
+impl Counted {
+    /// For the group at `place`, given all the votes.
+    pub fn among(votes: &[u64], place: usize) -> Option<Counted> {
+        Some(Counted { time: *votes.iter().max()?, vote: *votes.get(place)? })
+    }
+}
+
+impl Step {
+    /// A request without a deadline, for the group of `account`.
+    pub fn to_request(&self, account: Bytes) -> Request {
+        let (class, room) = match self {
+            Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => {
+                (step_class::BEGINS, work.room() as u32)
+            }
+            Step::Look { .. } | Step::Release(_) | Step::Survey { .. } => (step_class::READS, 0),
+            _ => (step_class::ENDS, 0),
+        };
+        let step = postcard::to_stdvec(&(class, room, self)).expect("plain data always encodes");
+        Request { account, ops: vec![Kind::Step(step.into()).into()], ..Request::default() }
+    }
+
+    /// The reverse.
+    pub fn of(request: &Request) -> Option<Step> {
+        Step::decode(Step::bytes_in(request)?)
+    }
+
+    /// What the step in `request` may come to store beyond its size, by the time that its transaction ends.
+    pub(crate) fn room_for(request: &Request) -> Option<u32> {
+        let ((_class, room), _): ((u8, _), _) =
+            postcard::take_from_bytes(Step::bytes_in(request)?).ok()?;
+        Some(room)
+    }
+
+    /// The legs that it begins, if any.
+    pub fn work(&self) -> Option<&Work> {
+        match self {
+            Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => Some(work),
+            _ => None,
+        }
+    }
+
+    /// The greatest ledger time in it, which a leader must have heard before it proposes it.
+    pub fn time(&self) -> u64 {
+        match self {
+            Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => work.attempt.born,
+            Step::Decide(_, Verdict::Commit(votes)) => votes.iter().copied().max().unwrap_or(0),
+            Step::Resolve(_, Some(counted)) => counted.time,
+            Step::Inquire(attempt) => attempt.born,
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn bytes_in(request: &Request) -> Option<&Bytes> {
+        match &request.ops[..] {
+            [Op { kind: Some(Kind::Step(step)) }] => Some(step),
+            _ => None,
+        }
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Option<Step> {
+        postcard::from_bytes::<(u8, u32, Step)>(bytes).ok().map(|(.., step)| step)
+    }
+}
+
+impl Answer {
+    /// `None` for a refusal, and for the outcome of the client's request itself.
+    pub fn of(reply: &Reply) -> Option<Answer> {
+        let Some(Outcome::Done(Done { results })) = &reply.outcome else { return None };
+        postcard::from_bytes(results.first()?.value.as_ref()?).ok()
+    }
+
+    /// The reverse, from a group whose time is `time`.
+    pub fn at(&self, time: u64) -> Reply {
+        let value = postcard::to_stdvec(self).expect("plain data always encodes");
+        Reply::done(OpResult { value: Some(value.into()), ..OpResult::default() }, time)
+    }
+}
+
+/// A message of the API, as a field that serde handles.
+mod encoded {
+    use prost::Message;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub(super) fn serialize<S: Serializer>(it: &impl Message, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&it.encode_to_vec())
+    }
+
+    pub(super) fn deserialize<'de, M: Message + Default, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<M, D::Error> {
+        M::decode(bytes::Bytes::deserialize(from)?).map_err(D::Error::custom)
+    }
+}

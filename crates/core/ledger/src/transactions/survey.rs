@@ -1,0 +1,48 @@
+//! The steps that only read.
+
+use super::{
+    Answer, Attempt, Leftover, Records, Tally, is_held,
+    records::{ATTEMPTS_END, Record, attempt_key, decode},
+};
+use quillmark_proto::{LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
+
+/// A page of a survey ends once it has read this much.
+const PAGE_BYTES: usize = 64 << 10;
+
+/// Reads some legs at one instant. The reply has the group's version.
+pub(super) fn look(transact: &Transact, tally: &Tally, books: &impl Records) -> Reply {
+    let (mut legs, time) = (Vec::new(), books.time());
+    for leg in &transact.legs {
+        let outcome = books.try_leg(leg);
+        if tally.has_intents() && is_held((&leg.account, &leg.ops, &[]), &outcome, books) {
+            return Refusal::held(false).into();
+        }
+        let Outcome::Done(done) = outcome else {
+            return Reply { outcome: Some(outcome), ..Reply::default() };
+        };
+        legs.push(LegResult { results: done.results, time });
+        if let Err(refusal) = LegResult::fit(&mut legs) {
+            return refusal.into();
+        }
+    }
+    Reply {
+        version: books.version(),
+        ..Reply::done(OpResult { legs, ..OpResult::default() }, time)
+    }
+}
+
+pub(super) fn survey(through: u64, from: Attempt, copy: &impl Records) -> Answer {
+    let (mut leftovers, mut next, mut bytes) = (Vec::new(), None, 0);
+    copy.scan(&attempt_key(from), ATTEMPTS_END, &mut |_, value| {
+        let Some(Record { votes, prepare }) = decode(value, copy) else { return false };
+        let attempt = prepare.work.attempt;
+        if bytes > PAGE_BYTES {
+            next = Some(attempt);
+        } else if votes.first().is_some_and(|&own| own <= through) {
+            leftovers.push(Leftover { attempt, role: prepare.role, votes });
+        }
+        bytes += value.len();
+        next.is_none()
+    });
+    Answer::Leftovers(leftovers, next)
+}

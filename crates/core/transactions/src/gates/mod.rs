@@ -1,0 +1,132 @@
+//! Where requests wait for intents to end.
+//!
+//! A request that conflicts with an intent has no effect. It is *held* here, and tried again once its group has
+//! ended an intent. A hot account always has posts pending, so the group's *gate* meanwhile keeps later
+//! transactions from the accounts that are waited for. All this is only scheduling.
+
+mod gate;
+mod passage;
+
+pub(crate) use passage::{Asker, Passage};
+
+use crate::{
+    interface::{Action, Token, Turn},
+    timers::Timers,
+};
+use gate::Gate;
+use quillmark_ledger::Attempt;
+use quillmark_model::GroupId;
+use quillmark_proto::{Refusal, Reply};
+use std::{collections::BTreeMap, time::Duration};
+
+/// How long a request may wait for transactions.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a transaction waits for one that outranks it. That breaks deadlocks.
+const DEFERENCE: Duration = Duration::from_millis(10);
+
+pub(crate) struct Gates<T> {
+    /// With the replicas, by their tokens' owners.
+    running: BTreeMap<u64, Passage<T>>,
+    /// Only groups with a recent conflict have one.
+    gates: BTreeMap<GroupId, Gate<T>>,
+    pub(crate) timers: Timers,
+}
+
+impl<T> Default for Gates<T> {
+    fn default() -> Self {
+        Gates { running: BTreeMap::new(), gates: BTreeMap::new(), timers: Timers::default() }
+    }
+}
+
+impl<T> Gates<T> {
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.gates.is_empty()
+    }
+
+    pub(crate) fn enter(&mut self, passage: Passage<T>, turn: &mut Turn<'_, T>) {
+        let (group, may_shut) = (passage.group, passage.reader.is_some());
+        if !may_shut && !self.gates.contains_key(&group) {
+            return self.submit(passage, turn);
+        }
+        if let Some(passage) = self.gates.entry(group).or_default().admit(passage, turn.outside.now)
+        {
+            self.submit(passage, turn);
+        }
+        if may_shut {
+            self.timers.set(group, turn.outside.now);
+        }
+    }
+
+    /// The request that `token` was given to, if it is one of these.
+    pub(crate) fn take(&mut self, token: Token) -> Option<Passage<T>> {
+        self.running.remove(&token.owner)
+    }
+
+    /// Takes what a replica has made of a request. Returns who is to be told, unless it waits on.
+    pub(crate) fn hear(
+        &mut self,
+        mut passage: Passage<T>,
+        reply: &Reply,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Asker<T>> {
+        let (group, now) = (passage.group, turn.outside.now);
+        let is_outranked = reply.refusal().is_some_and(Refusal::is_outranked);
+        let until = passage.since.unwrap_or(now) + if is_outranked { DEFERENCE } else { PATIENCE };
+        if reply.is_held() && now < until {
+            let gate = self.gates.entry(group).or_default();
+            // A write's reply comes before the news of any later entry. A read's may come after it.
+            if passage.request.writes() {
+                passage.tried_at = Some(gate.progress);
+            }
+            passage.is_outranked = is_outranked;
+            gate.hold(passage, until, now);
+            self.timers.set(group, now);
+            return None;
+        }
+        if passage.since.is_some() {
+            self.gates.get_mut(&group).expect("a gate outlasts its waiters").dismiss(&passage);
+            self.timers.set(group, now);
+        }
+        Some(passage.asker)
+    }
+
+    pub(crate) fn note_progress(&mut self, group: GroupId, turn: &Turn<'_, T>) {
+        if let Some(gate) = self.gates.get_mut(&group) {
+            gate.progress += 1;
+            self.timers.set(group, turn.outside.now);
+        }
+    }
+
+    pub(crate) fn release(&mut self, group: GroupId, reader: Attempt, turn: &Turn<'_, T>) {
+        if self.gates.get_mut(&group).is_some_and(|gate| gate.readers.remove(&reader)) {
+            self.timers.set(group, turn.outside.now);
+        }
+    }
+
+    /// Tends a gate whose timer is due. Returns the requests that give way, since another try would be in vain.
+    pub(crate) fn tend(&mut self, group: GroupId, turn: &mut Turn<'_, T>) -> Vec<Passage<T>> {
+        let Some(gate) = self.gates.get_mut(&group) else { return Vec::new() };
+        let (now, progress) = (turn.outside.now, Some(gate.progress));
+        let (yielding, due): (_, Vec<_>) = gate.tend(turn).into_iter().partition(|it| {
+            it.is_outranked && it.tried_at == progress && now - it.since.unwrap_or(now) >= DEFERENCE
+        });
+        if gate.is_announced == gate.readers.is_empty() {
+            gate.is_announced = !gate.is_announced;
+            turn.actions.push(Action::Shut(group, gate.is_announced));
+        }
+        match gate.timer(turn.outside.now) {
+            Some(at) => self.timers.set(group, at),
+            None if gate.has_waiters() => {}
+            None => _ = self.gates.remove(&group),
+        }
+        due.into_iter().for_each(|passage| self.submit(passage, turn));
+        yielding
+    }
+
+    fn submit(&mut self, mut passage: Passage<T>, turn: &mut Turn<'_, T>) {
+        let (group, token) = (passage.group, Token { owner: turn.new_owner(), part: 0 });
+        passage.tried_at = self.gates.get(&group).map(|gate| gate.progress);
+        turn.actions.push(Action::Submit { group, request: passage.request.clone(), token });
+        self.running.insert(token.owner, passage);
+    }
+}

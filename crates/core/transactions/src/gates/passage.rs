@@ -1,0 +1,61 @@
+//! A request on its way through a gate.
+
+use crate::interface::{Token, accounts_of};
+use bytes::Bytes;
+use quillmark_ledger::{Attempt, Step};
+use quillmark_model::{GroupId, Moment};
+use quillmark_proto::{Request, op::Kind};
+
+/// Who waits for its reply.
+pub(crate) enum Asker<T> {
+    Outside(T),
+    Task(Token),
+}
+
+pub(crate) struct Passage<T> {
+    pub(super) group: GroupId,
+    pub(super) request: Request,
+    pub(super) asker: Asker<T>,
+    /// Those in which it may need a moment with no post pending.
+    pub(super) accounts: Vec<Bytes>,
+    /// When its transaction was begun, if it begins work for one.
+    pub(super) born: Option<u64>,
+    /// Present if it wants all writes held back.
+    pub(super) reader: Option<Attempt>,
+    /// When it was first held.
+    pub(super) since: Option<Moment>,
+    /// Whether it was last held by a transaction that it must give way to.
+    pub(super) is_outranked: bool,
+    /// Its gate's count of progress when it was last tried.
+    pub(super) tried_at: Option<u64>,
+}
+
+impl<T> Passage<T> {
+    /// `step` is what `request` holds, if it holds one.
+    pub(crate) fn new(
+        group: GroupId,
+        request: Request,
+        step: Option<&Step>,
+        asker: Asker<T>,
+    ) -> Self {
+        let is_statement = request.ops.iter().any(|op| matches!(op.kind, Some(Kind::Statement(_))));
+        let accounts = match step {
+            Some(step) => accounts_of(step),
+            None if is_statement => Vec::new(),
+            None => vec![request.account.clone()],
+        };
+        let born = step.and_then(Step::work).map(|work| work.attempt.born);
+        let reader = if let Some(Step::Look { reader, .. }) = step { *reader } else { None };
+        Passage {
+            group,
+            request,
+            asker,
+            accounts,
+            born,
+            reader,
+            since: None,
+            is_outranked: false,
+            tried_at: None,
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What goes into a manager's turn, and what comes out.
+
+use crate::Clock;
+use bytes::Bytes;
+use quillmark_ledger::{Step, Unfinished};
+use quillmark_model::{GroupId, Moment};
+use quillmark_proto::{Reply, Request, group_of};
+use std::time::Duration;
+
+/// How long a transaction waits for another group's vote, so that a dead merchant holds no payer's money.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
+/// For any other step. It is longer than a read may wait for an intent.
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_millis(1_200);
+
+/// Something for a manager to act on. Each ticket comes out exactly once, with a reply.
+#[allow(missing_docs)]
+pub enum Event<T> {
+    /// A valid request that [is for it](crate::is_for_manager), or a write to a group that is [shut](Action::Shut).
+    Request { group: GroupId, request: Request, ticket: T },
+    /// Any other request, which a replica has found an intent to be in the way of.
+    Held { group: GroupId, request: Request, ticket: T },
+    /// The end of an [`Action::Submit`] or an [`Action::Call`].
+    Reply { token: Token, reply: Reply },
+    /// A group that is led here has run some steps, or begun a term with work left. `time` is its own.
+    Progress { group: GroupId, unfinished: Unfinished, time: u64 },
+}
+
+/// What a manager asks for.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Action<T> {
+    /// Put a request in the mailbox of this node's own replica, once.
+    Submit { group: GroupId, request: Request, token: Token },
+    /// Have a step reach the manager of the node that leads `group`, which may be this one. It may be sent any
+    /// number of times. Exactly one reply must come of that, if need be `OUTCOME_UNKNOWN` after `timeout`.
+    /// Its account need not be in that group, and its receiver gives it a deadline.
+    Call { group: GroupId, request: Request, token: Token, timeout: Duration },
+    /// Answer a request.
+    Reply(T, Reply),
+    /// Sets whether all writes to a group must come to the manager.
+    Shut(GroupId, bool),
+}
+
+/// Names a request that a manager has made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Token {
+    pub(crate) owner: u64,
+    pub(crate) part: u8,
+}
+
+/// Everything outside a manager, for the length of one turn.
+#[allow(missing_docs)]
+pub struct Surroundings<'a> {
+    pub now: Moment,
+    /// The time of day, which only deadlines depend on.
+    pub unix_micros: u64,
+    /// The same, or earlier while a step ahead is on probation.
+    pub steady_unix_micros: u64,
+    /// How many the cluster has.
+    pub groups: u64,
+    pub clock: &'a Clock,
+}
+
+/// What the parts of a manager share during a turn.
+pub(crate) struct Turn<'a, T> {
+    pub(crate) outside: &'a Surroundings<'a>,
+    pub(crate) actions: &'a mut Vec<Action<T>>,
+    pub(crate) last_owner: &'a mut u64,
+}
+
+impl<T> Turn<'_, T> {
+    pub(crate) fn new_owner(&mut self) -> u64 {
+        *self.last_owner += 1;
+        *self.last_owner
+    }
+
+    pub(crate) fn ledger_time(&self) -> u64 {
+        self.outside.clock.next(self.outside.steady_unix_micros)
+    }
+
+    pub(crate) fn group_of(&self, account: &[u8]) -> GroupId {
+        group_of(account, self.outside.groups)
+    }
+
+    pub(crate) fn call(&mut self, group: GroupId, step: &Step, token: Token) {
+        let timeout = if matches!(step, Step::Prepare(..)) { VOTE_TIMEOUT } else { STEP_TIMEOUT };
+        self.actions.push(Action::Call { group, request: request_for(step), token, timeout });
+    }
+
+    pub(crate) fn reply(&mut self, ticket: Option<T>, reply: impl Into<Reply>) {
+        self.actions.extend(ticket.map(|ticket| Action::Reply(ticket, reply.into())));
+    }
+}
+
+/// The accounts whose keys a step needs, in its own group.
+pub(crate) fn accounts_of(step: &Step) -> Vec<Bytes> {
+    match step {
+        Step::Look { legs, .. } => legs.legs.iter().map(|leg| leg.account.clone()).collect(),
+        _ => step.work().iter().flat_map(|it| it.legs()).map(|it| it.1.account.clone()).collect(),
+    }
+}
+
+pub(crate) fn request_for(step: &Step) -> Request {
+    step.to_request(accounts_of(step).into_iter().next().unwrap_or(Bytes::from_static(b"-")))
+}

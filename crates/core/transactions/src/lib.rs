@@ -1,0 +1,29 @@
+//! A node's share in transactions, free of I/O.
+//!
+//! Each node has one [`Manager`]. It takes [`Event`]s, and reaches groups only by requests, which the
+//! ledger calls [steps](quillmark_ledger::Step). A transaction over several groups goes like this:
+//!
+//! 1. **Prepare,** in all at once. Each keeps an intent, and votes with its time.
+//! 2. **Answer.** Once all have voted it is committed, at the greatest vote, and the client is told.
+//! 3. **Decide,** in the first leg's group, its *home*. The first decision in that log stands.
+//! 4. **Resolve,** in the others.
+//! 5. **Forget** the decision, once all have followed it.
+//!
+//! A manager keeps nothing that matters, and repeats no step. If one is lost, or the node dies, an intent
+//! or a decision stays. Its group's leader then finds it in a *survey*, and takes the work up from there.
+//! No timer or clock bears on safety.
+
+mod clock;
+mod gates;
+mod interface;
+mod manager;
+mod now;
+mod parts;
+mod tasks;
+mod timers;
+mod watches;
+
+pub use clock::Clock;
+pub use interface::{Action, Event, Surroundings, Token};
+pub use manager::{Manager, is_for_manager};
+pub use now::time_for_cut;

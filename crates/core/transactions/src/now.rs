@@ -1,0 +1,25 @@
+//! A time for a cut, which no write that was answered earlier exceeds.
+
+use quillmark_model::{Assignment, Horizon, MapVersion, ReplicaId};
+
+/// Judges what the nodes have answered since a cut was asked for. `None` if that is not enough.
+///
+/// `assignments` are those of all data groups in the map of `version`. `answer_of` gives the answer of a
+/// replica's own disk. Two of a group's replicas hold each of its committed entries, so one may be silent.
+/// That is true only of the replicas that it has at present. But it leaves those of this map only with the
+/// help of two, so one that answers has heard of the later map.
+pub fn time_for_cut<'a>(
+    version: MapVersion,
+    assignments: impl IntoIterator<Item = &'a Assignment>,
+    answer_of: impl Fn(ReplicaId) -> Option<Horizon>,
+) -> Option<u64> {
+    let mut latest = Horizon::default();
+    for assignment in assignments {
+        let answers = || assignment.replicas().map(&answer_of);
+        if answers().filter(Option::is_none).count() > 1 {
+            return None;
+        }
+        latest = answers().flatten().fold(latest, Horizon::max);
+    }
+    (latest.map_version <= version).then_some(latest.time)
+}

@@ -1,0 +1,38 @@
+//! A transaction's legs, by group.
+
+use crate::interface::Turn;
+use quillmark_model::GroupId;
+use quillmark_proto::Transact;
+
+/// The legs that one group has.
+pub(crate) struct Part {
+    pub(crate) group: GroupId,
+    /// Their places in the transaction, ascending.
+    pub(crate) legs: Vec<usize>,
+}
+
+impl Part {
+    /// The home's comes first.
+    pub(crate) fn all<T>(transact: &Transact, turn: &Turn<'_, T>) -> Vec<Part> {
+        let mut parts = Vec::<Part>::new();
+        for (place, leg) in transact.legs.iter().enumerate() {
+            let group = turn.group_of(&leg.account);
+            match parts.iter_mut().find(|part| part.group == group) {
+                Some(part) => part.legs.push(place),
+                None => parts.push(Part { group, legs: vec![place] }),
+            }
+        }
+        parts
+    }
+
+    /// Its legs, and the memo.
+    pub(crate) fn cut_from(&self, whole: &Transact) -> Transact {
+        let legs = self.legs.iter().map(|&place| whole.legs[place].clone()).collect();
+        Transact { legs, memo: whole.memo.clone() }
+    }
+
+    /// A bit for each of its legs.
+    pub(crate) fn mask(&self) -> u16 {
+        self.legs.iter().map(|place| 1 << place).sum()
+    }
+}

@@ -1,0 +1,223 @@
+//! Takes an attempt from its votes to its end.
+//!
+//! The *first* coordinator began it, and may have told the client as soon as all had voted. So only the first
+//! may give up on a silent group. A *successor* has found the attempt left over at its home. It commits if
+//! every group holds the intent, and aborts only once one has barred it.
+
+use super::Standing;
+use crate::{
+    interface::{Token, Turn},
+    parts::Part,
+};
+use quillmark_ledger::{Answer, Attempt, Counted, Prepare, Role, Step, Verdict, Work};
+use quillmark_model::GroupId;
+use quillmark_proto::{OpResult, Refusal, Reply, refusal::Reason, reply::Outcome};
+
+const HOME: usize = 0;
+
+pub(crate) struct Coordination<T> {
+    attempt: Attempt,
+    participants: Vec<Participant>,
+    phase: Phase,
+    is_first: bool,
+    /// Until the client is answered.
+    ticket: Option<T>,
+}
+
+struct Participant {
+    part: Part,
+    vote: Option<u64>,
+    awaited: Option<Awaited>,
+    /// Whether it may hold an intent that it has not been told the end of.
+    must_be_told: bool,
+    has_followed: bool,
+}
+
+enum Awaited {
+    Vote,
+    Decision,
+    Resolution,
+}
+
+enum Phase {
+    /// With the reason not to commit, once there is one.
+    Voting(Option<Verdict>),
+    /// With what the client is told if that verdict stands.
+    Deciding(Reply),
+    /// With the votes, if it has committed.
+    Decided(Option<Vec<u64>>),
+    /// There is no telling what the home has made of it. Surveys will see to that.
+    InDoubt,
+}
+
+impl<T> Coordination<T> {
+    /// Asks the other groups for their votes, and returns what the home is to be asked.
+    pub(crate) fn begin(
+        (work, parts, ticket): (Work, Vec<Part>, T),
+        owner: u64,
+        turn: &mut Turn<'_, T>,
+    ) -> (Coordination<T>, Prepare) {
+        let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
+        for (place, part) in (0..).zip(&parts).skip(1) {
+            let work = Work { transact: part.cut_from(&work.transact), own: u16::MAX, ..work };
+            let role = Role::Away { home: account_of(&parts[HOME]), place };
+            let step = Step::Prepare(Prepare { work, role }, Vec::new());
+            turn.call(part.group, &step, Token { owner, part: place });
+        }
+        let role = Role::Home { others: parts[1..].iter().map(account_of).collect() };
+        let mut it = Coordination::new(work.attempt, parts, Some(ticket));
+        it.participants.iter_mut().for_each(|it| it.awaited = Some(Awaited::Vote));
+        (it, Prepare { work, role })
+    }
+
+    /// Takes up an intent or a decision that has these `votes`. The home is the first of `groups`.
+    pub(crate) fn succeed(
+        (attempt, groups, votes): (Attempt, Vec<GroupId>, Vec<u64>),
+        owner: u64,
+        turn: &mut Turn<'_, T>,
+    ) -> Coordination<T> {
+        let parts = groups.into_iter().map(|group| Part { group, legs: Vec::new() }).collect();
+        let mut it = Coordination::new(attempt, parts, None);
+        if let [vote] = votes[..] {
+            it.participants[HOME].vote = Some(vote);
+            for place in 1..it.participants.len() {
+                it.ask(place, &Step::Inquire(attempt), Awaited::Vote, owner, turn);
+            }
+        } else {
+            it.phase = Phase::Decided(Some(votes));
+            it.resolve(owner, turn);
+        }
+        it
+    }
+
+    fn new(attempt: Attempt, parts: Vec<Part>, ticket: Option<T>) -> Coordination<T> {
+        let participant = |part| Participant {
+            part,
+            vote: None,
+            awaited: None,
+            must_be_told: true,
+            has_followed: false,
+        };
+        let participants = parts.into_iter().map(participant).collect();
+        let (phase, is_first) = (Phase::Voting(None), ticket.is_some());
+        Coordination { attempt, participants, phase, is_first, ticket }
+    }
+
+    pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
+        let (place, answer) = (usize::from(token.part), Answer::of(&reply));
+        let from = &mut self.participants[place];
+        match (from.awaited.take().expect("each request has one reply"), answer) {
+            (Awaited::Vote, Some(Answer::Vote(vote))) => from.vote = Some(vote),
+            (Awaited::Vote, answer) if place == HOME => {
+                self.end_at_home(if answer.is_some() { busy() } else { reply }, turn)
+            }
+            (Awaited::Vote, _) => self.note_objection(place, reply),
+            (Awaited::Decision, answer) => self.note_decision(answer, turn),
+            (Awaited::Resolution, answer) => from.has_followed = answer == Some(Answer::Ended),
+        }
+        self.decide(token.owner, turn);
+        self.resolve(token.owner, turn);
+        let is_committed = matches!(self.phase, Phase::Decided(Some(_)));
+        if self.participants.iter().any(|it| it.awaited.is_some()) {
+            Standing::Waiting
+        } else if is_committed && self.participants[1..].iter().all(|it| it.has_followed) {
+            Standing::Followed
+        } else {
+            Standing::Over
+        }
+    }
+
+    /// The home has not voted. It was asked only once, so unless it may yet, the attempt can never commit.
+    fn end_at_home(&mut self, reply: Reply, turn: &mut Turn<'_, T>) {
+        let may_vote = reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown);
+        self.phase = if may_vote { Phase::InDoubt } else { Phase::Decided(None) };
+        turn.reply(self.ticket.take(), reply);
+    }
+
+    fn note_objection(&mut self, place: usize, mut reply: Reply) {
+        let from = &mut self.participants[place];
+        from.must_be_told = reply.refusal().is_some() && !reply.is_held();
+        let verdict = match &mut reply.outcome {
+            Some(Outcome::Refusal(_)) if !self.is_first => return,
+            Some(Outcome::Aborted(aborted)) => {
+                aborted.leg = from.part.legs[aborted.leg as usize] as u32;
+                Verdict::Fail(reply)
+            }
+            _ => Verdict::GiveUp,
+        };
+        if let Phase::Voting(objection) = &mut self.phase {
+            objection.get_or_insert(verdict);
+        }
+    }
+
+    fn decide(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
+        let (Phase::Voting(objection), Some(_)) = (&self.phase, self.participants[HOME].vote)
+        else {
+            return;
+        };
+        let votes: Option<Vec<u64>> = self.participants.iter().map(|it| it.vote).collect();
+        let Some(verdict) = votes.map(Verdict::Commit).or_else(|| objection.clone()) else {
+            return;
+        };
+        let step = Step::Decide(self.attempt, verdict.clone());
+        self.ask(HOME, &step, Awaited::Decision, owner, turn);
+        self.phase = Phase::Deciding(match verdict {
+            Verdict::Commit(_) => {
+                turn.reply(self.ticket.take(), Reply::done(OpResult::default(), step.time()));
+                Reply::default()
+            }
+            // A late copy of a Prepare may yet get its vote, and a successor commit before this is decided.
+            Verdict::Fail(reply) => reply,
+            Verdict::GiveUp => busy(),
+        });
+    }
+
+    fn note_decision(&mut self, answer: Option<Answer>, turn: &mut Turn<'_, T>) {
+        let why = "the transaction's first group has not told how it ended";
+        let mut reply = Refusal::new(Reason::OutcomeUnknown, why).into();
+        self.phase = match (answer, &self.phase) {
+            (Some(Answer::Committed(votes)), _) => {
+                reply = Reply::done(OpResult::default(), votes.iter().copied().max().unwrap_or(0));
+                Phase::Decided(Some(votes))
+            }
+            (Some(Answer::Ended), Phase::Deciding(planned)) => {
+                reply = planned.clone();
+                Phase::Decided(None)
+            }
+            _ => Phase::InDoubt,
+        };
+        turn.reply(self.ticket.take(), reply);
+    }
+
+    /// A group is told only once it has answered, or a Prepare that was overtaken would leave an intent.
+    fn resolve(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
+        for place in 1..self.participants.len() {
+            let (Phase::Decided(votes), it) = (&self.phase, &mut self.participants[place]) else {
+                return;
+            };
+            if it.awaited.is_none() && std::mem::take(&mut it.must_be_told) {
+                let counted = votes.as_ref().and_then(|votes| Counted::among(votes, place));
+                let step = Step::Resolve(self.attempt, counted);
+                self.ask(place, &step, Awaited::Resolution, owner, turn);
+            }
+        }
+    }
+
+    fn ask(
+        &mut self,
+        place: usize,
+        step: &Step,
+        awaited: Awaited,
+        owner: u64,
+        turn: &mut Turn<'_, T>,
+    ) {
+        self.participants[place].awaited = Some(awaited);
+        turn.call(self.participants[place].part.group, step, Token { owner, part: place as u8 });
+    }
+}
+
+fn busy() -> Reply {
+    let message =
+        "it gave way to another request, or a leg's group was busy or out of reach".into();
+    Refusal { message, ..Refusal::busy(10_000) }.into()
+}

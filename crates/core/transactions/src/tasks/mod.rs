@@ -1,0 +1,42 @@
+//! The work that a manager has under way. Each task always awaits some reply, so none has a timer.
+
+mod coordination;
+mod inquiry;
+mod reading;
+mod statement;
+
+pub(crate) use coordination::Coordination;
+pub(crate) use inquiry::Inquiry;
+pub(crate) use reading::Reading;
+pub(crate) use statement::Stating;
+
+use crate::interface::{Token, Turn};
+use quillmark_proto::{Reply, Request};
+
+pub(crate) enum Task<T> {
+    Coordination(Coordination<T>),
+    Inquiry(Inquiry),
+    Reading(Reading<T>),
+    Stating(Stating<T>),
+}
+
+/// Where a task stands after a reply.
+pub(crate) enum Standing {
+    Waiting,
+    /// It awaits the reply to this request, which must go through its group's gate on this node.
+    Asking(Request),
+    Over,
+    /// Every group has followed its decision, which may now be forgotten.
+    Followed,
+}
+
+impl<T> Task<T> {
+    pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
+        match self {
+            Task::Coordination(it) => it.hear(token, reply, turn),
+            Task::Inquiry(it) => it.hear(token, &reply, turn),
+            Task::Reading(it) => it.hear(token, reply, turn),
+            Task::Stating(it) => it.hear(token, reply, turn),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Finds the work that is left over in the groups that this node leads, or has led.
+//!
+//! A group is surveyed once it has been without a moment free of intents and decisions for a while. That goes
+//! on until a survey finds nothing old, whoever leads by then.
+
+use crate::{
+    interface::{Token, Turn},
+    timers::Timers,
+};
+use quillmark_ledger::{Answer, Attempt, Leftover, Step, Unfinished};
+use quillmark_model::{GroupId, Moment};
+use quillmark_proto::Reply;
+use std::{collections::BTreeMap, mem, time::Duration};
+
+/// Far longer than an intent lasts while all goes well.
+const OVERDUE_AFTER: Duration = Duration::from_millis(250);
+/// Each inquiry is an entry. So after this many surveys in a row have found something, they come less often.
+const PROMPT_SURVEYS: u32 = 4;
+const DOUBLINGS: u32 = 3;
+/// How long a decision that may be forgotten waits for a Prepare to go with. It holds up nothing.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+const FORGOTTEN_AT_ONCE: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Watches {
+    groups: BTreeMap<GroupId, Watch>,
+    /// The group of each survey that is under way, and its time, by its owner.
+    surveys: BTreeMap<u64, (GroupId, u64)>,
+    pub(crate) timers: Timers,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// The intents and decisions that the group had at `time`, which is the last that is known here.
+    records: usize,
+    time: u64,
+    /// When the next survey is due, and the time that it covers.
+    planned: Option<(Moment, u64)>,
+    is_surveying: bool,
+    /// How many in a row have failed, or found something.
+    fruitful: u32,
+    /// Decisions that every group has followed, and when they are to be forgotten at the latest.
+    followed: Vec<Attempt>,
+    forget_at: Moment,
+}
+
+impl Watches {
+    pub(crate) fn is_idle(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub(crate) fn note(&mut self, group: GroupId, left: Unfinished, time: u64, now: Moment) {
+        let watch = self.groups.entry(group).or_default();
+        (watch.records, watch.time) = (left.intents as usize + left.decisions as usize, time);
+        self.plan(group, now);
+    }
+
+    pub(crate) fn note_followed(&mut self, group: GroupId, attempt: Attempt, now: Moment) {
+        let watch = self.groups.entry(group).or_default();
+        watch.followed.push(attempt);
+        if let count @ (1 | FORGOTTEN_AT_ONCE) = watch.followed.len() {
+            let at = if count == 1 { now + FORGET_AFTER } else { now };
+            // A busy home keeps the timer that it has, and does not set one for each payment.
+            if watch.forget_at <= now || at < watch.forget_at {
+                watch.forget_at = at;
+                self.timers.set(group, at);
+            }
+        }
+        self.plan(group, now);
+    }
+
+    /// The decisions that the group's next step should have it forget. If that is lost, a survey finds them.
+    pub(crate) fn take_followed(&mut self, group: GroupId, now: Moment) -> Vec<Attempt> {
+        let Some(watch) = self.groups.get_mut(&group) else { return Vec::new() };
+        let followed = mem::take(&mut watch.followed);
+        self.plan(group, now);
+        followed
+    }
+
+    pub(crate) fn ring<T>(&mut self, turn: &mut Turn<'_, T>) {
+        let now = turn.outside.now;
+        while let Some(group) = self.timers.take_due(now) {
+            let Some(watch) = self.groups.get_mut(&group) else { continue };
+            if let Some((_, through)) = watch.planned.take_if(|(at, _)| *at <= now) {
+                let token = Token { owner: turn.new_owner(), part: 0 };
+                watch.is_surveying = true;
+                self.surveys.insert(token.owner, (group, through));
+                turn.call(group, &Step::Survey { through, from: Attempt::default() }, token);
+            }
+            if watch.forget_at <= now && !watch.followed.is_empty() {
+                let token = Token { owner: turn.new_owner(), part: 0 };
+                turn.call(group, &Step::Forget(self.take_followed(group, now)), token);
+            }
+        }
+    }
+
+    /// If `reply` is to a survey, returns what that has found. Its token's part counts the pages that found any.
+    pub(crate) fn hear<T>(
+        &mut self,
+        token: Token,
+        reply: &Reply,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<(GroupId, Vec<Leftover>)> {
+        let &(group, through) = self.surveys.get(&token.owner)?;
+        let watch = self.groups.get_mut(&group).expect("a watch outlasts its survey");
+        let (mut leftovers, next, is_clear) = match Answer::of(reply) {
+            Some(Answer::Leftovers(found, next)) => {
+                let is_clear = found.is_empty() && token.part == 0;
+                (found, next, is_clear)
+            }
+            _ => (Vec::new(), None, false),
+        };
+        leftovers.retain(|it| !watch.followed.contains(&it.attempt));
+        if let Some(from) = next {
+            let token = Token { part: u8::from(!is_clear), ..token };
+            turn.call(group, &Step::Survey { through, from }, token);
+        } else {
+            self.surveys.remove(&token.owner);
+            watch.is_surveying = false;
+            watch.fruitful = if is_clear { 0 } else { watch.fruitful.saturating_add(1) };
+            if is_clear && watch.time == through {
+                watch.records = 0;
+            }
+            self.plan(group, turn.outside.now);
+        }
+        Some((group, leftovers))
+    }
+
+    fn plan(&mut self, group: GroupId, now: Moment) {
+        let watch = self.groups.get_mut(&group).expect("it has just been used");
+        if watch.records <= watch.followed.len() {
+            (watch.planned, watch.fruitful) = (None, 0);
+            if watch.followed.is_empty() && !watch.is_surveying {
+                self.groups.remove(&group);
+            }
+        } else if watch.planned.is_none() && !watch.is_surveying {
+            let doublings = watch.fruitful.saturating_sub(PROMPT_SURVEYS).min(DOUBLINGS);
+            let at = now + OVERDUE_AFTER * (1 << doublings);
+            watch.planned = Some((at, watch.time));
+            self.timers.set(group, at);
+        }
+    }
+}
