@@ -4,10 +4,11 @@ use crate::harness::*;
 use quillmark_client::Op;
 
 /// Over the three replicas. A change that lowers a count lowers its ceiling too.
-const CEILINGS: [(&str, f64); 5] = [
+const CEILINGS: [(&str, f64); 6] = [
     ("replica_turns_total", 8.0),
-    ("replica_mail_total", 14.0),
-    ("raft_rebuilds_total", 3.5),
+    ("replica_mail_total", 11.0),
+    ("raft_rebuilds_total", 0.1),
+    ("applier_turns_total", 0.5),
     ("peer_messages_sent_total", 7.0),
     ("state_lookups_total", 3.5),
 ];
@@ -60,6 +61,8 @@ async fn a_calm_posting_stays_under_its_ceilings() {
     for (total, (name, ceiling)) in least.into_iter().zip(CEILINGS) {
         let each = total as f64 / GROUPS as f64;
         assert!(each <= ceiling, "{name} rose by {each:.2} a posting, for a ceiling of {ceiling}");
-        assert!(total > 0, "{name} counts nothing");
     }
+    // A leader transfer takes the Raft library.
+    cluster.shell("cluster drain 1").await.succeeds();
+    until("every counter has counted", async || !counts(&cluster).await.contains(&0)).await;
 }

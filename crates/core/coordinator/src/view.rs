@@ -1,12 +1,13 @@
 //! What the rest of the node may know about the cluster.
 
 use crate::recovery::Verdict;
-use quillmark_liveness::{Health, LivenessSnapshot, TimeOfDay};
+use quillmark_liveness::{Health, LivenessSnapshot, Sighting, TimeOfDay};
 use quillmark_model::{
     Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId,
     Presence, ReplicaId, VoteFloor, World,
 };
 use quillmark_placement::Map;
+use rustc_hash::FxHashMap;
 use std::{collections::BTreeSet, sync::Arc};
 
 /// A durable map that admits this disk, and the state of the neighbours. It never changes.
@@ -18,6 +19,9 @@ pub struct View {
     shut_out: BTreeSet<Disk>,
     /// Whether this node or a neighbour refuses any data. Most often none does, which spares all lookups.
     is_room_short: bool,
+    /// For each neighbour, the version that admitted its current disk, and the presence of the replicas since.
+    /// A write asks for that dozens of times.
+    presences: FxHashMap<NodeId, (MapVersion, Option<Presence>)>,
 }
 
 /// Everything that a view is made from.
@@ -52,7 +56,21 @@ impl View {
         let is_room_short = facts.liveness_snapshot.iter().any(|it| {
             !it.refused_accounts.is_empty() || it.presence.is_some_and(|it| it.is_disk_full)
         });
-        View { disk, facts, shut_out, is_room_short }
+        let mut view =
+            View { disk, facts, shut_out, is_room_short, presences: FxHashMap::default() };
+        let presences =
+            view.facts.liveness_snapshot.iter().filter_map(|&Sighting { node, .. }| {
+                let record = view.map().node(node)?;
+                Some((node, (record.since(), view.presence_on(Disk { node, id: record.disk() }))))
+            });
+        view.presences = presences.collect();
+        view
+    }
+
+    fn presence_on(&self, disk: Disk) -> Option<Presence> {
+        let sighting = self.facts.liveness_snapshot.get(disk.node)?;
+        let is_admitted = !self.shut_out.contains(&disk) && !self.is_fenced();
+        sighting.presence.filter(|_| sighting.disk == Some(disk.id) && is_admitted)
     }
 
     /// The disk that this node runs on.
@@ -204,9 +222,10 @@ impl World for View {
     }
 
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
-        let sighting = self.facts.liveness_snapshot.get(replica.node())?;
-        let disk = self.map().disk_of(replica).filter(|disk| sighting.disk == Some(disk.id))?;
-        sighting.presence.filter(|_| !self.shut_out.contains(&disk) && !self.is_fenced())
+        match self.presences.get(&replica.node()) {
+            Some(&(since, presence)) if since <= replica.version() => presence,
+            _ => self.presence_on(self.map().disk_of(replica)?),
+        }
     }
 
     fn is_room_short(&self) -> bool {

@@ -72,6 +72,7 @@ impl Applier {
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
+            Task::Load(applied) => self.stored = Some(applied.clone()),
             Task::Install(applied) => {
                 data.install(group, applied);
                 *self = Applier { stored: Some(applied.clone()), ..Applier::default() };

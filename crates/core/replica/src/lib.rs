@@ -3,7 +3,7 @@
 //! A [`Replica`] takes [`Input`]s in turns and returns [`Effects`]. It asks for a timer only while
 //! it has unfinished work, and between writes it is parked in a few hundred bytes. Its entries and
 //! reads go, as [`Task`]s, to the group's [`Applier`]. That may block on the disk, and so
-//! runs elsewhere, but for small reads that need only memory.
+//! runs elsewhere, but for small work that needs only memory.
 //!
 //! A replica is generic over a ticket `T`: whatever the caller needs to deliver a request's reply.
 //! Every ticket that goes in comes out exactly once, with a reply.

@@ -30,8 +30,10 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
     let restore = tail.as_mut().and_then(|tail| tail.restore.take()).map(|restore| *restore);
     let mut is_condemned = stored.is_condemned;
     let applied = match (stored.applied, restore) {
-        (Some(applied), None) => applied,
-        (Some(applied), Some(restore)) if supersedes(&applied, &restore) => applied,
+        (Some(applied), restore) if restore.as_ref().is_none_or(|it| supersedes(&applied, it)) => {
+            turn.hand_to_applier(Task::Load(Box::new(applied.clone())));
+            applied
+        }
         (_, restore) => {
             let Some(applied) = restore.or_else(|| bootstrap_copy(bootstrap.as_ref()?, turn))
             else {

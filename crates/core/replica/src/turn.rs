@@ -1,7 +1,7 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Reading, Readout, Snapshot, SpoolTask, Task,
+    Applier, Budget, Context, Delivery, Drafted, Path, Readout, Snapshot, SpoolTask, Task,
 };
 use quillmark_ledger::Adoption;
 use quillmark_model::{
@@ -163,17 +163,19 @@ impl<T> Turn<'_, T> {
         self.effects.tasks.push((self.group, task));
     }
 
-    /// What comes of `reading`, if the applier has no earlier task and can tell without waiting.
-    pub(crate) fn read_in_memory(&self, reading: &Reading) -> Option<Readout> {
-        let (Turn { group, budget, unix_micros, .. }, mut readout) = (self, None);
-        if self.effects.tasks.iter().rev().all(|(other, _)| other != group) {
+    /// What `work` makes of the group's applier, unless that has an earlier task. It must not wait.
+    pub(crate) fn in_place<R>(
+        &self,
+        mut work: impl FnMut(&mut Applier, Context<'_>) -> Option<R>,
+    ) -> Option<R> {
+        let (&Turn { group, budget, unix_micros, .. }, mut result) = (self, None);
+        if self.effects.tasks.last().is_none_or(|(other, _)| *other != group) {
             (self.with_idle_applier)(&mut |applier, data| {
-                let context =
-                    Context { group: *group, data, budget, unix_micros: &|| *unix_micros };
-                readout = applier.read_in_memory(context, reading);
+                result =
+                    work(applier, Context { group, data, budget, unix_micros: &|| unix_micros });
             });
         }
-        readout
+        result
     }
 
     pub(crate) fn hand_to_spool(&mut self, task: SpoolTask) {

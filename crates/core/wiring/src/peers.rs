@@ -26,8 +26,6 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
         }
         let (group, cost) = (envelope.group, envelope.cost() as u32);
         let handling = match envelope.body {
-            // No client waits for a follower to learn what is committed.
-            Body::Notice { .. } => Handling::Lazy,
             Body::AppendAccepted { .. } => Handling::Answer,
             _ => Handling::Prompt,
         };

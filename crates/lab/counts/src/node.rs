@@ -95,7 +95,6 @@ impl Node {
         let mailbox = &mut *self.seats[group as usize].mailbox.borrow_mut();
         mailbox.inputs.push(input);
         let handling = match (handling, mailbox.answers_needed) {
-            (Handling::Answer, 0) => Handling::Lazy,
             (Handling::Answer, 2..) => return mailbox.answers_needed -= 1,
             _ => handling,
         };

@@ -6,14 +6,14 @@ use quillmark_counts::{Cluster, Counts, GROUPS};
 
 const CEILINGS: [(&str, f64); 9] = [
     ("turns", 7.0),
-    ("pieces of mail", 13.0),
-    ("turns in the apply pool", 6.0),
+    ("pieces of mail", 10.0),
+    ("turns in the apply pool", 0.0),
     ("rebuilds", 0.0),
     ("messages", 6.0),
     ("log writes", 3.0),
     ("store reads", 6.0),
     ("allocations", 100.0),
-    ("bytes allocated", 23_000.0),
+    ("bytes allocated", 25_000.0),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;

@@ -158,8 +158,12 @@ fn assemble(
         replicas: Mailboxes::new(Config {
             expected_groups,
             reserved_workers: 2,
+            poller_batch: 96,
+            min_batch: 32,
+            max_batch: 64,
             ..Config::default()
         }),
+        durable: Default::default(),
         wakeup: Default::default(),
         appliers: Appliers::new(Config {
             expected_groups,

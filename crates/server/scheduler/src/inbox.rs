@@ -38,7 +38,7 @@ impl<'a, M> Inbox<'a, M> {
     }
 
     /// Says how many [answers](crate::Haste::Answer) it will take to make another turn worth while,
-    /// if that is not one. Fewer wait for other mail or the group's timer. With 0 they are all lazy.
+    /// if that is not one. Fewer wait for other mail or the group's timer.
     pub fn await_answers(&mut self, count: u8) {
         self.answers_needed = count;
     }

@@ -38,7 +38,7 @@ pub(crate) struct Mailbox<M> {
     timer: Option<Instant>,
     /// The shortest period for which it has been listed since its last turn.
     listed: Option<Haste>,
-    /// How many more answers would be worth a turn, or 0 if none would.
+    /// How many more answers would be worth a turn.
     answers_needed: u8,
 }
 
@@ -75,7 +75,6 @@ impl<M> Mailbox<M> {
     /// `None` means that it can wait for the group's timer.
     pub(crate) fn count_answer(&mut self) -> Option<Haste> {
         match self.answers_needed {
-            0 => Some(Haste::Lazy),
             2.. if self.timer.is_some() => {
                 self.answers_needed -= 1;
                 None
@@ -200,12 +199,11 @@ mod tests {
 
     #[test]
     fn answers_wait_until_there_are_enough_but_only_while_a_timer_is_set() {
-        let (prompt, lazy, now) = (Some(Haste::Prompt), Some(Haste::Lazy), Instant::now());
+        let (prompt, now) = (Some(Haste::Prompt), Instant::now());
         for (answers_needed, timer, expected) in [
             (2, Some(now), [None, prompt, prompt]),
             (2, None, [prompt; 3]),
             (1, Some(now), [prompt; 3]),
-            (0, None, [lazy; 3]),
         ] {
             let mut mailbox = Mailbox::<()>::new();
             assert!(mailbox.wake(now).is_some());

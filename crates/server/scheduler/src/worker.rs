@@ -27,6 +27,9 @@ pub trait Handler: Send + 'static {
     /// Makes a group's state, just before its first turn.
     fn create(&mut self, key: u64) -> Self::State;
 
+    /// Runs before a batch's first turn, with its groups' keys.
+    fn begin_batch(&mut self, _: impl Iterator<Item = u64> + Clone) {}
+
     /// Gives a group a turn. Returns when it wants another even if no mail comes, which replaces
     /// what it asked for last time.
     fn turn(
@@ -95,6 +98,7 @@ impl<H: Handler> Worker<H> {
         let began = Instant::now();
         let (mut batch, mut served) = (mem::take(&mut self.batch), mem::take(&mut self.served));
         batch.iter().for_each(|ready| prefetch(&*ready.group));
+        self.handler.begin_batch(batch.iter().map(|ready| ready.group.key));
         served.extend(batch.drain(..).map(|ready| self.serve(ready)));
         self.handler.end_batch();
         let ended = Instant::now();

@@ -8,6 +8,8 @@ use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId}
 
 /// Work for an [`Applier`](super::Applier). A group's tasks must run in order.
 pub enum Task {
+    /// Keep the stored head at hand, so that the first draft need not read it.
+    Load(Box<Applied>),
     /// Switch to this copy.
     Install(Box<Applied>),
     /// Work out the entry after the last draft, and store nothing.

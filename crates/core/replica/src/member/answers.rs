@@ -1,8 +1,7 @@
 //! How many acknowledgements a leader needs before it is worth a turn.
 //!
-//! Of the three that a write brings, only the second commits it, and the leader's own draft counts as another.
-//! This decides only how soon mail is
-//! read, and so does not bear on safety.
+//! Of the three that a write brings, the second commits it and the third settles it. A draft that the leader
+//! awaits from its applier counts as another. This decides only how soon mail is read, and so does not bear on safety.
 
 use super::Member;
 
@@ -13,7 +12,7 @@ impl<T> Member<T> {
         }
         let (consensus, voters) = (&self.consensus, &self.consensus.membership().voters);
         if consensus.handed() == consensus.last_index() {
-            return 0;
+            return 1;
         }
         let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
         let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count());

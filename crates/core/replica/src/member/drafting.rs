@@ -10,7 +10,7 @@ use super::{
     agreement::{Agreement, Retry, Slot, Source},
 };
 use crate::{
-    Beside, DraftOrder, Drafted, Task, Turn,
+    Applier, Beside, Context, DraftOrder, Drafted, Task, Turn,
     apply::{Answer, PREPAID_REPLY_BYTES},
     consensus::memory_of,
 };
@@ -153,7 +153,18 @@ impl<T> Member<T> {
                 false => Beside::Nothing,
             };
             let order = DraftOrder { index, entry, generation, is_careful, is_awaited, beside };
-            turn.hand_to_applier(Task::Draft(order));
+            self.draft(order, bytes, turn);
+        }
+    }
+
+    fn draft(&mut self, order: DraftOrder, bytes: usize, turn: &mut Turn<'_, T>) {
+        // It must not overtake one whose result is still in the mailbox.
+        let is_next = self.drafted() + 1 == order.index;
+        let draft =
+            |applier: &mut Applier, context: Context<'_>| applier.draft_in_memory(context, &order);
+        match (is_next && !order.is_careful).then(|| self.in_place(bytes, draft, turn)).flatten() {
+            Some(drafted) => self.take_draft(drafted, turn),
+            None => turn.hand_to_applier(Task::Draft(order)),
         }
     }
 
@@ -172,7 +183,12 @@ impl<T> Member<T> {
         }
         self.consensus.agree(index, receipt);
         turn.budget.begin_applying(bytes);
-        turn.hand_to_applier(Task::Store { index, bytes });
+        let store = |applier: &mut Applier, context: Context<'_>| {
+            applier.store_in_memory(context, index, bytes).then_some(())
+        };
+        if self.in_place(bytes, store, turn).is_none() {
+            turn.hand_to_applier(Task::Store { index, bytes });
+        }
     }
 
     fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {

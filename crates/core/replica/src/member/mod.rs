@@ -6,6 +6,7 @@ mod condition;
 mod drafting;
 mod election;
 mod followers;
+mod in_place;
 mod intake;
 mod lag;
 mod laggard;
@@ -51,7 +52,7 @@ pub(crate) struct Member<T> {
     lasting: Lasting,
     requests: Requests<T>,
     readings: Readings,
-    /// The cost of this turn's readings.
+    /// The cost of its applier's work in this turn.
     spent: usize,
     /// Whether it has a receipt that its leader may need, and has not been sent.
     owes_receipt: bool,

@@ -1,16 +1,12 @@
 //! The reads that this copy works out, for its own clients or as a leader's second copy.
 
 use super::Member;
-use crate::{Reading, Readout, Task, Turn, apply::Question};
+use crate::{Applier, Context, Reading, Readout, Task, Turn, apply::Question};
 use quillmark_model::Body;
 use std::mem;
 
 /// Twice as many as a leader has under way.
 const MAX_READINGS: usize = 16;
-/// A larger one is never run in the replica's turn, where it would hold up other groups.
-const MAX_SMALL_COST: usize = 2 << 10;
-/// Nor are those that come to more in one turn.
-const MAX_TURN_COST: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct Readings {
@@ -66,9 +62,9 @@ impl<T> Member<T> {
 
     /// Works `reading` out now if it is small and needs only memory, and otherwise queues it.
     fn run(&mut self, reading: Reading, turn: &mut Turn<'_, T>) {
-        self.spent += reading.cost();
-        let is_small = reading.cost() <= MAX_SMALL_COST && self.spent <= MAX_TURN_COST;
-        match is_small.then(|| turn.read_in_memory(&reading)).flatten() {
+        let read =
+            |applier: &mut Applier, context: Context<'_>| applier.read_in_memory(context, &reading);
+        match self.in_place(reading.cost(), read, turn) {
             Some(readout) => self.take_readout(readout, turn),
             None => {
                 turn.budget.begin_applying(reading.cost());

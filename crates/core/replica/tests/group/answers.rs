@@ -3,15 +3,15 @@
 use crate::fixture::written_once;
 
 #[test]
-fn only_the_second_acknowledgement_of_a_write_is_awaited() {
+fn the_first_acknowledgement_of_a_write_waits_for_the_second() {
     for order in [[1, 2, 3], [2, 1, 3], [2, 3, 1]] {
         let mut group = written_once();
         order.into_iter().for_each(|node| group.node(node).stalled = true);
         group.write(1);
         group.deliver_all();
-        for (node, needed) in order.into_iter().zip([2, 1, 0]) {
-            assert_eq!(group.answers_needed(1), needed);
-            assert_eq!(group.versions().is_empty(), needed > 0);
+        for (node, lacking) in order.into_iter().zip([2, 1, 0]) {
+            assert_eq!(group.answers_needed(1), lacking.max(1));
+            assert_eq!(group.versions().is_empty(), lacking > 0);
             group.node(node).stalled = false;
             group.turn(node, None);
             group.deliver_all();

@@ -2,11 +2,11 @@
 //!
 //! So a quiet write meets no other thread on its way through a node, except the one that syncs it.
 
-use super::{Worker, beat::Beat};
+use super::{Worker, beat::Beat, synced};
 use crate::Node;
 use quillmark_priority::Priority;
 use quillmark_scheduler::Poller;
-use std::{thread, time::Instant};
+use std::time::Instant;
 use tokio::task::yield_now;
 
 /// Must be the main future of the runtime that the links run on, which has no other thread.
@@ -16,10 +16,11 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
     loop {
         let mut began = Instant::now();
         read_sockets().await;
-        while !poller.has_work() && !node.wakeup.has_output() {
+        while !poller.has_work() && !node.wakeup.has_output() && !synced::is_any(node) {
             node.wakeup.rung().await;
             began = Instant::now();
         }
+        synced::pass_on(node);
         poller.run_batch();
 
         let writing = Instant::now();
@@ -28,7 +29,7 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
         node.transport.flush();
         yield_now().await;
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
-        thread::sleep(beat.next(writing.elapsed()).saturating_sub(began.elapsed()));
+        node.wakeup.rest(beat.next(writing.elapsed()).saturating_sub(began.elapsed()));
     }
 }
 

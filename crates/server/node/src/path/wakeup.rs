@@ -1,8 +1,15 @@
 //! How other threads call the poller.
 
-use std::sync::atomic::{
-    AtomicBool,
-    Ordering::{AcqRel, Acquire},
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{
+            AtomicBool,
+            Ordering::{AcqRel, Acquire},
+        },
+    },
+    thread::{self, Thread},
+    time::Duration,
 };
 use tokio::sync::Notify;
 
@@ -12,12 +19,21 @@ pub(crate) struct Wakeup {
     rung: Notify,
     /// Whether the log or the links have been given something since the poller last flushed them.
     has_output: AtomicBool,
+    poller: OnceLock<Thread>,
 }
 
 impl Wakeup {
     /// Groups are ready.
     pub(crate) fn ring(&self) {
         self.rung.notify_one();
+    }
+
+    /// A sync has ended, which also ends the poller's rest.
+    pub(crate) fn ring_for_sync(&self) {
+        self.ring();
+        if let Some(poller) = self.poller.get() {
+            poller.unpark();
+        }
     }
 
     /// Something has been queued for the log or the links.
@@ -33,6 +49,12 @@ impl Wakeup {
     /// It may also end for a ring that has been attended to already.
     pub(super) async fn rung(&self) {
         self.rung.notified().await;
+    }
+
+    /// Sleeps for `time`, unless a sync ends or has ended since the last rest.
+    pub(super) fn rest(&self, time: Duration) {
+        self.poller.get_or_init(thread::current);
+        thread::park_timeout(time);
     }
 
     pub(super) fn has_output(&self) -> bool {

@@ -39,6 +39,10 @@ impl Handler for Worker {
         )
     }
 
+    fn begin_batch(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
+        self.node.appliers.prefetch(groups);
+    }
+
     fn turn(
         &mut self,
         group: GroupId,
