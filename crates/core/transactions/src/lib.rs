@@ -20,6 +20,8 @@ mod manager;
 mod now;
 mod parts;
 mod tasks;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod watches;
 

@@ -13,6 +13,9 @@ const MAX_ATTEMPTS: u8 = 6;
 
 impl Simulation {
     pub(crate) fn next_operation(&mut self) {
+        if let Some(trade) = self.scenario.trade.clone() {
+            return self.next_payments(&trade);
+        }
         let group = self.rng.within(0..self.scenario.groups);
         let (count, padding) = match self.rng.within(0..100) {
             0 => (self.rng.within(20..60), 2_000),
@@ -67,6 +70,9 @@ impl Simulation {
     }
 
     pub(crate) fn answer_client(&mut self, node: NodeId, attempt: AttemptId, reply: Reply) {
+        if let Some(caller) = self.payments.tickets.remove(&attempt) {
+            return self.answer_caller(node, caller, reply);
+        }
         let id = self.oracle.history.operation_of(attempt);
         let Operation { group, deposit, .. } = self.oracle.history.operation(id);
         let reason = reply.refusal().map(|refusal| refusal.reason());

@@ -41,6 +41,7 @@ mod network;
 mod node;
 mod operator;
 mod oracle;
+mod payments;
 mod recovery;
 mod removals;
 mod rescue;
@@ -62,5 +63,5 @@ pub use founding::{Founder, found};
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
+    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
 };

@@ -133,6 +133,9 @@ impl Simulation {
             Packet::ControlMessage(bytes) => {
                 self.coordinate(to, Control::ControlMessage { from, bytes })
             }
+            Packet::Step(..) | Packet::Stepped(..) if self.is_ghost(to) => {}
+            Packet::Step(call, group, step) => self.receive_step(from, to, call, group, *step),
+            Packet::Stepped(call, reply) => self.receive_reply(to, call, *reply),
             Packet::Reset => self.coordinate(to, Control::LinkReset(from)),
             Packet::Spooled(stamp, append) => {
                 let has_entries =

@@ -45,6 +45,7 @@ impl Simulation {
         for group in 0..self.scenario.groups {
             self.await_goal("take a write", |simulation| simulation.serves(group))?;
         }
+        self.await_goal("finish its transactions", Simulation::closes_its_books)?;
         self.await_goal("acknowledge its removals", |simulation| {
             simulation.call_owed_an_answer().map_or(Ok(()), |command| Err(format!("{command:?}")))
         })?;
@@ -236,6 +237,11 @@ impl Simulation {
             };
             let unanswered = &process.unanswered;
             require!(unanswered.iter().all(is_routine), "node {node} owes answers: {unanswered:?}");
+            let seat = &process.manager;
+            require!(
+                seat.manager.is_idle() && seat.shut.is_empty(),
+                "the manager of node {node} is not idle"
+            );
             for (&group, seat) in &process.replicas {
                 let excused = group == METADATA_GROUP && !unanswered.is_empty();
                 require!(

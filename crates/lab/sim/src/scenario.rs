@@ -5,6 +5,7 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
+    payments::Trade,
     rng::Rng,
     space::GROUP_BYTES,
     world::{Damage, Fault},
@@ -48,6 +49,8 @@ pub(crate) struct Scenario {
     pub(crate) scrubbing: u64,
     /// Whether the groups begin with data that has no sums.
     pub(crate) has_heritage: bool,
+    /// Present if the clients make payments.
+    pub(crate) trade: Option<Trade>,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -68,6 +71,8 @@ pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 pub(crate) const VICTIM: NodeId = 1;
 /// These seeds have clusters in which a node is not every other's neighbour.
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
+/// In these, clients make payments, amid the faults of any of the other ranges.
+pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
@@ -76,6 +81,21 @@ pub const SEEDS_WITH_SMALL_DISKS: Range<u64> = 600_000_000..700_000_000;
 pub const SEEDS_WITH_DAMAGE: Range<u64> = 800_000_000..900_000_000;
 
 impl Scenario {
+    pub(crate) fn add_payments(&mut self, rng: &mut Rng) {
+        self.groups += 1;
+        self.operation_gap = rng.pick(&[150, 400, 400, 1_000]) * MILLISECOND;
+        match rng.within(0..12) {
+            0 | 1 => self.add_damage(rng),
+            2 => self.add_small_disks(),
+            3 => self.add_surrenders(),
+            4 => self.add_bad_copies(),
+            5 => self.add_disaster(),
+            6 => self.enlarge(rng),
+            _ => {}
+        }
+        self.trade = Some(Trade::draw(rng));
+    }
+
     pub(crate) fn add_small_disks(&mut self) {
         self.has_small_disks = true;
         self.groups += 4;
@@ -164,6 +184,7 @@ impl Scenario {
             ruin: 0,
             has_heritage: false,
             scrubbing: 0,
+            trade: None,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

@@ -8,11 +8,12 @@ use crate::{
     rng::Rng,
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS, Scenario,
+        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
+        SEEDS_WITH_SURRENDERS, Scenario,
     },
     world::{
-        Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Process,
-        Rescue, Surveys, Twin,
+        Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Payments,
+        Process, Rescue, Surveys, Twin,
     },
 };
 use quillmark_model::NodeId;
@@ -30,6 +31,7 @@ pub(crate) struct Simulation {
     /// Node 1 comes first.
     pub(crate) machines: Vec<Machine>,
     pub(crate) clients: Clients,
+    pub(crate) payments: Payments,
     pub(crate) calls: Vec<Call>,
     pub(crate) oracle: Oracle,
     pub(crate) surveys: Surveys,
@@ -72,7 +74,11 @@ impl Simulation {
         if SEEDS_WITH_DAMAGE.contains(&seed) {
             scenario.add_damage(&mut rng);
         }
+        if SEEDS_WITH_PAYMENTS.contains(&seed) {
+            scenario.add_payments(&mut rng);
+        }
         let mut oracle = Oracle::default();
+        oracle.history.has_only_probes = scenario.trade.is_some();
         oracle.history.has_scans = scenario.has_damage();
         if scenario.has_heritage {
             oracle.bequeath(scenario.groups);
@@ -85,6 +91,7 @@ impl Simulation {
             network: Network::default(),
             machines: Vec::new(),
             clients: Clients::default(),
+            payments: Payments::default(),
             calls: Vec::new(),
             oracle,
             surveys: Surveys::new(),
@@ -116,6 +123,9 @@ impl Simulation {
             self.run_storm(duration);
             self.run_lull();
         }
+        if self.scenario.has_disaster {
+            self.check_books();
+        }
         let disaster = if self.scenario.has_disaster { self.run_disaster() } else { Ok(()) };
         if let Err(stranded) = disaster.and_then(|()| self.recover()) {
             self.counts.note(match stranded {
@@ -129,12 +139,21 @@ impl Simulation {
             }
         }
 
+        let checked = self.check_books();
+        self.counts.merge(checked);
         self.counts.note("seeds");
         self.counts.add("seeds: gave up on a node", u64::from(self.oracle.maps.has_given_up()));
         self.counts.add("events", self.events);
         self.counts.add("virtual milliseconds", self.event_queue.now() / 1_000);
         self.oracle.add_counts(&mut self.counts);
         self.counts
+    }
+
+    pub(crate) fn check_books(&mut self) -> Counts {
+        let Scenario { trade: Some(trade), groups, .. } = &self.scenario else {
+            return Counts::default();
+        };
+        self.oracle.check_books(&trade.accounts, *groups)
     }
 
     fn run_storm(&mut self, duration: Micros) {
@@ -194,8 +213,10 @@ impl Simulation {
         {
             return twin.held.push(event);
         }
-        if let Event::Step(node, ..) | Event::Arrival { to: node, .. } | Event::Attempt(_, node) =
-            event
+        if let Event::Step(node, ..)
+        | Event::Arrival { to: node, .. }
+        | Event::Attempt(_, node)
+        | Event::Order { node, .. } = event
             && let Some(process) = self.running(node)
         {
             if self.is_frozen(node) {
@@ -216,6 +237,7 @@ impl Simulation {
             Event::Init => self.init(),
             Event::Revive(disk, order) => self.deliver_order(disk, *order),
             Event::Attempt(operation, node) => self.attempt(operation, node),
+            Event::Order { number, resends, node } => self.deliver_payment(number, resends, node),
             Event::CorrectClocks => self.set_all_clocks(0),
             Event::Return(absence) => self.end_absence(&absence),
             Event::NextOperation => self.repeat_in_storms(event, Simulation::next_operation),

@@ -127,6 +127,14 @@ impl Io for Host<'_> {
         self.simulation().tell(self.node, event);
     }
 
+    fn manage(&self, event: quillmark_transactions::Event<Waiter>) {
+        self.simulation().tell_manager(self.node, event);
+    }
+
+    fn is_shut(&self, group: GroupId) -> bool {
+        self.simulation().process(self.node).manager.shut.contains(&group)
+    }
+
     fn write(&self, jobs: impl IntoIterator<Item = Job>) {
         jobs.into_iter().for_each(|job| self.simulation().write(self.node, job));
     }

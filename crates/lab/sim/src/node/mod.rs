@@ -7,6 +7,7 @@ mod care;
 mod control;
 mod io;
 mod log;
+mod manager;
 mod reports;
 mod snapshots;
 mod spool;
@@ -15,7 +16,7 @@ mod workers;
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     simulation::Simulation,
-    world::{EPOCH, Event, Log, Machine, Packet, Process, Spool, Step},
+    world::{EPOCH, Event, Log, Machine, ManagerSeat, Packet, Process, Spool, Step},
 };
 use quillmark_coordinator::{Coordinator, Settings, StartError, StopReason, next_boot};
 use quillmark_model::{DiskId, Moment, NodeId};
@@ -87,6 +88,7 @@ impl Simulation {
             loading: Vec::new(),
             replicas: BTreeMap::new(),
             appliers: BTreeMap::new(),
+            manager: ManagerSeat::new(boot.0 ^ u64::from(node).reverse_bits()),
             log: Log::default(),
             spool: Spool::default(),
             is_catching_up: false,
@@ -134,6 +136,9 @@ impl Simulation {
             Step::EndTurn(group, effects) => self.end_turn(node, group, *effects),
             Step::Measure(requester, groups) => self.measure(node, requester, groups),
             Step::Apply(group) => self.apply(node, group),
+            Step::Manage => self.manage(node),
+            Step::Dial(call, hint) => self.dial(node, call, hint),
+            Step::GiveUp(call) => self.give_up(node, call),
             Step::BeginSync => self.begin_sync(node),
             Step::EndSync => self.end_sync(node),
             Step::Flush => self.flush_now_and_then(node),

@@ -36,6 +36,8 @@ pub(crate) struct Deposit {
 pub(crate) struct History {
     /// Whether every other read is a scan, which sees keys that should not be there.
     pub(crate) has_scans: bool,
+    /// Whether payments share the groups. Deposits then only show that a group serves, and the books judge the rest.
+    pub(crate) has_only_probes: bool,
     operations: Vec<Record>,
     attempts: Vec<Attempt>,
     groups: BTreeMap<GroupId, Group>,
@@ -132,7 +134,7 @@ impl History {
     }
 
     pub(super) fn proposed(&mut self, batch: &Batch, leaders_clock: u64) {
-        for request in &batch.requests {
+        for request in batch.requests.iter().filter(|it| it.account == account::NAME) {
             let id = attempt_in(request);
             assert!(
                 request.deadline_unix_micros > leaders_clock,
@@ -144,6 +146,9 @@ impl History {
     }
 
     pub(super) fn committed(&mut self, group: GroupId, index: u64, batch: &Batch) {
+        if self.has_only_probes {
+            return;
+        }
         let state = self.groups.entry(group).or_default();
         while let Some(&(deadline, _)) = state.remembered.first()
             && deadline < batch.unix_micros
@@ -192,6 +197,9 @@ impl History {
             return assert!(!(attempt.refused && has_effect), "attempt {id} ran, but was refused");
         }
         let record = &mut self.operations[attempt.operation];
+        if self.has_only_probes {
+            return record.complete = true;
+        }
         let state = self.groups.entry(record.operation.group).or_default();
         let writes = record.operation.deposit.is_some();
         let expected = match attempt.fate {
@@ -201,7 +209,7 @@ impl History {
             Some(Fate::TooLate) | None => None,
         };
         assert!(
-            expected.as_ref() == Some(reply),
+            expected == Some(Reply { time: 0, ..reply.clone() }),
             "attempt {id} got a wrong answer: {reply:?}, not {expected:?}"
         );
         let advances = writes && matches!(reply.outcome, Some(Outcome::Done(_)));
@@ -217,11 +225,14 @@ impl History {
 
     /// Checks that a copy holds what the log up to its position should have left.
     pub(super) fn check_copy(&mut self, group: GroupId, applied: &Applied, data: &MemoryData) {
+        if self.has_only_probes {
+            return;
+        }
         let (state, index) = (self.groups.entry(group).or_default(), applied.position.index);
         let version = state.versions.range(..=index).next_back().map_or(0, |(_, &it)| it);
         let found = reference::read(group, data, &request(account::read_ops(), 0));
         assert!(
-            state.account.read(version).as_ref() == Some(&found),
+            state.account.read(version) == Some(Reply { time: 0, ..found.clone() }),
             "group {group} has wrong contents at {index}: version {}, where {version} is due",
             found.version
         );

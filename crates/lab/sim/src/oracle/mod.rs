@@ -1,6 +1,7 @@
 //! Sees everything, remembers everything, and panics at the first broken promise.
 
 mod account;
+mod books;
 mod clocks;
 mod consensus;
 mod copies;
@@ -13,12 +14,14 @@ mod restarts;
 mod revivals;
 
 pub(crate) use account::NAME as ACCOUNT;
+pub(crate) use books::{KEYS, MONEY};
 #[cfg(test)]
 pub(crate) use consensus::decode as membership_in;
 pub(crate) use heritage::Heritage;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
+use books::Books;
 use clocks::Clocks;
 use consensus::Group;
 use copies::Copies;
@@ -35,6 +38,7 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    pub(crate) books: Books,
     pub(crate) clocks: Clocks,
     pub(crate) copies: Copies,
     pub(crate) history: History,

@@ -16,9 +16,10 @@ pub(super) struct Reference {
     cache: Cache,
     /// The head at each index from the bootstrap's on, with a digest of the contents.
     states: Vec<(Applied, u64)>,
-    /// For the metadata group, whose answers nothing else can tell: each state, and each write's reply.
+    /// For the metadata group, whose answers nothing else can tell: each state.
     past: Vec<MemoryData>,
-    replies: Vec<(Request, Reply)>,
+    /// Each write, and its reply.
+    pub(super) replies: Vec<(Request, Reply)>,
 }
 
 impl Reference {
@@ -45,8 +46,7 @@ impl Reference {
         let desk =
             Stack { data, group, stored, drafts: &[], is_careful: false }.open(&mut self.cache);
         let (draft, _) = desk.draft(position, &command, |request, reply| {
-            let kept = reply.ok().filter(|_| group == METADATA_GROUP);
-            self.replies.extend(kept.map(|reply| (request.clone(), reply)));
+            self.replies.extend(reply.ok().map(|reply| (request.clone(), reply)));
         });
         self.applied = draft.applied;
         self.store(&draft.changes);

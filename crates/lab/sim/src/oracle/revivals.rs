@@ -1,7 +1,7 @@
 //! The one exception to Raft's promises: a revived group forgets what no surviving copy holds.
 
 use super::{Oracle, consensus::decode, requests_in};
-use quillmark_model::{Entry, EntryKind, GroupId, LogRecord, ReplicaId};
+use quillmark_model::{Entry, EntryKind, GroupId, LogRecord, METADATA_GROUP, ReplicaId};
 use quillmark_replica::{LogWrite, Role, Status};
 
 impl Oracle {
@@ -50,6 +50,7 @@ impl Oracle {
         let group = self.groups.get_mut(&id).expect("it has committed entries");
         group.forget_from(index, &survivors);
         self.copies.references.remove(&id);
+        self.books.is_void |= id != METADATA_GROUP;
         self.restarts.forget_after(id, group.committed_position());
         let batch = |index| Some((index, requests_in(id, group.entry(index)?)?));
         self.history.replay(id, (0..index).filter_map(batch));

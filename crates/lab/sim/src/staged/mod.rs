@@ -16,6 +16,7 @@ mod mounts;
 mod moves;
 mod needs;
 mod partings;
+mod payments;
 mod reports;
 mod resignations;
 mod revivals;

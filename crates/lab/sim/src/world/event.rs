@@ -1,6 +1,6 @@
 //! Everything that can be due.
 
-use super::{Absence, Fault, Packet, Transfer, Waiter};
+use super::{Absence, CallId, Fault, Packet, Transfer, Waiter};
 use crate::{disk::Disk, event_queue::Micros, oracle::OperationId};
 use quillmark_model::{BootId, CopyId, GroupId, NodeId, ReplicaId};
 use quillmark_proto::{DiskName, ReviveRequest};
@@ -18,6 +18,12 @@ pub(crate) enum Event {
     Init,
     NextOperation,
     Attempt(OperationId, NodeId),
+    /// A request of a client that makes payments reaches a node.
+    Order {
+        number: usize,
+        resends: u8,
+        node: NodeId,
+    },
     NextCommand,
     FollowMove(u64),
     NextFault,
@@ -39,6 +45,9 @@ pub(crate) enum Step {
     EndTurn(GroupId, Box<Effects<Waiter>>),
     Measure(NodeId, Vec<GroupId>),
     Apply(GroupId),
+    Manage,
+    Dial(CallId, Option<NodeId>),
+    GiveUp(CallId),
     BeginSync,
     EndSync,
     Flush,

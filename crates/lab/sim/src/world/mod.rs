@@ -8,6 +8,7 @@ mod event;
 mod fault;
 mod machine;
 mod network;
+mod payments;
 mod queues;
 
 pub(crate) use absence::Absence;
@@ -18,6 +19,7 @@ pub(crate) use event::{Event, Step};
 pub(crate) use fault::Fault;
 pub(crate) use machine::{Care, EPOCH, Machine, Process, Twin};
 pub(crate) use network::{Contents, Network, Packet, Transfer, Weather};
+pub(crate) use payments::{CallId, Caller, ManagerSeat, Payments, StepCall};
 pub(crate) use queues::{ApplierSeat, Job, Log, RECENT_SYNCS, Seat, Spool, Ticket, Waiter};
 
 use crate::event_queue::Micros;

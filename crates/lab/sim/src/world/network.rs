@@ -1,12 +1,14 @@
 //! Packets, and what the links do to them.
 
+use super::CallId;
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     rng::Rng,
     scenario::MAX_NODES,
 };
 use bytes::Bytes;
-use quillmark_model::{Body, Envelope, NodeId, Stamp};
+use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
+use quillmark_proto::{Reply, Request};
 use quillmark_wiring::snapshots::Header;
 use std::collections::BTreeMap;
 
@@ -18,6 +20,9 @@ pub(crate) enum Packet {
     Message(Stamp, Envelope),
     Spooled(Stamp, Envelope),
     Snapshot(Box<Transfer>),
+    /// A step of a transaction, and its reply.
+    Step(CallId, GroupId, Box<Request>),
+    Stepped(CallId, Box<Reply>),
     /// The connection has closed.
     Reset,
 }

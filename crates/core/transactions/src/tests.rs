@@ -1,0 +1,67 @@
+use crate::{Action, Clock, Event, Manager, Surroundings, time_for_cut};
+use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
+use quillmark_proto::{Leg, Op, Refusal, Request, Transact, op::Kind, refusal::Reason};
+
+fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
+    let (now, clock, mut actions) = (Moment(0), &Clock::default(), Vec::new());
+    let outside =
+        Surroundings { now, unix_micros: 0, steady_unix_micros: 0, groups: 1 << 20, clock };
+    manager.turn(events, &outside, &mut actions);
+    actions
+}
+
+fn payment(ticket: u32) -> Event<u32> {
+    let legs = ["a", "b"].map(|account| Leg::new(account, [Op::put("key", vec![0; 32 << 10])]));
+    let ops = vec![Kind::Transact(Transact { legs: legs.into(), memo: "".into() }).into()];
+    let request_id = ticket.to_be_bytes().repeat(4).into();
+    let request = Request { ops, request_id, deadline_unix_micros: 1, ..Request::default() };
+    Event::Request { group: 0, request, ticket }
+}
+
+#[test]
+fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended() {
+    let (mut manager, mut replies, mut refused) = (Manager::new(1), Vec::new(), Vec::new());
+    for action in turn(&mut manager, (0..300).map(payment).collect()) {
+        match action {
+            Action::Submit { token, .. } | Action::Call { token, .. } => {
+                replies.push(Event::Reply { token, reply: Refusal::unanswered(true, "").into() })
+            }
+            Action::Reply(ticket, reply) => {
+                refused.push((ticket, reply.refusal().unwrap().reason()))
+            }
+            Action::Shut(..) => panic!("nothing conflicts"),
+        }
+    }
+    // Each counts for 65 KiB and a little, of 16 MiB.
+    assert_eq!(refused, (252..300).map(|ticket| (ticket, Reason::Busy)).collect::<Vec<_>>());
+    assert_eq!(turn(&mut manager, replies).len(), 252);
+    assert!(manager.is_idle());
+    let actions = turn(&mut manager, vec![payment(299)]);
+    assert!(matches!(actions[..], [Action::Call { .. }, Action::Submit { .. }]));
+}
+
+#[test]
+fn ledger_time_follows_the_clock_and_what_it_hears_but_never_falls() {
+    let clock = Clock::default();
+    assert_eq!(
+        [clock.take(3, 5), clock.next(5), clock.next(4), clock.next(6)],
+        [5_000, 5_003, 5_004, 6_000]
+    );
+    [9_000, 7_000].into_iter().for_each(|time| clock.hear(time));
+    assert_eq!(clock.next(8), 9_001);
+}
+
+#[test]
+fn a_cut_needs_all_but_one_replica_of_every_group_and_the_latest_map() {
+    let on = |nodes: &[u64]| {
+        let wanted = nodes.iter().map(|&node| ReplicaId(node)).collect();
+        Assignment { wanted, leaving: <_>::default(), moving: None }
+    };
+    let groups = [on(&[1, 2, 3]), on(&[3, 4, 5, 6])];
+    let cut = |version, silent: &[u64]| {
+        let answer = |id: ReplicaId| Horizon { time: id.0 * 10, map_version: 7 };
+        time_for_cut(version, &groups, |id| (!silent.contains(&id.0)).then(|| answer(id)))
+    };
+    assert_eq!([cut(7, &[]), cut(7, &[1, 6])], [Some(60), Some(50)]);
+    assert_eq!([cut(7, &[1, 2]), cut(7, &[4, 5]), cut(6, &[])], [None; 3]);
+}

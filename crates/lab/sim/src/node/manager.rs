@@ -1,0 +1,154 @@
+//! The thread of the manager of transactions, and the client by which its steps reach other groups.
+
+use super::io::Host;
+use crate::{
+    event_queue::{MILLISECOND, Micros, SECOND},
+    simulation::Simulation,
+    world::{CallId, Caller, Event, Packet, Step, StepCall, Waiter},
+};
+use quillmark_model::{GroupId, NodeId};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
+use quillmark_transactions::{Event as Managed, Manager, Token};
+use quillmark_wiring::transactions::{ManagerIo, take_turn};
+use std::{mem, time::Duration};
+
+impl ManagerIo for &Host<'_> {
+    fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration) {
+        let boot = self.simulation().process(self.node).boot;
+        let call = StepCall { boot, token, group, step };
+        self.simulation().begin_call(self.node, call, timeout.as_micros() as Micros);
+    }
+
+    fn set_shut(&mut self, group: GroupId, is_shut: bool) {
+        let mut simulation = self.simulation();
+        simulation.counts.add("payments: gates shut for a reader", is_shut.into());
+        let shut = &mut simulation.process(self.node).manager.shut;
+        _ = if is_shut { shut.insert(group) } else { shut.remove(&group) };
+    }
+}
+
+impl Simulation {
+    pub(super) fn tell_manager(&mut self, node: NodeId, event: Managed<Waiter>) {
+        if matches!(event, Managed::Held { .. }) {
+            self.counts.note("payments: plain requests held");
+        }
+        let events = &mut self.process(node).manager.events;
+        events.push(event);
+        if events.len() == 1 {
+            self.soon(node, Step::Manage);
+        }
+    }
+
+    pub(super) fn manage(&mut self, node: NodeId) {
+        let now = self.event_queue.now();
+        let seat = &mut self.process(node).manager;
+        let events = mem::take(&mut seat.events);
+        if seat.timer.take_if(|at| *at <= now).is_none() && events.is_empty() {
+            return;
+        }
+        let mut manager = mem::replace(&mut seat.manager, Manager::new(0));
+        let timer = self.wire(node, |mut io| take_turn(io, &mut io, &mut manager, events));
+        let process = self.process(node);
+        let timer = timer.map(|at| process.started_at + at.0);
+        process.manager.manager = manager;
+        if mem::replace(&mut process.manager.timer, timer) != timer
+            && let Some(at) = timer
+        {
+            self.later(node, at.saturating_sub(now), Step::Manage);
+        }
+    }
+
+    fn begin_call(&mut self, node: NodeId, call: StepCall, timeout: Micros) {
+        self.payments.issued += 1;
+        let id = self.payments.issued;
+        trace!(
+            self,
+            "node {node} makes call {id} to group {}: {:?}",
+            call.group,
+            quillmark_ledger::Step::of(&call.step)
+        );
+        self.payments.calls.insert(id, call);
+        // No timer bears on safety.
+        let stretch = if self.is_raging() { self.rng.pick(&[1, 1, 1, 10]) } else { 1 };
+        self.later(node, timeout * stretch, Step::GiveUp(id));
+        self.dial(node, id, None);
+    }
+
+    /// Sends a step to `hint`. Without one, it guesses, and does so again after a while.
+    pub(super) fn dial(&mut self, node: NodeId, id: CallId, hint: Option<NodeId>) {
+        let Some(StepCall { group, step, .. }) = self.payments.calls.get(&id) else { return };
+        let (group, packet) = (*group, Packet::Step(id, *group, Box::new(step.clone())));
+        let to = hint.unwrap_or_else(|| self.guess_leader(group));
+        self.carry(node, to, packet);
+        if hint.is_none() {
+            let silence = self.rng.within(100 * MILLISECOND..400 * MILLISECOND);
+            self.later(node, silence, Step::Dial(id, None));
+        }
+    }
+
+    pub(crate) fn receive_step(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        id: CallId,
+        group: GroupId,
+        step: Request,
+    ) {
+        let ticket = self.issue_ticket(Caller::Node(from, id));
+        self.submit(to, group, step, ticket);
+    }
+
+    pub(crate) fn receive_reply(&mut self, node: NodeId, id: CallId, reply: Reply) {
+        let boot = self.process(node).boot;
+        if self.payments.calls.get(&id).is_none_or(|it| it.boot != boot) {
+            return;
+        }
+        match reply.refusal() {
+            Some(refusal)
+                if matches!(refusal.reason(), Reason::NotLeader | Reason::OutcomeUnknown) =>
+            {
+                let hint = if refusal.leader == 0 { self.any_node() } else { refusal.leader };
+                let pause = self.rng.duration(MILLISECOND..100 * MILLISECOND);
+                // Replies are repeated too, and must not multiply.
+                if self.rng.percent(60) {
+                    self.later(node, pause, Step::Dial(id, Some(hint)));
+                }
+            }
+            _ => self.end_call(node, id, reply),
+        }
+    }
+
+    pub(super) fn give_up(&mut self, node: NodeId, id: CallId) {
+        self.end_call(node, id, Refusal::unanswered(true, "").into());
+    }
+
+    fn end_call(&mut self, node: NodeId, id: CallId, reply: Reply) {
+        if let Some(StepCall { token, .. }) = self.payments.calls.remove(&id) {
+            trace!(
+                self,
+                "call {id} ends: {:?} {:?}",
+                quillmark_ledger::Answer::of(&reply),
+                reply.refusal()
+            );
+            self.tell_manager(node, Managed::Reply { token, reply });
+        }
+    }
+
+    /// Between client ports, which any two nodes can reach. In a storm these have mishaps of their own.
+    pub(crate) fn carry(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        let trade = self.scenario.trade.as_ref().filter(|_| self.is_raging());
+        let mishaps = trade.map_or(0, |it| it.mishaps);
+        let is_withheld = self.network.filters.iter().any(|it| it(from, to, &packet));
+        if is_withheld || self.is_severed(from, to) || self.is_ghost(from) {
+            return;
+        }
+        let now = self.event_queue.now();
+        let [first, second] = self.network.journeys((from, to), &packet, now, &mut self.rng);
+        let first = first.filter(|_| !self.rng.percent(mishaps));
+        let late =
+            self.rng.percent(mishaps).then(|| self.rng.duration(8 * MILLISECOND..2 * SECOND));
+        for delay in [first, second.or(late)].into_iter().flatten() {
+            self.event_queue.after(delay, Event::Arrival { from, to, packet: packet.clone() });
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The four rules of ledger time, as `quillmark.proto` states them, and that money is conserved.
+//!
+//! They judge what clients sent and were told. The logs only say whether, and when, a write ran that nobody
+//! was told of. It shares no code with the ledger.
+
+mod accounts;
+mod order;
+mod replay;
+mod statements;
+
+use super::{Oracle, reference};
+use crate::Counts;
+use bytes::Bytes;
+use quillmark_ledger::{Answer, Step};
+use quillmark_model::{GroupId, section::TRANSACTIONS};
+use quillmark_proto::{
+    Leg, Op, Reply, Request, group_of, limits::check_compound, op::Kind, refusal::Reason,
+    reply::Outcome,
+};
+use replay::Replay;
+use std::collections::BTreeMap;
+
+/// Every key that is used, ascending.
+pub(crate) const KEYS: [&str; 5] = ["balance", "count", "held", "hold", "note"];
+/// Those that sum to zero over all accounts.
+pub(crate) const MONEY: [&str; 2] = ["balance", "held"];
+
+#[derive(Default)]
+pub(crate) struct Books {
+    orders: Vec<Order>,
+    /// Counts what clients do and hear.
+    instant: u64,
+    /// Each time that a client has been told.
+    times: Vec<u64>,
+    /// The latest of any write that was answered.
+    latest_write: u64,
+    /// Whether `cluster recover` has lost committed entries, after which the rules do not hold.
+    pub(super) is_void: bool,
+}
+
+/// A request, with all its copies.
+struct Order {
+    request: Request,
+    /// Those of its `Transact`, or else the one that it is.
+    legs: Vec<Leg>,
+    first_sent: Option<u64>,
+    /// How many copies may have had an effect.
+    unrefused: usize,
+    /// When it was first answered, and how.
+    answer: Option<(u64, Reply)>,
+}
+
+impl Order {
+    fn kind(&self) -> &Kind {
+        self.request.ops[0].kind.as_ref().expect("it is valid")
+    }
+
+    fn is_transact(&self) -> bool {
+        matches!(self.kind(), Kind::Transact(_))
+    }
+
+    fn outcome(&self) -> Option<(&Outcome, u64)> {
+        self.answer.as_ref().and_then(|(_, reply)| Some((reply.outcome.as_ref()?, reply.time)))
+    }
+}
+
+impl Books {
+    pub(crate) fn begin(&mut self, leg: Leg, deadline: u64) -> usize {
+        let legs = match &leg.ops[0].kind {
+            Some(Kind::Transact(transact)) => transact.legs.clone(),
+            _ => vec![leg.clone()],
+        };
+        let request_id = if leg.writes() { id_of(self.orders.len()) } else { Bytes::new() };
+        let Leg { account, ops } = leg;
+        let request =
+            Request { account, ops, request_id, deadline_unix_micros: deadline, ..<_>::default() };
+        check_compound(&request, deadline).expect("clients here send only valid requests");
+        self.orders.push(Order { request, legs, first_sent: None, unrefused: 0, answer: None });
+        self.orders.len() - 1
+    }
+
+    pub(crate) fn request(&self, number: usize) -> &Request {
+        &self.orders[number].request
+    }
+
+    pub(crate) fn reply(&self, number: usize) -> Option<&Reply> {
+        self.orders[number].answer.as_ref().map(|(_, reply)| reply)
+    }
+
+    /// The time that clients were told this many answers ago, or 0.
+    pub(crate) fn some_time(&self, ago: u64) -> u64 {
+        self.times.iter().rev().nth(ago as usize - 1).copied().unwrap_or(0)
+    }
+
+    /// One more copy reaches a node.
+    pub(crate) fn send(&mut self, number: usize) -> Request {
+        self.instant += 1;
+        let order = &mut self.orders[number];
+        order.first_sent.get_or_insert(self.instant);
+        order.unrefused += 1;
+        order.request.clone()
+    }
+
+    pub(crate) fn answered(&mut self, number: usize, reply: Reply) {
+        self.instant += 1;
+        let order = &mut self.orders[number];
+        if let Some(refusal) = reply.refusal() {
+            assert!(reply.time == 0, "a refusal of request {number} has a time");
+            return order.unrefused -= usize::from(refusal.reason() != Reason::OutcomeUnknown);
+        }
+        if order.request.writes() && matches!(reply.outcome, Some(Outcome::Done(_))) {
+            self.latest_write = self.latest_write.max(reply.time);
+        }
+        self.times.push(reply.time);
+        let (_, first) = order.answer.get_or_insert((self.instant, reply.clone()));
+        assert!(
+            *first == reply || self.is_void,
+            "request {number} has two outcomes: {first:?} and {reply:?}"
+        );
+    }
+
+    pub(crate) fn check_cut(&self, time: u64) {
+        assert!(
+            time >= self.latest_write || self.is_void,
+            "the time for a cut is before a write that was answered"
+        );
+    }
+
+    /// The time of each write that ran, by its number, given each request in the logs and its reply there.
+    fn writes<'a>(
+        &self,
+        logs: impl Iterator<Item = &'a (Request, Reply)>,
+        counts: &mut Counts,
+    ) -> BTreeMap<usize, u64> {
+        let is_done = |reply: &Reply| matches!(reply.outcome, Some(Outcome::Done(_)));
+        let logged = logs.filter_map(|(request, reply)| {
+            let (step, answer) = (Step::of(request), Answer::of(reply));
+            counts.note(describe(step.as_ref(), answer.as_ref(), reply));
+            match (step, answer) {
+                (None, _) if is_done(reply) => Some((number_of(&request.request_id)?, reply.time)),
+                (Some(Step::Run(work)), _) if is_done(reply) => {
+                    Some((number_of(&work.attempt.id)?, reply.time))
+                }
+                (Some(Step::Decide(attempt, _)), Some(Answer::Committed(votes))) => {
+                    number_of(&attempt.id).zip(votes.into_iter().max())
+                }
+                _ => None,
+            }
+        });
+        let told = self.orders.iter().enumerate().filter_map(|(number, order)| {
+            let (_, reply) = order.answer.as_ref()?;
+            (order.request.writes() && is_done(reply)).then_some((number, reply.time))
+        });
+        let mut writes = BTreeMap::new();
+        for (number, time) in logged.chain(told) {
+            assert!(
+                self.orders[number].unrefused > 0,
+                "request {number} ran, though every copy was refused"
+            );
+            assert!(
+                *writes.entry(number).or_insert(time) == time,
+                "request {number} ran twice, or at another time than was told"
+            );
+        }
+        writes
+    }
+}
+
+impl Oracle {
+    /// Checks all that clients have been told so far, and each of `accounts` whose group has nothing unfinished.
+    pub(crate) fn check_books(&mut self, accounts: &[Bytes], groups: u64) -> Counts {
+        let mut counts = Counts::default();
+        if self.books.is_void || self.maps.latest().is_none() {
+            return counts;
+        }
+        let unfinished: Vec<_> = (0..groups).map(|group| self.has_unfinished(group)).collect();
+        let logs = self.copies.references.range(..groups).flat_map(|(_, it)| &it.replies);
+        let (orders, writes) = (&self.books.orders, self.books.writes(logs, &mut counts));
+        let replay = Replay::of(orders, &writes);
+        replay.check_reads(&mut counts);
+        order::check(orders, &writes);
+        let mut money = Some(0);
+        for account in accounts {
+            let group = group_of(account, groups);
+            if unfinished[group as usize] {
+                money = None;
+                continue;
+            }
+            let ask = |op: Op| {
+                let request = Request { account: account.clone(), ops: vec![op], ..<_>::default() };
+                reference::read(group, &self.copies.references[&group].data, &request)
+            };
+            let held = replay.check_account(account, ask);
+            money = money.map(|sum| sum + held);
+        }
+        assert!(money.is_none_or(|sum| sum == 0), "money is not conserved: it sums to {money:?}");
+        counts.add("payments: books balanced", money.is_some().into());
+        counts
+    }
+
+    /// Whether the committed log of `group` leaves any record of a transaction.
+    pub(crate) fn has_unfinished(&mut self, group: GroupId) -> bool {
+        self.follow_log(group);
+        let reference = &self.copies.references[&group];
+        reference
+            .data
+            .contents(group, reference.applied.copy)
+            .keys()
+            .any(|key| key[0] == TRANSACTIONS)
+    }
+}
+
+/// Ids sort in no useful order, and none is a deposit's.
+fn id_of(number: usize) -> Bytes {
+    [(number as u64).reverse_bits().to_be_bytes(), *b"payments"].concat().into()
+}
+
+fn number_of(id: &[u8]) -> Option<usize> {
+    Some(u64::from_be_bytes(id.strip_suffix(b"payments")?.try_into().ok()?).reverse_bits() as usize)
+}
+
+fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'static str {
+    match (step, answer) {
+        _ if reply.refusal().is_some_and(|it| it.is_outranked()) => "steps: outranked",
+        _ if reply.is_held() => "steps: held",
+        (Some(Step::Run(_)), _) => "steps: whole in one group",
+        (Some(Step::Prepare(it, _)), _) if it.work.legs().count() > 1 => {
+            "steps: prepares of several legs"
+        }
+        (Some(Step::Prepare(..)), Some(Answer::Absent)) => "steps: prepares barred",
+        (Some(Step::Inquire(_)), Some(Answer::Vote(_))) => "steps: inquiries that found an intent",
+        (Some(Step::Inquire(_)), Some(Answer::Absent)) => "steps: inquiries that found nothing",
+        (Some(Step::Inquire(_)), _) => "steps: inquiries that found a decision",
+        (Some(Step::Decide(..)), Some(Answer::Committed(_))) => "steps: commits",
+        (Some(Step::Decide(..)), Some(Answer::Ended)) => "steps: aborts",
+        _ => "steps: others, and plain writes",
+    }
+}

@@ -1,0 +1,97 @@
+//! Rule 4: statements show exactly the writes of the replay, with its values.
+
+use super::{
+    Order,
+    replay::{Replay, Version},
+};
+use bytes::Bytes;
+use quillmark_proto::{Change, Done, Entry, KeyChange, Statement, StatementResult, op::Kind};
+use std::collections::BTreeMap;
+
+impl Replay<'_> {
+    pub(super) fn check_statement(
+        &self,
+        account: &Bytes,
+        asked: &Statement,
+        told: &Done,
+        time: u64,
+    ) {
+        let told = told.results[0].statement.as_deref().expect("a statement has its result");
+        let &StatementResult { after, through, ref changes, more, .. } = told;
+        let is_as_asked = |asked, told| asked == 0 || asked == told;
+        assert!(
+            is_as_asked(asked.after, after)
+                && is_as_asked(asked.through, through)
+                && after <= through
+                && through == time,
+            "a statement of {account:?} has another span than was asked for: {asked:?}, {told:?}"
+        );
+        let first_payment = self.versions(account).iter().find(|it| it.order.is_transact());
+        assert!(
+            asked.after != 0 || first_payment.is_none_or(|it| after < it.time),
+            "{account:?} has lost a change since its first payment"
+        );
+        let within =
+            self.versions(account).iter().filter(|it| after < it.time && it.time <= through);
+        let mut due: Vec<_> = within.filter(|_| asked.limit > 0).collect();
+        if asked.reverse {
+            due.reverse();
+        }
+        let page: Vec<_> = due.iter().take(changes.len()).map(|it| change(account, it)).collect();
+        assert!(*changes == page, "a statement has the changes {changes:?}, not {page:?}");
+        let time_at = |place: usize| due.get(place).map(|it| it.time);
+        let last = changes.last().map(|it| it.time);
+        assert!(
+            more == (changes.len() < due.len())
+                && (!more || last.is_some() && last != time_at(changes.len()))
+                && (changes.len() <= asked.limit as usize
+                    || last == time_at(asked.limit as usize - 1)),
+            "a statement of {account:?} ends in the wrong place: {asked:?}, {told:?}"
+        );
+        let keys = self.as_of(account, through);
+        let entry = |key: &Bytes| Some(Entry { key: key.clone(), value: keys.get(key)?.clone() });
+        let values: Vec<_> = asked.keys.iter().filter_map(entry).collect();
+        assert!(
+            told.values == values,
+            "a statement of {account:?} at {through} has the values {:?}, not {values:?}",
+            told.values
+        );
+    }
+
+    /// One that leaves its time to the node covers every write that was answered before it was sent.
+    pub(super) fn check_freshness(&self, order: &Order, asked: &Statement, time: u64) {
+        let mut later =
+            self.versions(&order.request.account).iter().rev().take_while(|it| it.time > time);
+        let precedes = |it: &Version<'_>| {
+            it.order.answer.as_ref().is_some_and(|(at, _)| Some(*at) < order.first_sent)
+        };
+        assert!(
+            asked.through != 0 || !later.any(precedes),
+            "a statement lacks a write that had been answered"
+        );
+    }
+}
+
+fn change(account: &Bytes, &Version { time, order, ops, ref keys }: &Version<'_>) -> Change {
+    let mut deltas = BTreeMap::new();
+    for op in ops.iter().filter(|op| op.writes()) {
+        let delta = if let Some(Kind::Add(add)) = &op.kind { Some(add.delta) } else { None };
+        deltas
+            .entry(op.key().expect("a write has a key"))
+            .and_modify(|it| *it = None)
+            .or_insert(delta);
+    }
+    let of_key = |(key, delta): (&Bytes, _)| KeyChange {
+        key: key.clone(),
+        value: keys.get(key).cloned(),
+        delta,
+    };
+    Change {
+        account: account.clone(),
+        time,
+        request_id: order.request.request_id.clone(),
+        accounts: order.legs.iter().filter(|leg| leg.writes()).count() as u32,
+        memo: if let Kind::Transact(it) = order.kind() { it.memo.clone() } else { Bytes::new() },
+        keys: deltas.into_iter().map(of_key).collect(),
+    }
+}

@@ -1,0 +1,48 @@
+//! The clients that make payments, and the steps that are on their way between nodes.
+
+use super::Waiter;
+use crate::{event_queue::Micros, oracle::AttemptId};
+use quillmark_model::{BootId, GroupId, NodeId};
+use quillmark_proto::Request;
+use quillmark_transactions::{Event, Manager, Token};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) type CallId = usize;
+
+#[derive(Default)]
+pub(crate) struct Payments {
+    /// Who waits behind each ticket that is not a deposit's.
+    pub(crate) tickets: BTreeMap<AttemptId, Caller>,
+    pub(crate) calls: BTreeMap<CallId, StepCall>,
+    /// How many of both there have been.
+    pub(crate) issued: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    /// With the number of its request, and how often it will yet send that again.
+    Client(usize, u8),
+    Node(NodeId, CallId),
+}
+
+/// A step that a manager awaits the reply to.
+pub(crate) struct StepCall {
+    pub(crate) boot: BootId,
+    pub(crate) token: Token,
+    pub(crate) group: GroupId,
+    pub(crate) step: Request,
+}
+
+pub(crate) struct ManagerSeat {
+    pub(crate) manager: Manager<Waiter>,
+    pub(crate) events: Vec<Event<Waiter>>,
+    pub(crate) timer: Option<Micros>,
+    pub(crate) shut: BTreeSet<GroupId>,
+}
+
+impl ManagerSeat {
+    pub(crate) fn new(name: u64) -> ManagerSeat {
+        let (events, timer, shut) = Default::default();
+        ManagerSeat { manager: Manager::new(name), events, timer, shut }
+    }
+}
