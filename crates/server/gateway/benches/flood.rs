@@ -3,32 +3,26 @@
 //! The node is a stand-in: one first-in-first-out queue that takes 2 ms and serves at most 80,000
 //! requests a second. Run with `cargo bench -p quillmark-gateway`.
 
+mod stand_in;
+
 use futures::stream;
 use hdrhistogram::Histogram;
-use quillmark_gateway::{Backend, Credits, Options, Removals, Ticket};
+use quillmark_gateway::{Admitted, Credits, Options, Ticket};
 use quillmark_proto::{ledger_client::LedgerClient, reply::Outcome, *};
+use stand_in::{cpu_seconds, threads};
 use std::{
-    fs, future,
     net::SocketAddr,
-    sync::{Arc, mpsc},
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
-use tokio::{
-    net::TcpListener,
-    runtime::{self, Runtime},
-    time::sleep_until,
-};
-use tonic::Status;
+use tokio::time::sleep_until;
 
 const COMMIT_TIME: Duration = Duration::from_millis(2);
 const SERVICE_TIME: Duration = Duration::from_nanos(12_500);
 const MILLISECONDS: u32 = 5_000;
 
-struct StandIn(mpsc::Sender<(Instant, Ticket)>);
-
-impl StandIn {
-    fn start() -> StandIn {
+fn start_node() -> impl Fn(Vec<Admitted>) {
         let (queue, queued) = mpsc::channel::<(Instant, Ticket)>();
         thread::spawn(move || {
             let mut free = Instant::now();
@@ -39,42 +33,7 @@ impl StandIn {
                 ticket.reply(Reply { outcome, ..Reply::default() });
             }
         });
-        StandIn(queue)
-    }
-}
-
-impl Backend for StandIn {
-    fn submit(&self, batch: Vec<quillmark_gateway::Admitted>) {
-        batch.into_iter().for_each(|it| _ = self.0.send((Instant::now(), it.ticket)));
-    }
-    fn groups(&self) -> u64 {
-        80_000
-    }
-    fn client_address(&self, _: u32) -> Option<String> {
-        None
-    }
-    fn map(&self, _: quillmark_proto::GetMapRequest) -> Option<ClusterMap> {
-        None
-    }
-    fn status(&self, _: &[u64]) -> NodeStatus {
-        NodeStatus::default()
-    }
-    fn inspect(&self) -> Inspection {
-        Inspection::default()
-    }
-    async fn start_move(&self, _: MoveRequest) -> Result<Removals, Status> {
-        Err(Status::unimplemented("the stand-in only serves requests"))
-    }
-    async fn change(&self, _: ChangeRequest) -> Result<ChangeReply, Status> {
-        Err(Status::unimplemented("the stand-in only serves requests"))
-    }
-    fn init(&self, _: InitRequest) -> Result<InitReply, Status> {
-        Ok(InitReply::default())
-    }
-
-    fn inject_fault(&self, _: InjectFaultRequest) -> Result<(), Status> {
-        Err(Status::unimplemented("the stand-in only serves requests"))
-    }
+    move |batch| batch.into_iter().for_each(|it| _ = queue.send((Instant::now(), it.ticket)))
 }
 
 /// One connection's load.
@@ -125,33 +84,11 @@ impl Load {
     }
 }
 
-fn threads(name: &str, count: usize) -> Runtime {
-    let mut builder = runtime::Builder::new_multi_thread();
-    builder.worker_threads(count).thread_name(name).enable_all().build().unwrap()
-}
-
-fn gateway_cpu_seconds() -> f64 {
-    let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
-    let stats = tasks.filter_map(|task| fs::read_to_string(task.path().join("stat")).ok());
-    let ticks =
-        |stat: String| stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>();
-    stats.filter(|stat| stat.contains("(gateway)")).map(ticks).sum::<f64>() / 100.0
-}
-
 fn measure(flood: Load) {
     let (gateway, clients) = (threads("gateway", 4), threads("client", 6));
-    let listener = gateway.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let address = listener.local_addr().unwrap();
     // The stand-in does not pace hot groups as a node does, so it needs a smaller pool for them.
     let credits = Credits { hot_bytes: 256 << 10, ..Credits::default() };
-    let (node, options) = (Arc::new(StandIn::start()), Options { credits, ..Options::default() });
-    gateway.spawn(quillmark_gateway::serve(
-        listener,
-        node,
-        Arc::default(),
-        options,
-        future::pending(),
-    ));
+    let address = stand_in::serve(&gateway, Options { credits, ..Options::default() }, start_node());
 
     let light = Load { name: "light", per_millisecond: 7, accounts: u32::MAX };
     let runs = [light, flood, flood, flood, flood].map(|load| clients.spawn(load.run(address)));
@@ -170,7 +107,7 @@ fn measure(flood: Load) {
         millis(&light_served, 0.99),
         flood_served.len() * 1_000 / u64::from(MILLISECONDS),
         millis(&flood_served, 0.5),
-        gateway_cpu_seconds() * 1e6
+        cpu_seconds("gateway") * 1e6
             / offered(light.per_millisecond + 4 * flood.per_millisecond) as f64,
     );
 }
