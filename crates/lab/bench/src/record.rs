@@ -133,9 +133,7 @@ impl Record {
         ensure!(other.shares.iter().all(|s| !self.shares.contains(s)), "a share is given twice");
         self.shares.extend(other.shares);
         for (name, slots) in other.series {
-            let ours = self.series.entry(name).or_default();
-            ours.resize(ours.len().max(slots.len()), Slot::default());
-            ours.iter_mut().zip(&slots).for_each(|(ours, theirs)| ours.merge(theirs));
+            Slot::merge_each(self.series.entry(name).or_default(), &slots);
         }
         for (leader, gaps) in other.gaps {
             self.gaps.entry(leader).or_default().extend(gaps);
@@ -185,6 +183,11 @@ impl Slot {
 
     pub(crate) fn quantile_ms(&self, quantile: f64) -> Option<f64> {
         self.served.quantile_ms(quantile, self.missed())
+    }
+
+    pub(crate) fn merge_each(ours: &mut Vec<Slot>, theirs: &[Slot]) {
+        ours.resize(ours.len().max(theirs.len()), Slot::default());
+        ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));
     }
 
     fn merge(&mut self, other: &Slot) {

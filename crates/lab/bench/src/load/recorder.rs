@@ -1,4 +1,6 @@
 //! Counts what became of each request, by series and by the slot of its intended send.
+//!
+//! Each sender counts apart, so that none waits for another that has lost its core.
 
 use crate::{
     histogram::Histogram,
@@ -12,7 +14,10 @@ use std::{
     cmp::Reverse,
     collections::BTreeMap,
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -29,12 +34,15 @@ const FEW_GROUPS: usize = 16;
 const GAPS_KEPT: usize = 8;
 
 type Series = Arc<Mutex<Vec<Slot>>>;
+/// How late one sender's requests have left.
+pub(super) type Lag = Arc<Mutex<Histogram>>;
 
 pub(crate) struct Recorder {
     pub timeline: Timeline,
-    series: Mutex<BTreeMap<String, Series>>,
-    lag: Mutex<Histogram>,
-    gaps: Mutex<BTreeMap<u32, Gaps>>,
+    /// Each sender's part of each.
+    series: Mutex<BTreeMap<String, Vec<Series>>>,
+    lags: Mutex<Vec<Lag>>,
+    gaps: BTreeMap<u32, Gaps>,
 }
 
 /// Where one sender's requests are counted.
@@ -51,26 +59,22 @@ pub(super) enum Fate {
     Failed,
 }
 
-#[derive(Default)]
 struct Gaps {
-    last_success_ms: u64,
-    longest: Vec<Range<u64>>,
+    last_success_ms: AtomicU64,
+    longest: Mutex<Vec<Range<u64>>>,
 }
 
 impl Recorder {
     pub(crate) fn new(timeline: Timeline, leaders: &[u32], warm_up_ms: u64) -> Recorder {
-        let gaps = || Gaps { last_success_ms: warm_up_ms, longest: Vec::new() };
+        let gaps = || Gaps { last_success_ms: warm_up_ms.into(), longest: Mutex::default() };
         let gaps = leaders.iter().map(|&leader| (leader, gaps())).collect();
-        Recorder {
-            timeline,
-            series: Mutex::default(),
-            lag: Mutex::default(),
-            gaps: Mutex::new(gaps),
-        }
+        Recorder { timeline, series: Mutex::default(), lags: Mutex::default(), gaps }
     }
 
     pub(super) fn series_for(&self, load: &str, sender: usize, groups: usize) -> SeriesChoice {
-        let series = |name: String| self.series.lock().entry(name).or_default().clone();
+        let series = |name: String| {
+            self.series.lock().entry(name).or_default().push_mut(Series::default()).clone()
+        };
         if load == QUIET {
             SeriesChoice::ByRelation(
                 [STAYING, MOVING, FOLLOWED, STRANGE].map(|name| series(name.into())),
@@ -84,8 +88,8 @@ impl Recorder {
         }
     }
 
-    pub(super) fn note_lag(&self, lag: Duration) {
-        self.lag.lock().record(lag.as_micros() as u64);
+    pub(super) fn new_lag(&self) -> Lag {
+        self.lags.lock().push_mut(Lag::default()).clone()
     }
 
     pub(super) fn note(
@@ -103,7 +107,7 @@ impl Recorder {
                     && !seat.moves
                 {
                     let at_ms = self.timeline.ms(due + latency);
-                    self.gaps.lock().entry(seat.leader).or_default().close(at_ms);
+                    self.gaps[&seat.leader].close(at_ms);
                 }
                 match seat.relation {
                     Relation::Leader if seat.moves => moving,
@@ -130,43 +134,47 @@ impl Recorder {
     /// Counts the time since each leader's last success as a gap, now that the load ends.
     pub(super) fn close_gaps(&self) {
         let now_ms = self.timeline.now_ms();
-        self.gaps.lock().values_mut().for_each(|gaps| gaps.close(now_ms));
+        self.gaps.values().for_each(|gaps| gaps.close(now_ms));
     }
 
     /// The sum so far of the series whose names pass `wanted`.
     pub(crate) fn sum(&self, wanted: impl Fn(&str) -> bool, span: &Range<u64>) -> Slot {
         let index = |ms: u64| (ms / self.timeline.slot_ms) as usize;
         let all = self.series.lock();
-        let parts = all.iter().filter(|(name, _)| wanted(name)).map(|(_, series)| {
-            Slot::sum(series.lock().iter().take(index(span.end)).skip(index(span.start)))
-        });
+        let parts = all.iter().filter(|(name, _)| wanted(name)).flat_map(|(_, parts)| parts).map(
+            |series| Slot::sum(series.lock().iter().take(index(span.end)).skip(index(span.start))),
+        );
         Slot::sum(&parts.collect::<Vec<_>>())
     }
 
     pub(crate) fn series(&self) -> BTreeMap<String, Vec<Slot>> {
-        self.series
-            .lock()
-            .iter()
-            .map(|(name, slots)| (name.clone(), slots.lock().clone()))
-            .collect()
+        let whole = |parts: &[Series]| {
+            let mut slots = Vec::new();
+            parts.iter().for_each(|part| Slot::merge_each(&mut slots, &part.lock()));
+            slots
+        };
+        self.series.lock().iter().map(|(name, parts)| (name.clone(), whole(parts))).collect()
     }
 
     pub(crate) fn lag(&self) -> Histogram {
-        self.lag.lock().clone()
+        let mut all = Histogram::default();
+        self.lags.lock().iter().for_each(|lag| all.merge(&lag.lock()));
+        all
     }
 
     pub(crate) fn gaps(&self) -> BTreeMap<u32, Vec<Range<u64>>> {
-        self.gaps.lock().iter().map(|(&leader, gaps)| (leader, gaps.longest.clone())).collect()
+        self.gaps.iter().map(|(&leader, gaps)| (leader, gaps.longest.lock().clone())).collect()
     }
 }
 
 impl Gaps {
-    fn close(&mut self, at_ms: u64) {
-        if at_ms > self.last_success_ms {
-            self.longest.push(self.last_success_ms..at_ms);
-            self.longest.sort_by_key(|gap| Reverse(gap.end - gap.start));
-            self.longest.truncate(GAPS_KEPT);
-            self.last_success_ms = at_ms;
+    fn close(&self, at_ms: u64) {
+        let later = |last| (at_ms > last).then_some(at_ms);
+        if let Ok(last) = self.last_success_ms.try_update(Relaxed, Relaxed, later) {
+            let mut longest = self.longest.lock();
+            longest.push(last..at_ms);
+            longest.sort_by_key(|gap| Reverse(gap.end - gap.start));
+            longest.truncate(GAPS_KEPT);
         }
     }
 }

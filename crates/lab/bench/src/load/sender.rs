@@ -6,7 +6,7 @@ use super::recorder::{Fate, Recorder, SeriesChoice};
 use crate::{
     answer::Answer,
     ledger::Books,
-    pacing::{self, COARSE_INTERVAL, QUIET_INTERVAL, Timer},
+    pacing::{self, QUIET_INTERVAL, Timer},
     scenario::{Bursts, Load, Pace, Sends},
     target::Target,
 };
@@ -75,9 +75,9 @@ impl Sender {
         if is_quiet {
             quillmark_priority::Priority::Prompt.adopt();
         }
-        let interval = if is_quiet { QUIET_INTERVAL } else { COARSE_INTERVAL };
+        let interval = if is_quiet { QUIET_INTERVAL } else { pacing::coarse_interval(rate) };
         let timer = Timer::new()?.into_async()?;
-        let mut due = Instant::now();
+        let (mut due, lag) = (Instant::now(), self.shared.recorder.new_lag());
         while rate > 0.0 && self.running.load(Relaxed) {
             let now = Instant::now();
             if !is_quiet && now - due > LONGEST_LAG {
@@ -88,7 +88,7 @@ impl Sender {
                     break;
                 }
                 if is_quiet {
-                    self.shared.recorder.note_lag(due.elapsed());
+                    lag.lock().record(due.elapsed().as_micros() as u64);
                 }
                 self.send(due, || {});
                 due += pacing::next_arrival(rate);
