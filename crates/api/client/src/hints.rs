@@ -1,6 +1,6 @@
 //! Where groups were last found to be led.
 
-/// Enough for the groups of three failed nodes, in 2 MiB that is touched only as hints arrive.
+/// Enough for the groups of three failed nodes, in 2 MiB that is touched only once a hint arrives.
 const SLOTS: u64 = 1 << 18;
 
 /// A direct-mapped cache from group to leader. Losing an entry costs one redirect.
@@ -11,15 +11,18 @@ pub(crate) struct Hints {
 
 impl Hints {
     pub(crate) fn new() -> Hints {
-        Hints { slots: vec![(0, 0); SLOTS as usize] }
+        Hints { slots: Vec::new() }
     }
 
     pub(crate) fn get(&self, group: u64) -> Option<u32> {
-        let (high, node) = self.slots[(group % SLOTS) as usize];
+        let (high, node) = *self.slots.get((group % SLOTS) as usize)?;
         (node != 0 && high == (group / SLOTS) as u32).then_some(node)
     }
 
     pub(crate) fn set(&mut self, group: u64, node: u32) {
+        if self.slots.is_empty() {
+            self.slots = vec![(0, 0); SLOTS as usize];
+        }
         self.slots[(group % SLOTS) as usize] = ((group / SLOTS) as u32, node);
     }
 }

@@ -23,16 +23,16 @@ const SERVICE_TIME: Duration = Duration::from_nanos(12_500);
 const MILLISECONDS: u32 = 5_000;
 
 fn start_node() -> impl Fn(Vec<Admitted>) {
-        let (queue, queued) = mpsc::channel::<(Instant, Ticket)>();
-        thread::spawn(move || {
-            let mut free = Instant::now();
-            for (arrived, ticket) in queued {
-                free = free.max(arrived) + SERVICE_TIME;
-                thread::sleep(free + COMMIT_TIME - Instant::now());
-                let outcome = Some(Outcome::Done(Done::default()));
-                ticket.reply(Reply { outcome, ..Reply::default() });
-            }
-        });
+    let (queue, queued) = mpsc::channel::<(Instant, Ticket)>();
+    thread::spawn(move || {
+        let mut free = Instant::now();
+        for (arrived, ticket) in queued {
+            free = free.max(arrived) + SERVICE_TIME;
+            thread::sleep(free + COMMIT_TIME - Instant::now());
+            let outcome = Some(Outcome::Done(Done::default()));
+            ticket.reply(Reply { outcome, ..Reply::default() });
+        }
+    });
     move |batch| batch.into_iter().for_each(|it| _ = queue.send((Instant::now(), it.ticket)))
 }
 
@@ -88,7 +88,8 @@ fn measure(flood: Load) {
     let (gateway, clients) = (threads("gateway", 4), threads("client", 6));
     // The stand-in does not pace hot groups as a node does, so it needs a smaller pool for them.
     let credits = Credits { hot_bytes: 256 << 10, ..Credits::default() };
-    let address = stand_in::serve(&gateway, Options { credits, ..Options::default() }, start_node());
+    let address =
+        stand_in::serve(&gateway, Options { credits, ..Options::default() }, start_node());
 
     let light = Load { name: "light", per_millisecond: 7, accounts: u32::MAX };
     let runs = [light, flood, flood, flood, flood].map(|load| clients.spawn(load.run(address)));

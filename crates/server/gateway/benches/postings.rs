@@ -17,7 +17,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn posting(number: u32) -> Request {
     let key = "entry/0123456789abcdef01234567";
-    let ops = vec![Op::expect_missing(key), Op::put(key, &[0; 200][..]), Op::add("balance", 1, None)];
+    let ops =
+        vec![Op::expect_missing(key), Op::put(key, &[0; 200][..]), Op::add("balance", 1, None)];
     Request { account: number.to_le_bytes().to_vec().into(), ops, ..Request::default() }
 }
 

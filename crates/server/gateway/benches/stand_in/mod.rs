@@ -10,11 +10,21 @@ use tokio::{
 use tonic::Status;
 
 /// Starts a gateway that hands its requests to `submit`.
-pub(crate) fn serve(runtime: &Runtime, options: Options, submit: impl Fn(Vec<Admitted>) + Send + Sync + 'static) -> SocketAddr {
+pub(crate) fn serve(
+    runtime: &Runtime,
+    options: Options,
+    submit: impl Fn(Vec<Admitted>) + Send + Sync + 'static,
+) -> SocketAddr {
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = listener.local_addr().unwrap();
- let node = Arc::new(StandIn(submit, address));
-    runtime.spawn(quillmark_gateway::serve(listener, node, Arc::default(), options, future::pending()));
+    let node = Arc::new(StandIn(submit, address));
+    runtime.spawn(quillmark_gateway::serve(
+        listener,
+        node,
+        Arc::default(),
+        options,
+        future::pending(),
+    ));
     address
 }
 
@@ -33,7 +43,13 @@ impl<F: Fn(Vec<Admitted>) + Send + Sync + 'static> Backend for StandIn<F> {
     fn map(&self, _: quillmark_proto::GetMapRequest) -> Option<ClusterMap> {
         let nodes = vec![Node { id: 1, client_address: self.1.to_string(), ..Node::default() }];
         let spans = vec![Span { start: 0, end: self.groups(), nodes: vec![1] }];
-        Some(ClusterMap { version: 1, groups: self.groups(), nodes, spans, ..ClusterMap::default() })
+        Some(ClusterMap {
+            version: 1,
+            groups: self.groups(),
+            nodes,
+            spans,
+            ..ClusterMap::default()
+        })
     }
     fn status(&self, _: &[u64]) -> NodeStatus {
         NodeStatus::default()
@@ -69,4 +85,3 @@ pub(crate) fn cpu_seconds(name: &str) -> f64 {
         |stat: String| stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>();
     stats.filter(|stat| stat.contains(&format!("({name})"))).map(ticks).sum::<f64>() / 100.0
 }
-

@@ -25,11 +25,14 @@ impl Demand {
         Demand { present: FxHashMap::default(), since, last: FxHashMap::default(), last_total: 0 }
     }
 
-    pub(super) fn add(&mut self, connection: u64, now: Instant) {
+    pub(super) fn advance(&mut self, now: Instant) {
         if now.saturating_duration_since(self.since) >= INTERVAL {
             (self.last, self.since) = (mem::take(&mut self.present), now);
             self.last_total = self.last.values().sum();
         }
+    }
+
+    pub(super) fn add(&mut self, connection: u64) {
         *self.present.entry(connection).or_default() += 1;
     }
 

@@ -53,9 +53,8 @@ pub(super) struct Heat {
     sets: Box<[Set]>,
     votes: Box<[Vote]>,
     epoch: Instant,
-    /// What a request counts for at `weighed_at`.
+    /// What a request counts for now.
     weight: f32,
-    weighed_at: Instant,
 }
 
 impl Heat {
@@ -65,15 +64,16 @@ impl Heat {
             votes: vec![Vote::default(); VOTES].into(),
             epoch: now,
             weight: 1.0,
-            weighed_at: now,
         }
     }
 
+    /// Reads the group's cells, and does not wait for them.
+    pub(super) fn touch(&self, group: u64) {
+        std::hint::black_box(self.sets[set_of(group)].0[0].group);
+    }
+
     /// Counts a request, and returns the group's heat before it.
-    pub(super) fn add(&mut self, group: u64, account: &[u8], bytes: u32, now: Instant) -> f32 {
-        if now > self.weighed_at {
-            self.advance(now);
-        }
+    pub(super) fn add(&mut self, group: u64, account: &[u8], bytes: u32) -> f32 {
         let weight = self.weight;
         let cell = self.cell(group);
         let before = *cell;
@@ -110,8 +110,8 @@ impl Heat {
         ((now - self.epoch).as_secs_f32() / MEMORY_SECONDS).exp()
     }
 
-    fn advance(&mut self, now: Instant) {
-        (self.weight, self.weighed_at) = (self.weight_at(now), now);
+    pub(super) fn advance(&mut self, now: Instant) {
+        self.weight = self.weight_at(now);
         if now - self.epoch >= EPOCH {
             // Heat too faint to matter is dropped, since arithmetic on subnormal numbers is slow.
             let rebase =

@@ -29,8 +29,7 @@ impl Lightness {
         Lightness { since, asked: [0; CLASSES], answered: 0, usually_answered: 0, light_classes: 0 }
     }
 
-    /// Counts a request to a group of this heat, and says whether that group is light.
-    pub(super) fn add(&mut self, heat: f32, now: Instant) -> bool {
+    pub(super) fn advance(&mut self, now: Instant) {
         if now - self.since >= INTERVAL {
             let usually_answered = (self.usually_answered * (MEMORY - 1) + self.answered) / MEMORY;
             let (mut asked, capacity) = (0, usually_answered.max(self.answered));
@@ -44,6 +43,10 @@ impl Lightness {
                 ..Lightness::new(now)
             };
         }
+    }
+
+    /// Counts a request to a group of this heat, and says whether that group is light.
+    pub(super) fn add(&mut self, heat: f32) -> bool {
         let requests = 1.0 + heat / LEAST_CHARGE as f32;
         let class = (((requests * requests) as u64).ilog2() as usize).min(CLASSES - 1);
         self.asked[class] += 1;

@@ -111,6 +111,8 @@ impl Busy {
 
 pub(crate) struct Admission {
     credits: Credits,
+    /// Of the latest request.
+    now: Instant,
     heat: Heat,
     demand: Demand,
     lightness: Lightness,
@@ -126,6 +128,7 @@ impl Admission {
     pub(crate) fn new(credits: Credits, now: Instant) -> Admission {
         Admission {
             credits,
+            now,
             heat: Heat::new(now),
             demand: Demand::new(now),
             lightness: Lightness::new(now),
@@ -138,6 +141,11 @@ impl Admission {
         }
     }
 
+    /// Has the processor fetch at once what admitting these would wait for in turn.
+    pub(crate) fn expect(&self, applicants: &[Applicant<'_>]) {
+        applicants.iter().for_each(|applicant| self.heat.touch(applicant.group));
+    }
+
     /// Refused requests add heat too, so that a group is judged by what it asks for.
     pub(crate) fn admit(
         &mut self,
@@ -146,12 +154,13 @@ impl Admission {
     ) -> Result<Grant, Refused> {
         let Applicant { connection, group, account, weight } = applicant;
         let Weight { charge } = weight;
-        self.pressure.advance(now);
-        self.occupancy.advance(now);
-        self.demand.add(connection, now);
-        let heat = self.heat.add(group, account, charge, now);
+        if now > self.now {
+            self.advance(now);
+        }
+        self.demand.add(connection);
+        let heat = self.heat.add(group, account, charge);
         let hot = heat > MAX_QUIET_HEAT;
-        let light = self.lightness.add(heat, now) && !hot;
+        let light = self.lightness.add(heat) && !hot;
         let share = hot.then(|| self.share(group, connection));
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {
             Err(Busy::Group)
@@ -204,6 +213,15 @@ impl Admission {
     /// How many requests heavy users may fill the node to. The last eighth is for light ones.
     pub(crate) fn window(&self) -> u64 {
         self.pressure.scale(self.credits.node_requests * 7 / 8).max(1)
+    }
+
+    fn advance(&mut self, now: Instant) {
+        self.now = now;
+        self.pressure.advance(now);
+        self.occupancy.advance(now);
+        self.demand.advance(now);
+        self.heat.advance(now);
+        self.lightness.advance(now);
     }
 
     fn share(&self, group: u64, connection: u64) -> Share {

@@ -13,7 +13,6 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::{Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use prost::Message;
 use std::{future::poll_fn, task::Poll};
 use tonic::Status;
 
@@ -105,9 +104,9 @@ pub(crate) fn prefix(length: usize) -> [u8; PREFIX_BYTES] {
     [0, a, b, c, d]
 }
 
-/// The reply to a call, which ends with the first error among `messages`.
-pub(crate) fn respond<M: Message>(
-    messages: impl Stream<Item = Result<M, Status>> + Send + Unpin + 'static,
+/// The reply to a call, which ends with the first error among `messages`. Each has its [`prefix`].
+pub(crate) fn respond(
+    messages: impl Stream<Item = Result<Bytes, Status>> + Send + Unpin + 'static,
 ) -> Response {
     let mut open = Some(messages);
     let frames = stream::poll_fn(move |cx| {
@@ -115,19 +114,11 @@ pub(crate) fn respond<M: Message>(
         messages.poll_next_unpin(cx).map(|next| next.unwrap_or_else(|| Err(Status::ok("")))).map(
             |next| {
                 open.take_if(|_| next.is_err());
-                Some(next.map_or_else(trailers, |message| Ok(data(&message))))
+                Some(next.map_or_else(trailers, |message| Ok(Frame::data(message))))
             },
         )
     });
     ([(CONTENT_TYPE, "application/grpc")], Body::new(StreamBody::new(frames))).into_response()
-}
-
-fn data(message: &impl Message) -> Frame<Bytes> {
-    let length = message.encoded_len();
-    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
-    bytes.extend(prefix(length));
-    message.encode(&mut bytes).expect("a vector has room");
-    Frame::data(bytes.into())
 }
 
 fn trailers(status: Status) -> Result<Frame<Bytes>, Status> {

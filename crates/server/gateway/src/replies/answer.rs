@@ -23,12 +23,11 @@ impl Answer {
         Answer { reply, hot: true, writes: false, window, times: None }
     }
 
-    /// Call this as the reply is handed to its connection.
-    pub(crate) fn depart(self, telemetry: &Telemetry, now: Instant) -> Reply {
+    /// Call this as the reply is handed to its connection, for `count` that took as long.
+    pub(crate) fn depart(&self, count: u64, telemetry: &Telemetry, now: Instant) {
         if let Some((arrived, answered)) = self.times {
-            telemetry.record(Stage::Reply, self.hot, now - answered);
-            telemetry.record(Stage::Total, self.hot, now - arrived);
+            telemetry.record_many(Stage::Reply, self.hot, now - answered, count);
+            telemetry.record_many(Stage::Total, self.hot, now - arrived, count);
         }
-        self.reply
     }
 }

@@ -4,24 +4,26 @@
 //! no longer reading that client's requests. All streams together are bounded in `shared/unsent.rs`.
 
 use crate::{
-    replies::answer::Answer,
+    replies::{
+        answer::Answer,
+        batch::{self, Queued},
+    },
     shared::{Shared, unsent::Holder},
 };
+use bytes::Bytes;
 use parking_lot::Mutex;
-use prost::Message;
-use quillmark_proto::{
-    GroupWindow, Refusal, Reply, ReplyBatch, limits::BATCH_BYTES, refusal::Reason,
-};
+use quillmark_proto::{Refusal, Reply, limits::BATCH_BYTES, refusal::Reason};
 use quillmark_telemetry::Gauge;
-use rustc_hash::FxHashMap;
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     task::{Context, Poll, Waker},
     time::Instant,
 };
 use tokio::sync::Notify;
-use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::Status;
 
 /// With this much unsent, the stream's requests are left unread.
@@ -34,19 +36,28 @@ pub(crate) const SMALL_REPLY_BYTES: usize = 1 << 10;
 const FULL_BATCH_BYTES: usize = 64 << 10;
 /// An empty queue keeps room for this many replies, whatever it once held.
 const IDLE_CAPACITY: usize = 256;
+/// The same for the replies of its next batch.
+const IDLE_LEAVING: usize = 16;
 
 pub(crate) struct ReplyQueue {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     contents: Arc<Mutex<Contents>>,
     drained: Notify,
-    /// Cancelled when the stream has ended, so that nobody waits for its replies.
-    ended: CancellationToken,
+    /// Whether the stream has ended, so that nobody waits for its replies.
+    has_ended: AtomicBool,
+}
+
+/// The stream's end of its queue. The stream has ended when this is dropped.
+pub(crate) struct Outflow {
+    queue: Arc<ReplyQueue>,
+    /// Empty between batches.
+    leaving: Vec<Queued>,
 }
 
 #[derive(Default)]
 struct Contents {
-    /// Quiet, then hot; each reply with its size in a batch.
-    queues: [VecDeque<(Answer, usize)>; 2],
+    /// Quiet, then hot.
+    queues: [VecDeque<Queued>; 2],
     /// The memory that they take.
     bytes: usize,
     /// The same for the whole node.
@@ -67,16 +78,15 @@ impl ReplyQueue {
         let node_bytes = shared.unsent.bytes.clone();
         let contents = Arc::new(Mutex::new(Contents { node_bytes, ..Contents::default() }));
         shared.unsent.watch(Arc::<Mutex<Contents>>::downgrade(&contents));
-        ReplyQueue { shared, contents, drained: Notify::new(), ended: CancellationToken::new() }
+        ReplyQueue { shared, contents, drained: Notify::new(), has_ended: false.into() }
     }
 
-    /// The stream has ended when this is dropped.
-    pub(crate) fn listen(&self) -> DropGuard {
-        self.ended.clone().drop_guard()
+    pub(crate) fn outflow(self: Arc<Self>) -> Outflow {
+        Outflow { queue: self, leaving: Vec::new() }
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        self.ended.is_cancelled()
+        self.has_ended.load(SeqCst)
     }
 
     /// Keeps the stream open until this many more answers have come through [`ReplyQueue::fulfil`].
@@ -84,21 +94,24 @@ impl ReplyQueue {
         self.contents.lock().expected += count;
     }
 
-    pub(crate) fn fulfil(&self, mut answers: Vec<Answer>) {
+    /// Returns the task that sends them, if it is to be woken.
+    #[must_use]
+    pub(crate) fn fulfil(&self, answers: impl Iterator<Item = Answer>) -> Option<Waker> {
         self.change(|contents| {
-            contents.expected -= answers.len();
-            self.queue(contents, &mut answers);
-        });
+            let mut count = 0;
+            self.queue(contents, answers.inspect(|_| count += 1));
+            contents.expected -= count;
+        })
     }
 
-    /// Answers requests that were not let in, and empties `answers`.
-    pub(crate) fn refuse(&self, answers: &mut Vec<Answer>) {
-        self.change(|contents| self.queue(contents, answers));
+    /// Answers requests that were not let in.
+    pub(crate) fn refuse(&self, answers: impl Iterator<Item = Answer>) {
+        self.change(|contents| self.queue(contents, answers)).into_iter().for_each(Waker::wake);
     }
 
     /// Ends the stream this way, once everything has been answered.
     pub(crate) fn finish(&self, end: Result<(), Status>) {
-        self.change(|contents| contents.end = Some(end));
+        self.change(|contents| contents.end = Some(end)).into_iter().for_each(Waker::wake);
     }
 
     /// Whether the client must read some replies before it is heard again.
@@ -112,44 +125,14 @@ impl ReplyQueue {
         self.drained.notified().await;
     }
 
-    /// Whatever is ready, quiet replies first. It never waits for a batch to fill.
-    pub(crate) fn poll_batch(&self, cx: &Context<'_>) -> Poll<Option<Result<ReplyBatch, Status>>> {
-        let mut contents = self.contents.lock();
-        if contents.abandoned {
-            return Poll::Ready(Some(Err(Status::unavailable(
-                "its replies went unread for too long",
-            ))));
-        }
-        let was_full = contents.bytes > PAUSE_BYTES;
-        let answers = contents.take_batch();
-        if answers.is_empty() {
-            if contents.expected == 0
-                && let Some(end) = &mut contents.end
-            {
-                return Poll::Ready(std::mem::replace(end, Ok(())).err().map(Err));
-            }
-            contents.sender = Some(cx.waker().clone());
-            return Poll::Pending;
-        }
-        let now = Instant::now();
-        contents.unread_since = (contents.bytes > 0).then_some(now);
-        drop(contents);
-        if was_full {
-            self.drained.notify_one();
-        }
-        let windows = latest_windows(&answers);
-        let replies = answers.into_iter().map(|answer| answer.depart(&self.shared.telemetry, now));
-        Poll::Ready(Some(Ok(ReplyBatch { replies: replies.collect(), windows })))
-    }
-
-    fn queue(&self, contents: &mut Contents, answers: &mut Vec<Answer>) {
+    fn queue(&self, contents: &mut Contents, answers: impl Iterator<Item = Answer>) {
         let mut bytes = contents.bytes;
-        let reasons = answers.drain(..).filter_map(|mut answer| {
-            let size = make_fit(&mut answer, bytes as u64 > self.shared.unsent.limit / PARTS);
-            let reason = answer.reply.refusal().map(Refusal::reason);
+        let reasons = answers.filter_map(|answer| {
+            let queued = make_fit(answer, bytes as u64 > self.shared.unsent.limit / PARTS);
+            let reason = queued.answer.reply.refusal().map(Refusal::reason);
             if !contents.abandoned {
-                bytes += size + size_of::<Answer>();
-                contents.queues[usize::from(answer.hot)].push_back((answer, size));
+                bytes += queued.size_in_batch() + size_of::<Answer>();
+                contents.queues[usize::from(queued.answer.hot)].push_back(queued);
             }
             reason
         });
@@ -160,15 +143,54 @@ impl ReplyQueue {
         contents.set_bytes(bytes);
     }
 
-    fn change(&self, change: impl FnOnce(&mut Contents)) {
+    #[must_use]
+    fn change(&self, change: impl FnOnce(&mut Contents)) -> Option<Waker> {
         let mut contents = self.contents.lock();
         change(&mut contents);
         let sender = contents.sender.take();
         drop(contents);
-        if let Some(sender) = sender {
-            sender.wake();
-        }
         self.shared.unsent.enforce_limit();
+        sender
+    }
+}
+
+impl Outflow {
+    /// Whatever is ready, quiet replies first. It never waits for a batch to fill.
+    pub(crate) fn poll_batch(&mut self, cx: &Context<'_>) -> Poll<Option<Result<Bytes, Status>>> {
+        let Outflow { queue, leaving } = self;
+        let mut contents = queue.contents.lock();
+        if contents.abandoned {
+            return Poll::Ready(Some(Err(Status::unavailable(
+                "its replies went unread for too long",
+            ))));
+        }
+        if contents.bytes == 0 {
+            if contents.expected == 0
+                && let Some(end) = &mut contents.end
+            {
+                return Poll::Ready(std::mem::replace(end, Ok(())).err().map(Err));
+            }
+            contents.sender = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        let (was_full, now) = (contents.bytes > PAUSE_BYTES, Instant::now());
+        contents.take_batch(leaving);
+        contents.unread_since = (contents.bytes > 0).then_some(now);
+        drop(contents);
+        if was_full {
+            queue.drained.notify_one();
+        }
+        batch::depart(leaving, &queue.shared.telemetry, now);
+        let message = batch::encode(leaving);
+        leaving.clear();
+        leaving.shrink_to(IDLE_LEAVING);
+        Poll::Ready(Some(Ok(message)))
+    }
+}
+
+impl Drop for Outflow {
+    fn drop(&mut self) {
+        self.queue.has_ended.store(true, SeqCst);
     }
 }
 
@@ -198,34 +220,36 @@ impl Contents {
         }
     }
 
-    fn take_batch(&mut self) -> Vec<Answer> {
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    fn take_batch(&mut self, batch: &mut Vec<Queued>) {
+        let mut batch_bytes = 0;
         for queue in &mut self.queues {
-            while let Some((answer, size)) = queue.pop_front_if(|(_, size)| {
-                batch.is_empty() || batch_bytes + *size <= FULL_BATCH_BYTES
-            }) {
-                batch_bytes += size;
-                batch.push(answer);
-            }
+            let fitting = queue.iter().map(Queued::size_in_batch).take_while(|size| {
+                let fits = batch_bytes == 0 || batch_bytes + size <= FULL_BATCH_BYTES;
+                batch_bytes += if fits { *size } else { 0 };
+                fits
+            });
+            let count = fitting.count();
+            batch.extend(queue.drain(..count));
             if queue.is_empty() {
                 queue.shrink_to(IDLE_CAPACITY);
             }
         }
         self.set_bytes(self.bytes - batch_bytes - batch.len() * size_of::<Answer>());
-        batch
     }
 }
 
-/// Refuses a reply that cannot be sent, or is large and finds the queue full. Returns its size.
-fn make_fit(answer: &mut Answer, is_full: bool) -> usize {
-    let size = size_in_batch(answer);
+/// Refuses a reply that cannot be sent, or is large and finds the queue full.
+fn make_fit(answer: Answer, is_full: bool) -> Queued {
+    let mut queued = Queued::new(answer);
+    let size = queued.size_in_batch();
     let no_room = is_full && size > SMALL_REPLY_BYTES;
     if size > FULL_BATCH_BYTES {
-        answer.window = None; // It may need the whole of its batch.
+        queued.answer.window = None; // It may need the whole of its batch.
     }
     if size <= BATCH_BYTES && !no_room {
-        return size;
+        return queued;
     }
+    let mut answer = queued.answer;
     // Only a read can truthfully be refused after it has run.
     let refusal = match (answer.writes, no_room) {
         (true, _) => Refusal::new(Reason::OutcomeUnknown, "no room for its results"),
@@ -233,15 +257,5 @@ fn make_fit(answer: &mut Answer, is_full: bool) -> usize {
         (false, false) => Refusal::new(Reason::Invalid, "its results exceed a batch"),
     };
     answer.reply = Reply { tag: answer.reply.tag, ..refusal.into() };
-    size_in_batch(answer)
-}
-
-fn latest_windows(answers: &[Answer]) -> Vec<GroupWindow> {
-    let windows = answers.iter().filter_map(|answer| answer.window);
-    FxHashMap::from_iter(windows.map(|window| (window.group, window))).into_values().collect()
-}
-
-fn size_in_batch(answer: &Answer) -> usize {
-    let length = answer.reply.encoded_len();
-    1 + prost::length_delimiter_len(length) + length
+    Queued::new(answer)
 }

@@ -1,42 +1,55 @@
 //! The way back from the node to a client.
 
 use crate::{
-    admission::{Admission, Grant},
+    admission::Grant,
     replies::{answer::Answer, queue::ReplyQueue},
     shared::Shared,
 };
-use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
-use std::{fmt, sync::Arc, time::Instant};
+use quillmark_proto::{Refusal, Reply, refusal::Reason};
+use smallvec::SmallVec;
+use std::{cell::Cell, fmt, iter, sync::Arc, task::Waker, time::Instant};
 use tokio::sync::oneshot;
+
+/// A thread keeps room for so many replies between its calls of [`Ticket::reply_all`].
+const KEPT_REPLIES: usize = 512;
+
+thread_local! {
+    static ROOM: Cell<Vec<Closing>> = const { Cell::new(Vec::new()) };
+}
 
 /// The right, and the duty, to answer one request. Dropping it answers a write with
 /// `OUTCOME_UNKNOWN`, and a read with `NOT_LEADER`.
 pub struct Ticket(Option<Open>);
 
-struct Open {
-    shared: Arc<Shared>,
-    grant: Grant,
-    destination: Destination,
-    tag: u64,
-    writes: bool,
-    arrived: Instant,
+pub(crate) struct Open {
+    pub(crate) grant: Grant,
+    pub(crate) destination: Destination,
+    pub(crate) tag: u64,
+    pub(crate) writes: bool,
+    pub(crate) arrived: Instant,
 }
 
 pub(crate) enum Destination {
     Pipeline(Arc<ReplyQueue>),
-    Call(oneshot::Sender<Answer>),
+    Call(Arc<Shared>, oneshot::Sender<Answer>),
+}
+
+struct Closing {
+    grant: Option<Grant>,
+    destination: Destination,
+    answer: Answer,
 }
 
 impl Ticket {
-    pub(crate) fn new(
-        shared: Arc<Shared>,
-        grant: Grant,
-        request: &Request,
-        arrived: Instant,
-        destination: Destination,
-    ) -> Ticket {
-        let (tag, writes) = (request.tag, request.writes());
-        Ticket(Some(Open { shared, grant, destination, tag, writes, arrived }))
+    pub(crate) fn new(open: Open) -> Ticket {
+        Ticket(Some(open))
+    }
+
+    /// Must be called before any of `count` new tickets with this one's destination is answered.
+    pub(crate) fn expect_replies(&self, count: usize) {
+        if let Some(Open { destination: Destination::Pipeline(queue), .. }) = &self.0 {
+            queue.expect_replies(count);
+        }
     }
 
     /// Sets the reply's tag, sends it, and returns the request's credits. It never blocks, and may
@@ -48,35 +61,25 @@ impl Ticket {
     /// Like [`Ticket::reply`] for each, but each stream's replies leave together. The tickets must
     /// all be of one gateway.
     pub fn reply_all(replies: impl IntoIterator<Item = (Ticket, Reply)>) {
-        let open = |(mut ticket, reply): (Ticket, Reply)| {
-            (ticket.0.take().expect("a ticket is open until it is consumed"), reply)
-        };
-        let replies: Vec<_> = replies.into_iter().map(open).collect();
-        let Some(shared) = replies.first().map(|(open, _)| open.shared.clone()) else { return };
-        let mut streams: Vec<(Arc<ReplyQueue>, Vec<Answer>)> = Vec::new();
-        let mut calls = Vec::new();
-        let (now, mut admission) = (Instant::now(), shared.admission.lock());
-        for (open, reply) in replies {
-            match open.close(reply, &mut admission, now) {
-                (Destination::Call(caller), answer) => calls.push((caller, answer)),
-                (Destination::Pipeline(queue), answer) => {
-                    match streams.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, &queue)) {
-                        Some((_, answers)) => answers.push(answer),
-                        None => streams.push((queue, vec![answer])),
-                    }
-                }
-            }
+        let mut replies = replies.into_iter().peekable();
+        if replies.peek().is_none() {
+            return;
         }
-        drop(admission);
-        streams.into_iter().for_each(|(queue, answers)| queue.fulfil(answers));
-        calls.into_iter().for_each(|(caller, answer)| _ = caller.send(answer));
+        // They are gathered first, since the iterator may itself drop tickets.
+        let (mut closing, now) = (ROOM.take(), Instant::now());
+        closing.extend(replies.map(|(mut ticket, reply)| {
+            ticket.0.take().expect("a ticket is open until it is consumed").close(reply, now)
+        }));
+        deliver(&mut closing);
+        closing.shrink_to(KEPT_REPLIES);
+        ROOM.set(closing);
     }
 
     /// Whether the request's call has ended, so that it must not be started.
     pub fn is_withdrawn(&self) -> bool {
         self.0.as_ref().is_some_and(|open| match &open.destination {
             Destination::Pipeline(queue) => queue.has_ended(),
-            Destination::Call(caller) => caller.is_closed(),
+            Destination::Call(_, caller) => caller.is_closed(),
         })
     }
 
@@ -86,17 +89,48 @@ impl Ticket {
     }
 }
 
-impl Open {
-    fn close(self, reply: Reply, admission: &mut Admission, now: Instant) -> (Destination, Answer) {
-        let hot = self.grant.hot;
-        let reason = reply.refusal().map(Refusal::reason);
-        let ran = reason.is_none().then(|| now - self.arrived);
-        let window = admission.release(self.grant, ran);
+/// Returns the credits under one lock, and takes a stream's lock once for each run of its replies.
+fn deliver(closing: &mut Vec<Closing>) {
+    let shared = match &closing[0].destination {
+        Destination::Pipeline(queue) => queue.shared.clone(),
+        Destination::Call(shared, _) => shared.clone(),
+    };
+    let mut admission = shared.admission.lock();
+    for Closing { grant, answer, .. } in closing.iter_mut() {
+        let ran = answer.times.filter(|_| answer.reply.refusal().is_none());
+        let grant = grant.take().expect("credits are returned once");
+        answer.window = admission.release(grant, ran.map(|(arrived, now)| now - arrived));
+    }
+    drop(admission);
+    let (mut rest, mut senders) = (closing.drain(..), SmallVec::<[Waker; 16]>::new());
+    while let Some(Closing { destination, answer, .. }) = rest.next() {
+        match destination {
+            Destination::Call(_, caller) => _ = caller.send(answer),
+            Destination::Pipeline(queue) => {
+                let count = rest.as_slice().iter().take_while(|it| it.is_for(&queue)).count();
+                let more = rest.by_ref().take(count).map(|it| it.answer);
+                senders.extend(queue.fulfil(iter::once(answer).chain(more)));
+            }
+        }
+    }
+    senders.into_iter().for_each(Waker::wake);
+}
 
+impl Closing {
+    fn is_for(&self, queue: &Arc<ReplyQueue>) -> bool {
+        matches!(&self.destination, Destination::Pipeline(own) if Arc::ptr_eq(own, queue))
+    }
+}
+
+impl Open {
+    fn close(self, reply: Reply, now: Instant) -> Closing {
+        let Open { grant, destination, tag, writes, arrived } = self;
+        let reason = reply.refusal().map(Refusal::reason);
         let turned_away = matches!(reason, Some(Reason::NotLeader | Reason::Busy));
-        let times = (!turned_away).then_some((self.arrived, now));
-        let reply = Reply { tag: self.tag, ..reply };
-        (self.destination, Answer { reply, hot, writes: self.writes, window, times })
+        let times = (!turned_away).then_some((arrived, now));
+        let reply = Reply { tag, ..reply };
+        let answer = Answer { reply, hot: grant.hot, writes, window: None, times };
+        Closing { grant: Some(grant), destination, answer }
     }
 }
 
@@ -104,7 +138,7 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some(open) = self.0.take() {
             let refusal = Refusal::unanswered(open.writes, "the node lost track of it");
-            Ticket(Some(open)).reply(refusal.into());
+            deliver(&mut vec![open.close(refusal.into(), Instant::now())]);
         }
     }
 }

@@ -188,16 +188,28 @@ impl<B: Backend> Call<'_, B> {
     }
 
     async fn try_here(&self) -> Reply {
-        let grant = match self.ledger.admit(self.caller, slice::from_ref(&self.outline)).remove(0) {
+        let grant = match self
+            .ledger
+            .admit(self.caller, slice::from_ref(&self.outline), Instant::now())
+            .remove(0)
+        {
             Ok(grant) => grant,
             Err(refused) => return Refusal::busy(refused.limit.retry_after_micros()).into(),
         };
         let (sender, answer) = oneshot::channel();
         let mut sender = Some(sender);
-        let destination = || Destination::Call(sender.take().expect("a call has one request"));
-        self.ledger.submit(vec![(grant, self.request.clone())], Instant::now(), destination);
+        let destination = || {
+            Destination::Call(
+                self.ledger.shared.clone(),
+                sender.take().expect("a call has one request"),
+            )
+        };
+        self.ledger.submit([(grant, self.request.clone())], Instant::now(), destination);
         match timeout(self.time_left() + GRACE, answer).await {
-            Ok(Ok(answer)) => answer.depart(&self.ledger.shared.telemetry, Instant::now()),
+            Ok(Ok(answer)) => {
+                answer.depart(1, &self.ledger.shared.telemetry, Instant::now());
+                answer.reply
+            }
             _ => Refusal::unanswered(self.outline.writes, "the node did not answer in time").into(),
         }
     }

@@ -4,12 +4,16 @@ use crate::{
     Admitted, Backend, Ticket,
     admission::{Applicant, Grant, Refused},
     connection::caller::Caller,
-    replies::ticket::Destination,
+    replies::ticket::{Destination, Open},
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
 };
 use quillmark_proto::{Refusal, Request, group_of, limits, refusal::Reason};
 use quillmark_telemetry::Stage;
+use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
+
+/// The requests of a light batch, without an allocation.
+pub(crate) type Few<T> = SmallVec<[T; 4]>;
 
 /// The time by which a request's deadline is judged.
 #[derive(Clone, Copy)]
@@ -79,14 +83,19 @@ impl<B: Backend> LedgerService<B> {
         &self,
         &Caller { connection, round_trip, .. }: &Caller,
         requests: &[Outline<'_>],
-    ) -> Vec<Result<Grant, Refused>> {
-        let (groups, now) = (self.backend.groups(), Instant::now());
-        let mut verdicts = Vec::with_capacity(requests.len());
+        now: Instant,
+    ) -> Few<Result<Grant, Refused>> {
+        let groups = self.backend.groups();
+        let applicants =
+            Few::from_iter(requests.iter().map(|request @ &Outline { account, .. }| Applicant {
+                connection,
+                group: group_of(account, groups),
+                account,
+                weight: request.weight(),
+            }));
         let mut admission = self.shared.admission.lock();
-        for request @ &Outline { account, .. } in requests {
-            let (group, weight) = (group_of(account, groups), request.weight());
-            verdicts.push(admission.admit(Applicant { connection, group, account, weight }, now));
-        }
+        admission.expect(&applicants);
+        let verdicts = Few::from_iter(applicants.iter().map(|&it| admission.admit(it, now)));
         drop(admission);
         if verdicts.iter().flatten().any(|grant| !grant.hot) {
             self.backend.note_round_trip(round_trip);
@@ -100,19 +109,22 @@ impl<B: Backend> LedgerService<B> {
     /// Hands requests to the node, each with a ticket. They are all quiet, or all hot.
     pub(crate) fn submit(
         &self,
-        requests: Vec<(Grant, Request)>,
+        requests: impl IntoIterator<Item = (Grant, Request)>,
         arrived: Instant,
         mut destination: impl FnMut() -> Destination,
     ) {
-        let Some((Grant { hot, .. }, _)) = requests.first() else { return };
-        let (hot, now) = (*hot, Instant::now());
-        self.shared.tally.admitted.add(requests.len() as u64);
-        let with_ticket = |(grant, request): (Grant, Request)| Admitted {
-            group: grant.group,
-            ticket: Ticket::new(self.shared.clone(), grant, &request, arrived, destination()),
-            request,
-        };
-        self.backend.submit(requests.into_iter().map(with_ticket).collect());
+        let requests = requests.into_iter();
+        let mut batch = Vec::with_capacity(requests.size_hint().1.unwrap_or(0));
+        batch.extend(requests.map(|(grant, request)| {
+            let (group, tag, writes) = (grant.group, request.tag, request.writes());
+            let open = Open { grant, destination: destination(), tag, writes, arrived };
+            Admitted { group, request, ticket: Ticket::new(open) }
+        }));
+        let Some(first) = batch.first() else { return };
+        first.ticket.expect_replies(batch.len());
+        let (hot, now) = (first.ticket.hot(), Instant::now());
+        self.shared.tally.admitted.add(batch.len() as u64);
+        self.backend.submit(batch);
         self.shared.telemetry.record(Stage::Connection, hot, now - arrived);
         self.shared.telemetry.record(Stage::Admission, hot, now.elapsed());
     }

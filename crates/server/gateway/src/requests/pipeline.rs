@@ -9,7 +9,7 @@ use crate::{
     replies::queue::ReplyQueue,
     replies::{answer::Answer, ticket::Destination},
     requests::deadline::CallDeadline,
-    requests::ingress::{self, Now, expired, invalid},
+    requests::ingress::{self, Few, Now, expired, invalid},
     requests::outline::Outline,
     requests::service::LedgerService,
     requests::stalls::Stalls,
@@ -20,7 +20,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::{Stream, stream};
 use quillmark_proto::{
-    Refusal, ReplyBatch,
+    Refusal,
     limits::{BATCH_BYTES, Invalid},
 };
 use std::{
@@ -38,6 +38,8 @@ use tonic::Status;
 /// A batch beyond its limit is still read up to this size, so that its requests can be refused.
 /// It is also what gRPC takes by default.
 const MAX_READ_BYTES: usize = 4 << 20;
+/// What every call is counted as covers so much of a batch.
+const COVERED_BATCH_BYTES: usize = 4 << 10;
 /// A reader lets other tasks run after this much work, which takes under 100 µs.
 const SLICE_BYTES: usize = 128 << 10;
 /// The work of a request apart from its bytes.
@@ -49,7 +51,7 @@ const PROMPT_ANSWER: Duration = Duration::from_millis(100);
 pub(crate) fn open<B: Backend>(
     ledger: Arc<LedgerService<B>>,
     call: tonic::Request<Body>,
-) -> Result<impl Stream<Item = Result<ReplyBatch, Status>>, Status> {
+) -> Result<impl Stream<Item = Result<Bytes, Status>>, Status> {
     let (caller, evicted) = (Caller::of(&call).clone(), CancellationToken::new());
     let seat: Seat = call.extensions().get().cloned().expect("the listener names the seat");
     let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
@@ -76,10 +78,10 @@ pub(crate) fn open<B: Backend>(
     };
     let reading =
         seat.spawn(reader.run(Messages::new(call.into_inner(), caller.roll_call), evicted));
-    let listening = replies.listen();
+    let mut outflow = replies.outflow();
     Ok(stream::poll_fn(move |cx| {
-        let _kept_while_the_client_listens = (&place, &reading, &listening);
-        replies.poll_batch(cx)
+        let _kept_while_the_client_listens = (&place, &reading);
+        outflow.poll_batch(cx)
     }))
 }
 
@@ -160,7 +162,7 @@ impl<B: Backend> Reader<B> {
             if length > MAX_READ_BYTES {
                 return Err(Status::invalid_argument(Invalid::Batch.to_string()));
             }
-            self.batch.set(length);
+            self.batch.set(length.saturating_sub(COVERED_BATCH_BYTES));
             batches.read(length).await.map(Some)
         });
         poll_fn(|cx| {
@@ -178,11 +180,11 @@ impl<B: Backend> Reader<B> {
 
     /// Starts or refuses requests from the front of `batch`, until it is time to let others run.
     fn take_slice(&mut self, batch: &mut &[u8]) -> Result<(), Status> {
-        let (mut requests, now) = (Vec::new(), Now::of(&*self.ledger.backend));
+        let (mut requests, now) = (Few::new(), Now::of(&*self.ledger.backend));
         let split = self.split(batch, &mut requests, now);
         self.submit(&requests, now);
         if !self.refusals.is_empty() {
-            self.replies.refuse(&mut self.refusals);
+            self.replies.refuse(self.refusals.drain(..));
         }
         split
     }
@@ -190,7 +192,7 @@ impl<B: Backend> Reader<B> {
     fn split<'a>(
         &mut self,
         batch: &mut &'a [u8],
-        requests: &mut Vec<Outline<'a>>,
+        requests: &mut Few<Outline<'a>>,
         now: Now,
     ) -> Result<(), Status> {
         while !batch.is_empty() && self.work < SLICE_BYTES {
@@ -215,8 +217,9 @@ impl<B: Backend> Reader<B> {
 
     /// Only what is let in is decoded, and quiet requests go on their way before the others are.
     fn submit(&mut self, requests: &[Outline<'_>], now: Now) {
-        let mut classes = [Vec::new(), Vec::new()];
-        for (request, verdict) in requests.iter().zip(self.ledger.admit(&self.caller, requests)) {
+        let mut classes = [Few::new(), Few::new()];
+        let verdicts = self.ledger.admit(&self.caller, requests, Instant::now());
+        for (request, verdict) in requests.iter().zip(verdicts) {
             match verdict {
                 Ok(grant) => classes[usize::from(grant.hot)].push((grant, request)),
                 Err(Refused { limit, window }) => {
@@ -231,17 +234,16 @@ impl<B: Backend> Reader<B> {
             self.seat.go_home(HEAVY_STAY);
         }
         for class in classes.into_iter().filter(|class| !class.is_empty()) {
-            let mut valid = Vec::with_capacity(class.len());
-            for (grant, request) in class {
+            let valid = class.into_iter().filter_map(|(grant, request)| {
                 match ingress::check(request, &self.caller, self.deadline, now) {
-                    Ok(request) => valid.push((grant, request)),
+                    Ok(request) => Some((grant, request)),
                     Err(refusal) => {
                         self.ledger.shared.admission.lock().release(grant, None);
                         self.refusals.push(Answer::turned_away(request.tag, refusal, None));
+                        None
                     }
                 }
-            }
-            self.replies.expect_replies(valid.len());
+            });
             self.ledger.submit(valid, self.arrived, || Destination::Pipeline(self.replies.clone()));
         }
     }
