@@ -41,7 +41,7 @@ impl<F: Fn(Vec<Admitted>) + Send + Sync + 'static> Backend for StandIn<F> {
         None
     }
     fn map(&self, _: quillmark_proto::GetMapRequest) -> Option<ClusterMap> {
-        let nodes = vec![Node { id: 1, client_address: self.1.to_string(), ..Node::default() }];
+        let nodes = vec![Node { id: 1, client_address: self.1.to_string() }];
         let spans = vec![Span { start: 0, end: self.groups(), nodes: vec![1] }];
         Some(ClusterMap {
             version: 1,
