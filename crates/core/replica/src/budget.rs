@@ -276,7 +276,8 @@ impl Budget {
         self.recent_sync_micros.store(time.as_micros() as usize, Relaxed);
     }
 
-    pub(crate) fn recent_sync(&self) -> Duration {
+    /// What was last said of that.
+    pub fn recent_sync(&self) -> Duration {
         Duration::from_micros(self.recent_sync_micros.load(Relaxed) as u64)
     }
 

@@ -55,10 +55,10 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
             );
         }
         Action::Review(groups) => {
-            io.post(groups.into_iter().map(|group| Mail::signal(group, Input::Review)));
+            io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Review)));
         }
         Action::Enforce { groups, version } => {
-            io.post(groups.into_iter().map(|group| Mail::signal(group, Input::Enforce(version))));
+            io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Enforce(version))));
         }
         Action::Measure { requester, groups } => control.measure(requester, groups),
         Action::Metadata { token, request } => {

@@ -136,4 +136,9 @@ impl<M> Mail<M> {
     pub(crate) fn signal(group: GroupId, message: M) -> Mail<M> {
         Mail { group, message, cost: 0, handling: Handling::Prompt, is_sheddable: false }
     }
+
+    /// One that no client waits for, and that may come for many groups at once. It stays off the poller.
+    pub(crate) fn chore(group: GroupId, message: M) -> Mail<M> {
+        Mail { handling: Handling::Unhurried, ..Mail::signal(group, message) }
+    }
 }

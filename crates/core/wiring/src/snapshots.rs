@@ -53,7 +53,7 @@ pub fn check_receiver(io: &impl Io, order: SnapshotOrder) -> Result<(), &'static
 /// Tells the replica that its order is over: at once if it failed, and else [`INSTALL_ALLOWANCE`]
 /// after the receiver had it all.
 pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId) {
-    io.post([Mail::signal(group, Input::SnapshotEnded(to))]);
+    io.post([Mail::chore(group, Input::SnapshotEnded(to))]);
 }
 
 /// Tells `replica` that its copy is damaged, so that it asks its leader for another.
@@ -90,6 +90,6 @@ impl Header {
         let Header { group, to, term, applied, .. } = self;
         let from = applied.replica;
         let snapshot = Snapshot { from, term, applied: Applied { replica: to, copy, ..applied } };
-        io.post([Mail::signal(group, Input::Snapshot(Box::new(snapshot)))]);
+        io.post([Mail::chore(group, Input::Snapshot(Box::new(snapshot)))]);
     }
 }

@@ -82,15 +82,17 @@ impl<H: Handler> Worker<H> {
         }
     }
 
-    /// Runs the poller's next batch, if there is one.
-    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) {
+    /// Runs the poller's next batch, if there is one, and returns its size.
+    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) -> usize {
         self.router.0.dispatcher.take_for_poller(&mut self.batch);
-        if !self.batch.is_empty() {
+        let size = self.batch.len();
+        if size > 0 {
             worked(self.run_batch());
         }
         if !self.unfinished.is_empty() {
             self.router.0.dispatcher.push(self.unfinished.drain(..));
         }
+        size
     }
 
     /// Returns how long it took.
@@ -99,7 +101,7 @@ impl<H: Handler> Worker<H> {
         let (mut batch, mut served) = (mem::take(&mut self.batch), mem::take(&mut self.served));
         batch.iter().for_each(|ready| prefetch(&*ready.group));
         self.handler.begin_batch(batch.iter().map(|ready| ready.group.key));
-        served.extend(batch.drain(..).map(|ready| self.serve(ready)));
+        served.extend(batch.drain(..).map(|ready| self.serve(ready, began)));
         self.handler.end_batch();
         let ended = Instant::now();
         for served in served.drain(..) {
@@ -111,10 +113,14 @@ impl<H: Handler> Worker<H> {
         ended - began
     }
 
-    fn serve(&mut self, ready: Ready<H::State, H::Message>) -> Served<H::State, H::Message> {
+    fn serve(
+        &mut self,
+        ready: Ready<H::State, H::Message>,
+        began: Instant,
+    ) -> Served<H::State, H::Message> {
         let Ready { group, since, hot } = ready;
         group.mailbox.lock().begin_turn();
-        let mut inbox = Inbox::new(&group.mailbox, &self.router.0.config, hot, since.elapsed());
+        let mut inbox = Inbox::new(&group.mailbox, &self.router.0.config, hot, began - since);
         let timer = {
             let mut state = group.state.lock();
             let state = state.get_or_insert_with(|| self.handler.create(group.key));

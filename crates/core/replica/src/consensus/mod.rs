@@ -80,6 +80,11 @@ impl Consensus {
         matches!(self.engine, Engine::Steady(_))
     }
 
+    /// Whether it has heard from its leader since it woke, and nothing unusual.
+    pub(crate) fn follows_steadily(&self) -> bool {
+        matches!(&self.engine, Engine::Steady(steady) if steady.leader.is_some())
+    }
+
     fn library(&mut self) -> &mut spares::Machine {
         self.engine.library(self.handed)
     }

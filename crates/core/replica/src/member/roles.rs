@@ -93,6 +93,10 @@ impl<T> Member<T> {
     fn seek_leader(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let (id, world) = (self.id(), turn.world);
         let seek_at = self.lasting.seek_at.take();
+        // Finding a floor takes a long search, and a leader that is in touch needs no seeking.
+        if seek_at.is_none() && !reviewing && self.consensus.follows_steadily() {
+            return None;
+        }
         let presence = world.presence(id)?;
         if !self.consensus.last().is_behind(world.floor(turn.group).last) {
             return None;

@@ -1,15 +1,13 @@
 //! How other threads call the poller.
 
+use parking_lot::{Condvar, Mutex};
 use std::{
-    sync::{
-        OnceLock,
-        atomic::{
-            AtomicBool,
-            Ordering::{AcqRel, Acquire},
-        },
+    ops::Range,
+    sync::atomic::{
+        AtomicBool,
+        Ordering::{AcqRel, Acquire},
     },
-    thread::{self, Thread},
-    time::Duration,
+    time::Instant,
 };
 use tokio::sync::Notify;
 
@@ -19,7 +17,9 @@ pub(crate) struct Wakeup {
     rung: Notify,
     /// Whether the log or the links have been given something since the poller last flushed them.
     has_output: AtomicBool,
-    poller: OnceLock<Thread>,
+    /// While the poller rests, from when a sync may end that.
+    may_rise_at: Mutex<Option<Instant>>,
+    risen: Condvar,
 }
 
 impl Wakeup {
@@ -28,11 +28,11 @@ impl Wakeup {
         self.rung.notify_one();
     }
 
-    /// A sync has ended, which also ends the poller's rest.
+    /// A sync has ended, which may end the poller's rest.
     pub(crate) fn ring_for_sync(&self) {
         self.ring();
-        if let Some(poller) = self.poller.get() {
-            poller.unpark();
+        if self.may_rise_at.lock().is_some_and(|at| at <= Instant::now()) {
+            self.risen.notify_one();
         }
     }
 
@@ -51,10 +51,11 @@ impl Wakeup {
         self.rung.notified().await;
     }
 
-    /// Sleeps for `time`, unless a sync ends or has ended since the last rest.
-    pub(super) fn rest(&self, time: Duration) {
-        self.poller.get_or_init(thread::current);
-        thread::park_timeout(time);
+    /// Sleeps until a sync ends within `time`, or else until that is over.
+    pub(super) fn rest(&self, time: Range<Instant>) {
+        let mut may_rise_at = self.may_rise_at.lock();
+        *may_rise_at = Some(time.start);
+        self.risen.wait_until(&mut may_rise_at, time.end);
     }
 
     pub(super) fn has_output(&self) -> bool {
