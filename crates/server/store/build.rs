@@ -1,7 +1,13 @@
 //! Compiles the little that must be said to RocksDB in C++.
 
-const SOURCES: [&str; 3] =
-    ["src/state/compaction/steering.cc", "src/state/tables.cc", "src/state/version.cc"];
+const SOURCES: &[&str] = &[
+    "src/state/compaction/steering.cc",
+    "src/state/compaction/weeding.cc",
+    "src/state/sieve/building.cc",
+    "src/state/sieve/filter.cc",
+    "src/state/tables.cc",
+    "src/state/version.cc",
+];
 
 fn main() {
     let rocksdb = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
@@ -16,4 +22,5 @@ fn main() {
     }
     build.files(SOURCES).compile("extensions");
     SOURCES.iter().for_each(|source| println!("cargo:rerun-if-changed={source}"));
+    println!("cargo:rerun-if-changed=src/state/tables.h");
 }

@@ -42,6 +42,6 @@ pub use room::Room;
 pub use spool::Spool;
 pub use state::{
     ChunkBuilder, Fault, Mark, Origin, Shelved, Shelving, SnapshotReader, Staging, State, Usage,
-    decode_chunk,
+    decode_chunk, deletions_passed,
 };
 pub use store::Store;

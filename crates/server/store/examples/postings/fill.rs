@@ -56,13 +56,14 @@ fn load(state: &State, group: u64, arguments: &Arguments, done: &mpsc::Sender<(u
         for (number, head) in (0..).zip(heads) {
             places.push((pool.len(), prefix.len() + arguments.key_bytes, arguments.value_bytes));
             pool.extend_from_slice(prefix);
-            pool.extend(head.to_be_bytes());
+            let start = pool.len();
+            pool.extend(head.to_be_bytes().iter().take(arguments.key_bytes));
             let rest = pool.len();
-            pool.resize(rest + arguments.key_bytes - 8 + arguments.value_bytes, 0);
+            pool.resize(start + arguments.key_bytes + arguments.value_bytes, 0);
             random.fill_bytes(&mut pool[rest..]);
             if arguments.overwrite {
                 let key = known_key(group, number, arguments);
-                pool[rest - 8..][..key.len()].copy_from_slice(&key);
+                pool[start..][..key.len()].copy_from_slice(&key);
             }
         }
     }

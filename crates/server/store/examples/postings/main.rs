@@ -8,6 +8,7 @@
 //! A posting expects its random key to be missing, puts it, and adds to its account's balance.
 
 mod fill;
+mod misses;
 mod moves;
 mod run;
 mod usage;
@@ -37,6 +38,8 @@ enum Mode {
     Fill,
     /// Post to the groups that are there
     Run,
+    /// Look up keys that are missing, as fast as one thread can
+    Miss,
     /// Read the first groups out, as snapshots
     Send,
     /// Remove some groups, and wait for their cleanup
@@ -96,6 +99,7 @@ fn main() {
     match arguments.mode {
         Mode::Fill => fill::fill(state, arguments),
         Mode::Run => run::run(state, groups, arguments),
+        Mode::Miss => misses::miss(state, groups),
         Mode::Send => moves::send(state, groups.min(arguments.groups)),
         Mode::Remove => moves::remove(state, groups, arguments),
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     ACCOUNTS, Arguments, OPENING_BALANCE, account, known_key, noise,
-    usage::{Usage, thread_cpu},
+    usage::{Usage, thread_cpu, thread_reads},
 };
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
@@ -25,6 +25,8 @@ struct Tally {
     applying: Duration,
     /// That, and making up postings and waiting for their time.
     all: Duration,
+    /// The postings that read the disk themselves.
+    waited: u64,
 }
 
 pub(crate) fn run(state: &State, groups: u64, arguments: &Arguments) {
@@ -35,7 +37,7 @@ pub(crate) fn run(state: &State, groups: u64, arguments: &Arguments) {
             scope.spawn(move || post(state, groups, thread, arguments, started, tally));
         }
         println!(
-            "second,postings_per_s,p50_ms,p99_ms,p999_ms,apply_us,background_us,reads,written_bytes"
+            "second,postings_per_s,p50_ms,p99_ms,p999_ms,apply_us,background_us,reads,written_bytes,waited_percent"
         );
         let (mut whole, first) = (Tally::new(), Usage::now());
         let mut before = first;
@@ -63,7 +65,9 @@ fn post(
     tally: &Mutex<Tally>,
 ) {
     let own = (groups - thread).div_ceil(arguments.threads);
-    let mut appliers: Vec<Option<(Applied, Cache)>> = (0..own).map(|_| None).collect();
+    let load = |group| (state.applied(group).expect("the group was filled"), Cache::default());
+    let mut appliers: Vec<(Applied, Cache)> =
+        (thread..groups).step_by(arguments.threads as usize).map(load).collect();
     let (mut random, mut cpu) = (SmallRng::from_os_rng(), thread_cpu());
     for count in (thread..arguments.rate * arguments.seconds).step_by(arguments.threads as usize) {
         let place = random.random_range(0..own);
@@ -72,9 +76,8 @@ fn post(
         let due = started + Duration::from_secs_f64(count as f64 / arguments.rate as f64);
         sleep_until(due);
 
-        let began = thread_cpu();
-        let load = || (state.applied(group).expect("the group was filled"), Cache::default());
-        let (applied, cache) = appliers[place as usize].get_or_insert_with(load);
+        let (reads, began) = (thread_reads(), thread_cpu());
+        let (applied, cache) = &mut appliers[place as usize];
         let mut ledger = Ledger::open(state, group, applied.copy, &applied.summary, cache);
         ledger.apply(&batch, |reply| check(reply.unwrap()));
         let (summary, changes) = ledger.close();
@@ -83,6 +86,7 @@ fn post(
 
         let (ended, mut tally) = (thread_cpu(), tally.lock());
         tally.micros += due.elapsed().as_micros() as u64;
+        tally.waited += u64::from(thread_reads() > reads);
         tally.applying += ended - began;
         tally.all += ended - std::mem::replace(&mut cpu, ended);
     }
@@ -127,13 +131,14 @@ fn sleep_until(moment: Instant) {
 impl Tally {
     fn new() -> Tally {
         let micros = Histogram::new(2).expect("two digits are allowed");
-        Tally { micros, applying: Duration::ZERO, all: Duration::ZERO }
+        Tally { micros, applying: Duration::ZERO, all: Duration::ZERO, waited: 0 }
     }
 
     fn add(&mut self, other: &Tally) {
         self.micros += &other.micros;
         self.applying += other.applying;
         self.all += other.all;
+        self.waited += other.waited;
     }
 
     /// CPU, reads and bytes are for each posting.
@@ -144,10 +149,11 @@ impl Tally {
         let [applying, background] = [self.applying, used.cpu.saturating_sub(self.all)]
             .map(|cpu| cpu.as_secs_f64() * 1e6 / count);
         format!(
-            "{:.0},{p50:.2},{p99:.2},{p999:.2},{applying:.1},{background:.1},{:.3},{:.0}",
+            "{:.0},{p50:.2},{p99:.2},{p999:.2},{applying:.1},{background:.1},{:.3},{:.0},{:.3}",
             count / seconds as f64,
             used.read_bytes as f64 / 4096.0 / count,
             used.written_bytes as f64 / count,
+            100.0 * self.waited as f64 / count,
         )
     }
 }

@@ -2,6 +2,7 @@
 
 use nix::{
     fcntl::{PosixFadviseAdvice, posix_fadvise},
+    sys::resource::{UsageWho, getrusage},
     time::{ClockId, clock_gettime},
 };
 use std::{
@@ -39,6 +40,11 @@ impl Usage {
 
 pub(crate) fn thread_cpu() -> Duration {
     cpu(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+/// It rises whenever this thread reads the disk.
+pub(crate) fn thread_reads() -> i64 {
+    getrusage(UsageWho::RUSAGE_THREAD).expect("this is Linux").block_reads()
 }
 
 pub(crate) fn peak_memory() -> u64 {

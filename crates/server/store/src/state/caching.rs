@@ -1,23 +1,22 @@
-//! Keeps the filters of entries in the block cache when the numbers do not fit beside them.
+//! Divides the store's cache among the numbers in `balances`, the filters in the `sieve`, and RocksDB's blocks.
 //!
-//! On a full node, any one part of a filter is probed only every few seconds. The blocks of numbers
-//! that are read meanwhile would push it out. So few of those are let in. The numbers
-//! that fit are kept by themselves, in `balances`.
+//! The blocks get what the others leave. Where those of numbers would not all fit, few of them are let in, or
+//! they would push out the indexes.
 
-use super::keys::{TABLES, Table};
-use rocksdb::ReadOptions;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use super::keys::Table;
+use rocksdb::{Cache, ReadOptions};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-/// Roughly what an entry's filter, and a number, take in the cache.
-const FILTER_BYTES: u64 = 2;
+/// Roughly what a number takes in a cached block.
 const NUMBER_BYTES: u64 = 56;
-const FULL_FILTER_BYTES: usize = 5 << 30;
-const FIRST_BALANCE_BYTES: usize = 800 << 20;
 /// One read in this many fills the cache. That soon brings in the blocks that are used most.
 const ADMISSION_INTERVAL: u32 = 16;
 
 pub(super) struct Caching {
-    capacity: u64,
+    /// For blocks and filters together.
+    capacity: usize,
+    blocks: Cache,
+    block_bytes: AtomicUsize,
     is_crowded: AtomicBool,
     filling: ReadOptions,
     passing: ReadOptions,
@@ -25,15 +24,32 @@ pub(super) struct Caching {
 
 impl Caching {
     pub(super) fn new(capacity: usize) -> Caching {
+        // The other kind takes a lock for each lookup.
+        let (blocks, block_bytes) = (Cache::new_hyper_clock_cache(capacity, 0), capacity.into());
         let (is_crowded, filling) = Default::default();
-        Caching { capacity: capacity as u64, is_crowded, filling, passing: uncached() }
+        Caching { capacity, blocks, block_bytes, is_crowded, filling, passing: uncached() }
     }
 
-    /// Takes in how many keys each table has.
-    pub(super) fn observe(&self, keys: [u64; TABLES]) {
-        let wanted = keys[Table::Entries as usize] * FILTER_BYTES
-            + keys[Table::Numbers as usize] * NUMBER_BYTES;
-        self.is_crowded.store(wanted > self.capacity, Relaxed);
+    pub(super) fn blocks(&self) -> Cache {
+        self.blocks.clone()
+    }
+
+    /// The most that filters may take. They spare far more reads than blocks do.
+    pub(super) fn share_of_filters(&self) -> usize {
+        self.capacity / 8 * 7
+    }
+
+    /// Leaves the blocks what `filter_bytes` do.
+    pub(super) fn make_room(&self, filter_bytes: usize) {
+        let bytes = self.capacity - filter_bytes.min(self.share_of_filters());
+        self.block_bytes.store(bytes, Relaxed);
+        self.blocks().set_capacity(bytes);
+    }
+
+    /// Takes in how many numbers the files have.
+    pub(super) fn observe(&self, numbers: u64) {
+        let is_crowded = numbers * NUMBER_BYTES > self.block_bytes.load(Relaxed) as u64;
+        self.is_crowded.store(is_crowded, Relaxed);
     }
 
     /// How to look up a key in `table`.
@@ -46,9 +62,9 @@ impl Caching {
     }
 }
 
-/// A third of the cache. But filters spare more reads, so a full node's come before all but the first balances.
+/// A third of the cache. With 45 entries to an account, its balance takes about half as much as their filters.
 pub(super) fn share_of_balances(cache_bytes: usize) -> usize {
-    (cache_bytes / 3).min(cache_bytes.saturating_sub(FULL_FILTER_BYTES).max(FIRST_BALANCE_BYTES))
+    cache_bytes / 3
 }
 
 /// For reads that would only push useful blocks out of the cache.

@@ -99,6 +99,8 @@ impl Data for State {
             (keys::number_of(group, applied.copy), self.current(group, applied));
         let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
         let (lost, mut is_condemned) = (self.lost_change(group, applied.copy, changes), false);
+        let puts = changes.filter(|(_, value)| value.is_some());
+        self.0.gaps.note_puts(number, puts.map(|(key, _)| key));
         self.write_buffer(group, |stripe| {
             // It may have been surrendered or stopped while this waited. The log must then keep these entries.
             is_condemned = self.0.marks.is_held(group, applied.copy);

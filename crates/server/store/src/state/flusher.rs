@@ -24,6 +24,8 @@ const FETCHED_BYTES: usize = 512;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// This much is flushed as soon as writes pause, when that disturbs nobody.
 const IDLE_FLUSH_BYTES: usize = 8 << 20;
+/// Any write may have replaced a large value, so none waits more than so many times as long as a deletion.
+const PATIENCE: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Flusher {
@@ -111,6 +113,8 @@ impl State {
         if self.0.flusher.has_deletion.swap(false, Relaxed) {
             let due = Instant::now() + self.0.flusher.deletion_timeout;
             signal.lock().hasten(due);
+        } else if buffer.bytes() > 0 {
+            signal.lock().hasten(Instant::now() + PATIENCE * self.0.flusher.deletion_timeout);
         }
         let deadline = signal.lock().deadline;
         let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));

@@ -1,7 +1,13 @@
 //! Merges the buffer's changes with what RocksDB holds, in either direction.
 
 use super::buffer::{SortKey, Value};
-use rocksdb::DBRawIterator;
+use rocksdb::{DBRawIterator, PerfContext, PerfMetric};
+use std::cell::Cell;
+
+thread_local! {
+    /// Of the deletions that scans have passed in the buffer, and in RocksDB.
+    static COUNTS: (Cell<u64>, PerfContext) = Default::default();
+}
 
 /// Sees one key and value, and says whether to go on.
 pub(super) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
@@ -67,11 +73,18 @@ pub(super) fn merge<'a, C: Cursor>(
             (None, Some((key, value))) => (key, Some(value)),
             (None, None) => return Ok(true),
         };
-        if value.is_some_and(|value| !visit(key, value)) {
-            return Ok(false);
+        match value {
+            Some(value) if visit(key, value) => {}
+            Some(_) => return Ok(false),
+            None => COUNTS.with(|(buffered, _)| buffered.update(|count| count + 1)),
         }
         if stored.is_some_and(|(stored, _)| stored == key) {
             cursor.advance(direction);
         }
     }
+}
+
+/// How many deleted keys the scans of this thread have had to step over.
+pub fn deletions_passed() -> u64 {
+    COUNTS.with(|it| it.0.get() + it.1.metric(PerfMetric::InternalDeleteSkippedCount))
 }

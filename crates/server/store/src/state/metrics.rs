@@ -28,6 +28,9 @@ impl State {
         gauge("state_cache_bytes", "Memory in the state store's block cache.", |state| {
             state.property("rocksdb.block-cache-usage")
         });
+        gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
+            state.0.sieve.bytes() as u64
+        });
         gauge("state_lookups_total", "Keys looked up beyond the write buffer.", |state| {
             state.0.lookups.all.get()
         });

@@ -18,6 +18,7 @@ mod data;
 mod detour;
 mod faults;
 mod flusher;
+mod gaps;
 mod garbage;
 mod history;
 mod ingest;
@@ -36,6 +37,7 @@ mod reclaimer;
 mod record;
 mod salvage;
 mod scans;
+mod sieve;
 mod snapshot;
 mod staging;
 mod table_writer;
@@ -55,6 +57,7 @@ pub(crate) use keys::{Key, Records};
 pub use legacy::{Shelved, Shelving};
 pub(crate) use manifest::cut_torn_end;
 pub use marks::Mark;
+pub use merge::deletions_passed;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 pub use usage::Usage;
@@ -75,6 +78,7 @@ use damage::Damage;
 use dashmap::DashMap;
 use faults::Faults;
 use flusher::Flusher;
+use gaps::Gaps;
 use garbage::Garbage;
 use history::History;
 use keys::COPY_PREFIX_BYTES;
@@ -87,6 +91,7 @@ use record::{decode, encode};
 use rocksdb::DB;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use sieve::Sieve;
 use staging::Arrivals;
 use std::{
     sync::{
@@ -117,6 +122,8 @@ struct Inner {
     is_direct: bool,
     balances: Balances,
     caching: Caching,
+    sieve: Sieve,
+    gaps: Gaps,
     buffer: Buffer,
     /// The owner, name and applied index of each copy written in this boot, for checkpoints.
     progress: DashMap<GroupId, (ReplicaId, CopyId, u64), FxBuildHasher>,
@@ -157,7 +164,8 @@ impl State {
         let (balances, balance_bytes) =
             Balances::within(caching::share_of_balances(sizes.cache_bytes));
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
-        let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
+        let caching = Caching::new(cache_bytes);
+        let mut options = tuning::options(&caching.blocks(), filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
         listener::stop_if_manifest_fails(&mut options);
         let buffer = Buffer::new(sizes.buffer_bytes);
@@ -170,7 +178,9 @@ impl State {
             flush_options: tuning::flush_options(),
             is_direct,
             balances,
-            caching: Caching::new(cache_bytes),
+            sieve: Sieve::new(caching.share_of_filters()),
+            caching,
+            gaps: Gaps::default(),
             buffer,
             progress: DashMap::default(),
             flusher: Flusher::new(sizes.deletion_timeout),
@@ -213,8 +223,12 @@ impl State {
         }
         self.flush();
         self.0.arrivals.begin_boot(boot);
-        let threads =
-            [self.start_flusher(), self.start_reclaimer(), Arc::clone(&self.0.room).start()];
+        let threads = [
+            self.start_flusher(),
+            self.start_reclaimer(),
+            self.start_sieve(),
+            Arc::clone(&self.0.room).start(),
+        ];
         let pools = self.start_compaction().chain(self.start_staging()).chain(self.start_cleanup());
         Ok(pools.chain(threads).collect())
     }
@@ -227,6 +241,7 @@ impl State {
         self.0.reclaimer.close();
         self.0.cleanup.close();
         self.0.warming.close();
+        self.0.sieve.close();
         self.0.room.close();
     }
 
@@ -292,6 +307,7 @@ impl State {
             (Key::Data(group, copy, key).encode(), value.map(Vec::from))
         };
         self.set_together(group, records.into_iter().map(encode));
+        self.0.gaps.forget_all();
     }
 
     fn write_buffer(&self, group: GroupId, write: impl FnOnce(&mut Stripe)) {

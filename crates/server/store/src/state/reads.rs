@@ -70,7 +70,7 @@ impl State {
             return Ok(value.map(Bytes::copy_from_slice));
         }
         self.0.lookups.all.add(1);
-        let value = files(&encoded)?;
+        let value = self.0.sieve.look_up(&encoded, || files(&encoded)).transpose()?.flatten();
         if let (Some(balances), Some(value)) = (balances, &value) {
             balances.set(&encoded, Some(value));
         }

@@ -29,19 +29,35 @@ impl State {
             tables.reverse();
         }
         for table in tables.into_iter().filter(|table| wanted.contains(table)) {
-            let [start, end] = [range.start, range.end]
-                .map(|key| SortKey::from(table.key(number_of(group, copy), key)));
-            let mut rest = start..end;
-            while !rest.is_empty() {
-                let scanned = match direction {
-                    Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
-                    Direction::Descending => self.scan_last_page(group, &mut rest, visit),
-                };
-                if self.check_read(group, scanned) != Some(true) {
-                    return;
-                }
+            let number = number_of(group, copy);
+            let range = table.key(number, range.start)..table.key(number, range.end);
+            let scan =
+                |part: Range<&[u8]>, visit: Visit| self.scan_pages(group, part, direction, visit);
+            if !self.0.gaps.scan((number, range), direction, scan, visit) {
+                return;
             }
         }
+    }
+
+    /// Returns whether `visit` saw all of `range`.
+    fn scan_pages(
+        &self,
+        group: GroupId,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visit,
+    ) -> bool {
+        let mut rest = SortKey::from(range.start.to_vec())..SortKey::from(range.end.to_vec());
+        while !rest.is_empty() {
+            let scanned = match direction {
+                Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
+                Direction::Descending => self.scan_last_page(group, &mut rest, visit),
+            };
+            if self.check_read(group, scanned) != Some(true) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Takes a page off the start of `rest`. Returns whether `visit` saw all of it.

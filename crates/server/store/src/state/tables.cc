@@ -10,8 +10,10 @@
 
 #include "file/random_access_file_reader.h"
 #include "table/block_based/block_based_table_factory.h"
+#include "table/block_based/block_based_table_reader.h"
 #include "table/table_builder.h"
 #include "table/table_reader.h"
+#include "tables.h"
 
 static_assert(ROCKSDB_MAJOR == 11 && ROCKSDB_MINOR == 8,
               "This uses inner classes: see that `Table` still passes on all that the store needs");
@@ -134,19 +136,25 @@ class Table : public TableReader {
       });
     }
     if (!opened.ok()) return NewErrorInternalIterator<Slice>(opened, arena);
+    if (quillmark::IsWeeded(number_) && caller == kCompaction && !arena) {
+      return quillmark::Weed(
+          reader()->NewIterator(options, prefixes, nullptr, skip_filters, caller, readahead));
+    }
     return reader()->NewIterator(options, prefixes, arena, skip_filters, caller, readahead,
                                  allow_unprepared);
   }
 
   Status Get(const ReadOptions& options, const Slice& key, GetContext* context,
              const SliceTransform* prefixes, bool skip_filters) override {
+    const std::optional<bool> may_hold = quillmark::VerdictOn(number_);
+    if (may_hold == false) return Status::OK();
     if (Status opened = Open(options); !opened.ok()) return opened;
-    return reader()->Get(options, key, context, prefixes, skip_filters);
+    return reader()->Get(options, key, context, prefixes, skip_filters || may_hold.has_value());
   }
 
   std::shared_ptr<const TableProperties> GetTableProperties() const override {
     auto known = reader() ? reader()->GetTableProperties() : std::make_shared<TableProperties>();
-    if (!OwnSalvage()) return known;
+    if (!OwnSalvage() && !quillmark::IsWeeded(number_)) return known;
     // RocksDB checks that a compaction has read every entry, unless a table is of an early format.
     auto early = std::make_shared<TableProperties>(*known);
     early->format_version = 0;
@@ -181,9 +189,9 @@ class Table : public TableReader {
     if (reader()) reader()->MarkObsolete(uncache_aggressiveness);
   }
 
- private:
   TableReader* reader() const { return reader_.load(std::memory_order_acquire); }
 
+ private:
   Status Open(const ReadOptions& options) {
     if (reader()) return Status::OK();
     if (options.read_tier == kBlockCacheTier) return Status::Incomplete("the table is not open");
@@ -265,6 +273,10 @@ class Factory : public BlockBasedTableFactory {
 };
 
 }  // namespace
+
+const BlockBasedTable* quillmark::Unwrap(const TableReader* reader) {
+  return static_cast<const BlockBasedTable*>(static_cast<const Table*>(reader)->reader());
+}
 
 // The C interface's `rocksdb_options_t` is a struct whose only member is the options.
 extern "C" void quillmark_wrap_tables(rocksdb::Options* options) {

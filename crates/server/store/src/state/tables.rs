@@ -1,11 +1,13 @@
 //! Keeps the damage in one of RocksDB's files from whatever does not need that part of it.
 //!
-//! `tables.cc` wraps the reader of each file, which gains three things that RocksDB has no options for.
+//! `tables.cc` wraps the reader of each file, which gains four things that RocksDB has no options for.
 //!
 //! - A file that cannot be opened counts as open, with no entries. Each read of it tries again, and
 //!   fails if that does. RocksDB would fail every scan that passes by, before asking whether to skip it.
 //! - A scan's filter of tables is also asked about each by its number.
+//! - A lookup goes by what the `sieve` has found, and does not ask the file's filter again.
 //! - A rewrite can *salvage* a file: it reads the copies that are wanted, and nothing between them.
+//!   Or it can leave out the deletions that hide nothing.
 
 #![expect(unsafe_code, reason = "it calls tables.cc")]
 

@@ -1,6 +1,7 @@
 //! RocksDB's settings. They serve a posting that reads nothing, and the log's syncs on the same disk.
 
-use super::compaction::{BOTTOM, Filters, LEVELS, allow_steering};
+use super::compaction::{Filters, LEVELS, allow_steering};
+use super::sieve::{BLOOM_BITS, sample_keys, vary_filters};
 use super::{keys::COPY_PREFIX_BYTES, tables::wrap_tables};
 use crate::files::REQUEST_BYTES;
 use rocksdb::{
@@ -10,17 +11,9 @@ use rocksdb::{
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
-/// Every posting probes about ten runs for a key that is in none, and each mistake is a read. The
-/// bottom run has most of the keys, so it has ribbon filters, which are slower and 30% smaller.
-const FILTER_BITS: f64 = 16.0;
-const FLUSH_FILTER_BITS: f64 = 20.0;
 
 /// For the database, and for the files of incoming copies.
-pub(super) fn options(
-    cache_bytes: usize,
-    filters: Filters,
-    is_direct: bool,
-) -> Result<Options, Error> {
+pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Result<Options, Error> {
     let without_setters = [
         // Reserving space would gain files in fewer pieces, which was not measured. Off because
         // what is not used would be freed in one go, and hold up syncs. Turn it on only if the log
@@ -40,13 +33,13 @@ pub(super) fn options(
     files.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     files.set_partition_filters(true);
     files.set_metadata_block_size(16 * KIB);
-    files.set_hybrid_ribbon_filter(FILTER_BITS, BOTTOM);
-    // The other kind takes a lock for each lookup.
-    files.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
+    files.set_bloom_filter(BLOOM_BITS, false);
+    files.set_block_cache(cache);
     // Or memory would grow with the data.
     files.set_cache_index_and_filter_blocks(true);
     files.set_pin_top_level_index_and_filter(true);
     options.set_block_based_table_factory(&files);
+    vary_filters(&mut options);
     wrap_tables(&mut options);
     options.set_compression_type(DBCompressionType::Lz4);
 
@@ -67,6 +60,7 @@ pub(super) fn options(
     options.set_compaction_filter_factory(filters);
     allow_steering(&mut options);
     filter_by_copy(&mut options);
+    sample_keys(&mut options);
 
     // The page cache reads megabytes ahead and writes back in bursts, and syncs queue behind that.
     options.set_use_direct_reads(is_direct);
@@ -89,10 +83,11 @@ pub(super) fn options(
 /// For the files of a flush. Every posting probes them, so their filters are whole, which is quicker.
 pub(super) fn flush_options() -> Options {
     let (mut options, mut files) = (Options::default(), BlockBasedOptions::default());
-    files.set_bloom_filter(FLUSH_FILTER_BITS, false);
+    files.set_bloom_filter(BLOOM_BITS, false);
     options.set_block_based_table_factory(&files);
     options.set_compression_type(DBCompressionType::Lz4);
     filter_by_copy(&mut options);
+    sample_keys(&mut options);
     options
 }
 

@@ -1,10 +1,6 @@
-//! Reads what postings need into memory: after a start, and for each copy that arrives.
+//! Reads numbers into memory: after a start, and for each copy that arrives.
 //!
-//! Until the filters of entries are there, every posting reads the disk several times, and a full node
-//! cannot keep up with the groups that it would lead. A part of a filter covers about one group of the
-//! usual size, so one look for a missing key in each copy brings in nearly all of them.
-//!
-//! Numbers are loaded too. Most accounts are written so seldom that use alone would take hours.
+//! Most accounts are written so seldom that use alone would take hours. The `sieve` loads the filters.
 
 use super::{
     State,
@@ -15,7 +11,7 @@ use crate::{
     files::REQUEST_BYTES,
     signal::{self, Signal},
 };
-use quillmark_model::{CopyId, GroupId, section};
+use quillmark_model::{CopyId, GroupId};
 use std::{
     collections::BTreeMap,
     mem,
@@ -24,8 +20,8 @@ use std::{
     thread::JoinHandle,
 };
 
-/// How many keys are sought between two looks at the cache.
-const SLICE: usize = 256;
+/// Fewer copies have too few numbers to be worth reading ahead for.
+const MANY_COPIES: usize = 256;
 /// How many numbers are read with one iterator, which keeps old files on the disk.
 const PAGE: usize = 1 << 16;
 /// So many numbers of copies that are not wanted are passed, before a seek is thought cheaper.
@@ -59,7 +55,7 @@ impl Warming {
 impl State {
     /// Whether filters and numbers are still being read in after the start. It never waits.
     pub fn is_warming(&self) -> bool {
-        !self.0.warming.is_warm.load(Relaxed)
+        !self.0.warming.is_warm.load(Relaxed) || !self.0.sieve.is_loaded()
     }
 
     pub(crate) fn start_warming(
@@ -69,43 +65,16 @@ impl State {
         let copies = Copies::from_iter(copies.map(|(group, it)| (number_of(group, it), group)));
         let state = self.clone();
         signal::spawn("warming", move || {
-            let (other, same, capacity) =
-                (state.clone(), copies.clone(), state.0.balances.capacity());
-            let filters = signal::spawn("warming", move || other.load_filters(&same));
+            let capacity = state.0.balances.capacity();
             state.load_numbers(copies, capacity);
-            filters.join().expect("it does not panic");
             state.0.warming.is_warm.store(true, Relaxed);
             while let Some(mut arrived) = state.0.warming.arrived.wait(|it| !it.is_empty()) {
                 let copies = mem::take(&mut *arrived);
                 drop(arrived);
                 let most = capacity.min(copies.len() * (capacity / ARRIVAL_PART));
-                state.load_filters(&copies);
                 state.load_numbers(copies, most);
             }
         })
-    }
-
-    /// Loads the filters of `copies`, while the cache has room.
-    fn load_filters(&self, copies: &Copies) {
-        let start_of = |&copy| Table::Entries.key(copy, &[section::ENTRIES]);
-        let mut keys = Vec::from_iter(copies.keys().map(start_of));
-        // The start of its first copy lies before a file, which would not be looked into for that.
-        let files = self.0.compaction.files(Table::Entries);
-        let is_wanted = |key: &&[u8]| number_in(key).is_some_and(|it| copies.contains_key(&it));
-        let firsts = files.iter().map(|file| &file.first[..]).filter(is_wanted);
-        keys.extend(firsts.map(|first| [first, &[0]].concat()));
-        keys.sort_unstable();
-        let goes_on =
-            |_: &&[Vec<u8>]| !self.0.warming.arrived.is_closed() && self.has_cache_to_spare();
-        for key in keys.chunks(SLICE).take_while(goes_on).flatten() {
-            // A bad block is left for a read that needs it.
-            _ = self.0.database.get_pinned(key);
-        }
-    }
-
-    fn has_cache_to_spare(&self) -> bool {
-        let capacity = self.property("rocksdb.block-cache-capacity");
-        self.property("rocksdb.block-cache-usage") < capacity / 8 * 7
     }
 
     /// Loads the numbers of `copies`, until `room` of them have been read.
@@ -132,8 +101,7 @@ impl State {
         let (buffer, last) = (&self.0.buffer, copies.last_key_value().map_or(0, |it| *it.0));
         let (mut options, mut copy, mut passed) = (uncached(), copy_of(&from), 0);
         options.set_iterate_upper_bound(Table::Numbers.key(last + 1, &[]));
-        // A few copies have too few numbers for that.
-        options.set_readahead_size(if copies.len() > SLICE { REQUEST_BYTES } else { 0 });
+        options.set_readahead_size(if copies.len() > MANY_COPIES { REQUEST_BYTES } else { 0 });
         // Whatever is newer than the iterator stays in the buffer until this count rises.
         let releases = buffer.releases();
         let mut cursor = self.0.database.raw_iterator_opt(options);

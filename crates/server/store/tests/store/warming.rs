@@ -1,6 +1,7 @@
 use crate::fixture::*;
 use bytes::Bytes;
 use quillmark_model::*;
+use quillmark_store::Options;
 use tempfile::tempdir;
 
 fn key(account: u32) -> Vec<u8> {
@@ -88,4 +89,39 @@ fn a_lookup_in_memory_gives_the_latest_value_or_gives_up_whatever_flushes_and_me
         }
     }
     assert!((1..6_000).contains(&gave_up), "{gave_up} of 60,000 needed the disk");
+}
+
+/// Of 50,000 missing keys, those that memory cannot vouch for in a copy of 400,000, after a start.
+fn unknown_after_a_start(cache_bytes: usize) -> usize {
+    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
+    // As in one large account, the keys differ only at their ends.
+    let entry = |number: u32| [&[section::ENTRIES; 30][..], &number.to_be_bytes()].concat();
+    let node = Node::open(&directory);
+    for flush in 0..10 {
+        let numbers = (0..40_000).map(|it| 20 * it + 2 * flush);
+        let changes = Vec::from_iter(numbers.map(|it| (entry(it), Some("x".into()))));
+        node.state.write(1, &applied(2), &changes);
+        node.flush();
+    }
+    drop(node);
+    let node = Node::open_with(&directory, Options { cache_bytes, ..small() }).unwrap();
+    eventually(|| !node.state.is_warming());
+    let missing = (1..800_000).step_by(16);
+    let unknown = missing.filter(|&it| node.state.get_cached(1, copy, &entry(it)) != Some(None));
+    let unknown = unknown.count();
+    for number in (0..800_000).step_by(37) {
+        assert_eq!(node.state.get(1, copy, &entry(number)).is_some(), number % 2 == 0);
+    }
+    unknown
+}
+
+#[test]
+fn once_it_has_warmed_up_a_store_knows_that_a_key_is_missing_from_a_large_copy() {
+    let unknown = unknown_after_a_start(64 << 20);
+    assert!(unknown < 50, "{unknown}");
+}
+
+#[test]
+fn filters_that_do_not_fit_stay_on_the_disk_and_no_key_is_missed() {
+    assert!(unknown_after_a_start(512 << 10) > 5_000);
 }

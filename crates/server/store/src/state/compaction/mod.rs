@@ -13,6 +13,7 @@ mod rewrite;
 mod settle;
 mod steering;
 mod step;
+mod weeding;
 
 pub(super) use filter::Filters;
 pub(super) use pace::{MIN_BYTES_PER_SECOND, Speed};
@@ -24,6 +25,7 @@ use super::{
     READ, State,
     ceiling::is_prop,
     keys::{TABLES, Table},
+    sieve::Survey,
     usage::Usage,
 };
 use crate::{
@@ -88,6 +90,8 @@ pub(super) struct Compaction {
 struct Shared {
     /// By table, in order of level and then key.
     files: [Arc<Vec<File>>; TABLES],
+    /// Of the files of entries, as they lately were.
+    survey: Survey,
     /// By table, the levels that are being merged.
     claimed: [Vec<Levels>; TABLES],
     /// By table, whether the last merge to end passed over a step for lack of room.
@@ -142,6 +146,12 @@ impl Compaction {
 
     pub(super) fn files(&self, table: Table) -> Arc<Vec<File>> {
         Arc::clone(&self.shared.lock().files[table as usize])
+    }
+
+    pub(super) fn take_in(&self, survey: Survey) {
+        if self.shared.lock().survey != survey {
+            self.change(|shared| shared.survey = survey);
+        }
     }
 
     /// Waits until there are levels free for new runs. `None` once closed.
@@ -213,13 +223,12 @@ impl State {
             runs = runs.max(depth);
         }
         compaction.runs.store(runs, Relaxed);
+        self.0.sieve.renew(&tables);
         let usage = Arc::new(Usage::of(&tables));
         *compaction.usage.lock() = usage;
         self.0.room.note_tables(tables.iter().map(Vec::len).sum());
         compaction.filters.pace.is_short.store(self.room().is_short(), Relaxed);
-        self.0
-            .caching
-            .observe(tables.each_ref().map(|files| files.iter().map(|it| it.entries).sum()));
+        self.0.caching.observe(tables[Table::Numbers as usize].iter().map(|it| it.entries).sum());
         self.hold_tables(tables.iter().flatten().map(|file| &file.name[..]));
         compaction.change(|shared| shared.files = tables.map(Arc::new));
     }
@@ -235,7 +244,8 @@ impl State {
             let mut claimed = shared.claimed[table as usize].clone();
             claimed.extend(self.damaged_levels(files).map(|level| level..=level));
             let policy = if table == Table::Entries { Policy::LAZY } else { Policy::EAGER };
-            Some((table, Stack::of(files).pick(&claimed, policy, spare_bytes)?))
+            let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
+            Some((table, stack.pick(&claimed, policy, spare_bytes)?))
         });
         let Some((table, levels)) = due else {
             let seen = shared.version;

@@ -21,6 +21,9 @@ const MAX_MERGED_RUNS: usize = 12;
 const MAX_WIDENED_RUNS: usize = 16;
 /// However short of room, the bottom is not rewritten for less than this part of itself.
 const MIN_GAIN: u64 = 64;
+/// All runs are merged once one part in so many of their bytes is dead, and that is more than a few.
+const DEAD_PART: u64 = 4;
+const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 /// A run is small beside others that are together so many times its size.
 const SMALL_PART: u64 = 24;
 
@@ -61,6 +64,8 @@ struct Run {
     bytes: u64,
     entries: u64,
     deletions: u64,
+    /// What it has overwritten or deleted beneath it, as far as that is known.
+    hidden_bytes: u64,
 }
 
 /// One table's runs, newest first.
@@ -76,6 +81,17 @@ impl Stack {
             run.deletions += file.deletions;
         }
         Stack(runs.into_values().collect())
+    }
+
+    /// Takes in what its `files` hide, by their numbers.
+    pub(super) fn hiding(mut self, files: &[File], hidden_bytes: &BTreeMap<u64, u64>) -> Stack {
+        for (run, files) in self.0.iter_mut().zip(files.chunk_by(|a, b| a.level == b.level)) {
+            if run.level < BOTTOM && !hidden_bytes.is_empty() {
+                run.hidden_bytes =
+                    files.iter().filter_map(|it| hidden_bytes.get(&it.number())).sum();
+            }
+        }
+        self
     }
 
     /// How many levels are left above the newest run.
@@ -191,7 +207,10 @@ fn hides_too_much(runs: &[Run], growth: u64, spare_bytes: u64) -> bool {
     let hidden = bytes(newer) + deleted;
     // A deletion may hide far more than the average entry, and a full disk has nothing else to hope for.
     let is_last_hope = spare_bytes == 0 && newer.iter().any(|run| run.deletions > 0);
-    !newer.is_empty() && (hidden >= tolerated || 2 * deleted >= oldest.bytes || is_last_hope)
+    let dead: u64 = newer.iter().map(|run| run.hidden_bytes).sum();
+    let is_wasteful = dead >= NEGLIGIBLE_BYTES.max(bytes(runs) / DEAD_PART);
+    !newer.is_empty()
+        && (is_wasteful || hidden >= tolerated || 2 * deleted >= oldest.bytes || is_last_hope)
 }
 
 /// The newest `width` or more neighbours of which none has more than `share` of their bytes.

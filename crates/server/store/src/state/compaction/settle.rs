@@ -1,9 +1,9 @@
-//! Frees what no merge would come back for, in files that have nothing beneath them.
+//! Frees what no merge would come back for, one file at a time.
 //!
-//! A flush of keys that were put and deleted again may be such a file, and scans pass over each of its deletions.
+//! A flush of keys that were put and deleted again holds deletions that hide nothing, and scans pass over each.
 //! And a merge keeps every value that an open snapshot can see, beside the deletion or the value that replaced it.
 
-use super::{BOTTOM, File, Speed, Table, bound_to, ffi, step::overlapping};
+use super::{BOTTOM, File, Speed, Table, bound_to, ffi, step::overlapping, weeding::weeding};
 use crate::state::State;
 
 /// A scan passes fewer than this in about the time of one read.
@@ -15,13 +15,15 @@ impl State {
     pub(super) fn settle_next(&self, is_full: bool) -> Option<bool> {
         let tables = Table::DATA.into_iter().chain([Table::Meta]);
         let tables = Vec::from_iter(tables.map(|table| (table, self.0.compaction.files(table))));
-        let mut due = Vec::new();
+        let (mut due, weedy) = (Vec::new(), self.0.compaction.shared.lock().survey.weedy.clone());
         for (table, files) in &tables {
             let is_due = |file: &&File| {
                 let is_littered = matches!(table, Table::Entries | Table::Numbers)
                     && file.deletions >= MIN_DELETIONS.max(file.entries / 3);
+                let is_weedy =
+                    || weedy.contains(&file.number()) && bound_to(files, file).len() == 1;
                 (is_full && file.level == BOTTOM)
-                    || (is_littered && file.level > 0 && is_lowest(files, file))
+                    || (is_littered && file.level > 0 && (is_weedy() || is_lowest(files, file)))
             };
             due.extend(files.iter().filter(is_due).map(|file| (*table, files, file)));
         }
@@ -42,7 +44,14 @@ impl State {
         };
         for (table, files, file) in due {
             if can_settle(file) && !self.has_damage(bound_to(files, file)) {
-                self.compact(&[file], file.level, u64::MAX, Speed::Table(table as usize))?;
+                let rewrite =
+                    || self.compact(&[file], file.level, u64::MAX, Speed::Table(table as usize));
+                match self.0.sieve.beneath(file).filter(|_| bound_to(files, file).len() == 1) {
+                    Some(mut beneath) => {
+                        weeding(file.number(), &mut |it| beneath.lacks(it), rewrite)
+                    }
+                    None => rewrite(),
+                }?;
                 return Some(true);
             }
         }
@@ -52,9 +61,14 @@ impl State {
 
 /// Whether no deeper file overlaps `file`, or the neighbours that are bound to it.
 fn is_lowest(files: &[File], file: &File) -> bool {
-    let chain = bound_to(files, file);
-    let (first, last) = (chain.first().unwrap_or(file), chain.last().unwrap_or(file));
-    let deeper = &files[files.partition_point(|it| it.level <= file.level)..];
-    let mut runs = deeper.chunk_by(|one, other| one.level == other.level);
-    runs.all(|run| overlapping(run, &first.first, &last.last).is_empty())
+    let from = |level| files.partition_point(|it| it.level < level);
+    let is_clear = |first: &File, last: &File| {
+        let mut runs = (file.level + 1..=BOTTOM).rev().map(|it| &files[from(it)..from(it + 1)]);
+        runs.all(|run| overlapping(run, &first.first, &last.last).is_empty())
+    };
+    // Finding the neighbours goes through all the files, and thousands may be asked about.
+    is_clear(file, file) && {
+        let chain = bound_to(files, file);
+        is_clear(chain.first().unwrap_or(file), chain.last().unwrap_or(file))
+    }
 }

@@ -7,7 +7,7 @@ const FIVE: Policy = Policy { width: 5, growth: 1 };
 /// Runs of these sizes, the last of them at the bottom.
 fn stack(sizes: &[u64]) -> Stack {
     let levels = LEVELS - sizes.len() as i32..;
-    let run = |(&bytes, level)| Run { level, bytes, entries: bytes, deletions: 0 };
+    let run = |(&bytes, level)| Run { level, bytes, entries: bytes, ..Run::default() };
     Stack(sizes.iter().zip(levels).map(run).collect())
 }
 
@@ -48,13 +48,13 @@ fn flood(flushes: u64, gear: f64, policy: Policy) -> (i32, f64, f64) {
     for tick in 0..flushes * TICKS {
         if tick % TICKS == 0 {
             let level = stack.headroom() - 1;
-            stack.0.insert(0, Run { level, bytes: 1, entries: 1, deletions: 0 });
+            stack.0.insert(0, Run { level, bytes: 1, entries: 1, ..Run::default() });
         }
         merges.iter_mut().for_each(|(_, left)| *left -= gear / TICKS as f64);
         for (levels, _) in merges.extract_if(.., |(_, left)| *left <= 0.0) {
             let bytes = stack.bytes_in(&levels);
             stack.0.retain(|run| !levels.contains(&run.level));
-            stack.0.push(Run { level: *levels.end(), bytes, entries: bytes, deletions: 0 });
+            stack.0.push(Run { level: *levels.end(), bytes, entries: bytes, ..Run::default() });
             stack.0.sort_by_key(|run| run.level);
             rewritten += bytes;
         }
@@ -81,7 +81,7 @@ fn the_stack_does_not_creep_upwards_though_flushes_arrive_during_every_merge() {
 #[test]
 fn a_tall_stack_is_merged_a_few_runs_at_a_time() {
     for bottom_bytes in [1, 1 << 40] {
-        let run = |level, bytes| Run { level, bytes, entries: 1, deletions: 0 };
+        let run = |level, bytes| Run { level, bytes, entries: 1, ..Run::default() };
         let upper = (BOTTOM - 43..BOTTOM).map(|level| run(level, 1 << 20));
         let stack = Stack(upper.chain([run(BOTTOM, bottom_bytes)]).collect());
         let levels = stack.pick(&[], Policy::LAZY, u64::MAX).expect("a merge is due");
@@ -91,7 +91,7 @@ fn a_tall_stack_is_merged_a_few_runs_at_a_time() {
 
 #[test]
 fn small_runs_become_one_before_a_full_disk_has_them_merged_into_the_bottom() {
-    let run = |level, bytes| Run { level, bytes, entries: 1, deletions: 0 };
+    let run = |level, bytes| Run { level, bytes, entries: 1, ..Run::default() };
     let pick = |upper: Vec<Run>| {
         Stack([upper, vec![run(BOTTOM, 3 << 30)]].concat()).pick(&[], Policy::LAZY, 0)
     };

@@ -1,0 +1,37 @@
+//! Rewrites a file without the deletions that hide nothing.
+//!
+//! RocksDB drops a deletion only if no deeper file's range includes it. Above a large run that is never so, and
+//! a queue's would pile up until the next merge into the bottom. The filters can tell that the jobs are gone.
+
+#![expect(unsafe_code, reason = "it calls, and is called by, weeding.cc")]
+
+use std::{ffi::c_void, ptr::null, slice};
+
+type Judge<'a> = &'a mut dyn FnMut(&[u8]) -> bool;
+
+#[repr(C)]
+struct Weeding {
+    file: u64,
+    judge: *mut c_void,
+    is_needless: unsafe extern "C" fn(*mut c_void, *const u8, usize) -> bool,
+}
+
+unsafe extern "C" {
+    fn quillmark_set_weeding(weeding: *const Weeding);
+}
+
+/// Runs `rewrite`, which must compact this file alone. It does not see the deletion of a key that `is_needless`.
+pub(super) fn weeding<T>(file: u64, mut is_needless: Judge, rewrite: impl FnOnce() -> T) -> T {
+    let weeding = Weeding { file, judge: (&raw mut is_needless).cast(), is_needless: ask };
+    // SAFETY: all that it points to stays until it has been taken back, and is not otherwise used.
+    unsafe { quillmark_set_weeding(&raw const weeding) };
+    let outcome = rewrite();
+    // SAFETY: this points to nothing.
+    unsafe { quillmark_set_weeding(null()) };
+    outcome
+}
+
+unsafe extern "C" fn ask(judge: *mut c_void, key: *const u8, bytes: usize) -> bool {
+    // SAFETY: `weeding` has passed its own closure, and the key outlives this call.
+    unsafe { (*judge.cast::<Judge>())(slice::from_raw_parts(key, bytes)) }
+}

@@ -1,0 +1,86 @@
+//! Reads the filters of new files into memory, as many as fit.
+
+use super::{
+    Properties, Run, Slot, Survey, Tables,
+    building::SAMPLE,
+    filter::{Filter, describe},
+};
+use crate::{
+    signal,
+    state::{State, keys::Table},
+};
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread::JoinHandle,
+    time::Duration,
+};
+
+const READER_POLL: Duration = Duration::from_micros(200);
+
+impl State {
+    pub(in crate::state) fn start_sieve(&self) -> JoinHandle<()> {
+        let state = self.clone();
+        signal::repeat("sieve", move || state.follow_files())
+    }
+
+    /// Waits for the files to change, and catches up with them. `None` once closed.
+    fn follow_files(&self) -> Option<()> {
+        let sieve = &self.0.sieve;
+        let outdated = mem::take(&mut *sieve.outdated.wait(|it| !it.is_empty())?);
+        for tables in outdated {
+            while Arc::strong_count(&tables) > 1 {
+                sieve.outdated.pause(READER_POLL)?;
+            }
+        }
+        let tables = sieve.tables()?;
+        let has_evicted = self.load_filters(&tables)?;
+        sieve.is_loaded.store(true, Relaxed);
+        self.0.compaction.take_in(Survey::of(&tables[Table::Entries as usize]));
+        if has_evicted {
+            self.list_files();
+        }
+        Some(())
+    }
+
+    /// Returns whether some filters must make room. `None` once closed.
+    fn load_filters(&self, tables: &Tables) -> Option<bool> {
+        let sieve = &self.0.sieve;
+        // Every run is asked as often, so the smallest spare the most reads for their memory.
+        let mut runs: Vec<&Run> = tables.iter().flatten().collect();
+        runs.sort_by_key(|run| run.keys);
+        let (mut bytes, mut has_evicted) = (0, false);
+        for slot in runs.iter().flat_map(|run| &run.slots) {
+            let properties = slot.properties.get_or_init(|| self.properties_of(slot));
+            // With a margin, or the last would be read again after every flush.
+            if slot.filter.get().is_none()
+                && bytes + properties.filter_bytes <= sieve.max_bytes / 32 * 31
+            {
+                (!sieve.outdated.is_closed()).then_some(())?;
+                let more = properties.filter_bytes;
+                self.0.caching.make_room(sieve.bytes.fetch_add(more, Relaxed) + more);
+                slot.filter.get_or_init(|| Filter::read(&self.0.database, slot.number));
+            }
+            let own = slot.filter().map_or(0, Filter::bytes);
+            if bytes + own > sieve.max_bytes {
+                slot.evict();
+                has_evicted = true;
+            } else {
+                bytes += own;
+            }
+        }
+        sieve.bytes.store(bytes, Relaxed);
+        self.0.caching.make_room(bytes);
+        Some(has_evicted)
+    }
+
+    fn properties_of(&self, slot: &Slot) -> Properties {
+        let mut sample = Vec::new();
+        let filter_bytes = describe(&self.0.database, slot.number, &mut |name, value| {
+            if name == SAMPLE.to_bytes() {
+                sample = value.into();
+            }
+        });
+        Properties { filter_bytes: filter_bytes.unwrap_or(0), sample }
+    }
+}
