@@ -3,15 +3,17 @@
 //! ```text
 //! load quiet DIR SECONDS   20,000 writes a second, over 240,000 groups
 //! load storm DIR SECONDS   the same, with five hot groups and 2,000 removals
-//! load reopen DIR          recovery after either
+//! load log DIR RATE        the log and the checkpointer alone, for 10 s
+//! load reopen DIR          recovery after any of those
 //! load snapshots DIR       240,000 tiny snapshots, and one of 200 MiB
 //! ```
 
+mod rounds;
 mod snapshots;
 mod writes;
 
-use quillmark_model::{Applied, CopyId, Membership, Position, ReplicaId};
-use quillmark_store::{Options, Recovered, Store};
+use quillmark_model::{Applied, CopyId, Entry, EntryKind, HardState, LogRecord, Membership, Position, ReplicaId, Tail};
+use quillmark_store::{Options, Recovered, Store, Write};
 use std::{
     env, fs,
     sync::Arc,
@@ -28,13 +30,17 @@ fn main() {
             let duration = Duration::from_secs(seconds.parse().expect("a number of seconds"));
             writes::run(&open(directory).0, mode == "storm", duration);
         }
+        ["log", directory, rate] => {
+            let rate = rate.parse().expect("a number of records a second");
+            rounds::run(&open(directory).0, rate, Duration::from_secs(10));
+        }
         ["reopen", directory] => {
             let started = Instant::now();
             let (_store, recovered) = open(directory);
             println!("{} groups in {:.2?}", recovered.groups.len(), started.elapsed());
         }
         ["snapshots", directory] => snapshots::run(&open(directory).0.state()),
-        _ => return eprintln!("usage: load quiet|storm DIR SECONDS, or load reopen|snapshots DIR"),
+        _ => return eprintln!("usage: load quiet|storm DIR SECONDS | log DIR RATE | reopen|snapshots DIR"),
     }
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
@@ -53,6 +59,13 @@ fn applied(index: u64) -> Applied {
         membership: Membership::bootstrap([REPLICA; 3].into()),
         summary: noise(16),
     }
+}
+
+fn record(group: u64, index: u64, data: bytes::Bytes) -> Write {
+    let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data }];
+    let hard_state = HardState { term: 1, vote: None, commit: index - 1 };
+    let tail = Tail { replica: REPLICA, hard_state, restore: None, first_index: index, entries };
+    Write::Record(group, LogRecord::Tail(tail))
 }
 
 fn noise(bytes: usize) -> bytes::Bytes {

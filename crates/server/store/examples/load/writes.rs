@@ -1,10 +1,10 @@
 //! Open-loop postings. A quiet one is timed from when it was due, until synced and until applied.
 
-use crate::{GROUPS, REPLICA, applied, fill, noise};
+use crate::{GROUPS, applied, fill, noise, record};
 use crossbeam_channel::{Receiver, Sender};
 use hdrhistogram::Histogram;
-use quillmark_model::{CopyId, Data, Entry, EntryKind, HardState, LogRecord, Tail, Urgency};
-use quillmark_store::{Job, Log, Sink, State, Store, Write};
+use quillmark_model::{CopyId, Data, Urgency};
+use quillmark_store::{Job, Log, Sink, State, Store};
 use std::{
     thread,
     time::{Duration, Instant},
@@ -67,12 +67,8 @@ fn submit(log: &Log<Batch>, is_storm: bool, duration: Duration) {
     let mut job = |group: u64, postings, due| {
         last[group as usize] += 1;
         let index = last[group as usize];
-        let entry = Entry { term: 1, kind: EntryKind::Requests, data: noise(200 * postings) };
-        let hard_state = HardState { term: 1, vote: None, commit: index - 1 };
-        let (first_index, entries) = (index, vec![entry]);
-        let tail = Tail { replica: REPLICA, hard_state, restore: None, first_index, entries };
         Job {
-            write: Write::Record(group, LogRecord::Tail(tail)),
+            write: record(group, index, noise(200 * postings)),
             urgency: if postings == 1 { Urgency::Quiet } else { Urgency::Hot },
             then: Batch { group, index, postings, due, synced: due },
         }
@@ -118,7 +114,7 @@ fn remove(state: &State, doomed: std::ops::Range<u64>, limit: Duration) {
     println!("{} cleanups pending after {:.1?}", state.cleanups_pending(), started.elapsed());
 }
 
-fn report(name: &str, micros: Histogram<u64>) {
+pub(crate) fn report(name: &str, micros: Histogram<u64>) {
     let [p50, p99, p999, max] =
         [0.5, 0.99, 0.999, 1.0].map(|quantile| micros.value_at_quantile(quantile) as f64 / 1e3);
     let count = micros.len();
