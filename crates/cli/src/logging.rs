@@ -15,10 +15,9 @@ use std::{
 use tracing_appender::non_blocking::WorkerGuard;
 use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, prelude::*};
 
-/// At every start, the log engine calls the unused end of a recycled file "corruption". The store
-/// tells real damage from that, and reports it itself. The TLS library would log every alert
-/// that a stranger sends, and the HTTP/2 library any answer to a roll call that came in two parts.
-const FILTER: &str = "warn,quillmark=info,rustls=error,h2::proto::ping_pong=error,raft_engine::file_pipe_log::pipe_builder=error";
+/// The TLS library would log every alert that a stranger sends, and the HTTP/2 library any answer to
+/// a roll call that came in two parts.
+const FILTER: &str = "warn,quillmark=info,rustls=error,h2::proto::ping_pong=error";
 /// So that a burst of commands shares its syncs, which compete with those of the log.
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 

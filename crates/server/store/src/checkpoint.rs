@@ -1,11 +1,13 @@
 //! Folds the log into the state store, so that the log can be cut.
 
 mod apart;
+mod backlog;
+
+pub(crate) use backlog::Backlog;
 
 use crate::{
     OpenError, Options, Write,
-    log::{Commit, Stream},
-    signal::Signal,
+    log::{Outline, Record, Stream, Synced},
     state::{Key, State, setting},
 };
 use apart::Apart;
@@ -14,16 +16,12 @@ use quillmark_model::{Entry, GroupId, HardState, LogRecord, ReplicaId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, hash_map::Entry as Slot},
     mem,
     sync::Arc,
     time::Duration,
 };
 
-/// Replaying a commit costs about as much as this many bytes, however small it is.
-const COMMIT_COST: usize = 1024;
-/// The checkpointer is woken for this much at a time.
-const WAKE_BYTES: usize = 128 << 10;
 /// A group's record is pruned each time it has grown by this much.
 const PRUNE_BYTES: usize = 8 << 10;
 /// Between two checkpoints, large records that have not grown again are pruned this many times.
@@ -43,51 +41,6 @@ pub(crate) struct Saved {
     pub(crate) record: LogRecord,
 }
 
-/// Synced commits on their way from the log's thread to the checkpointer.
-pub(crate) struct Backlog {
-    commits: Signal<Commits>,
-    /// Beyond this much, the log waits for the checkpointer.
-    max_bytes: usize,
-}
-
-#[derive(Default)]
-struct Commits {
-    encoded: Vec<(u64, Bytes)>,
-    bytes: usize,
-}
-
-impl Backlog {
-    pub(crate) fn new(max_bytes: usize) -> Backlog {
-        Backlog { commits: Signal::default(), max_bytes: max_bytes.max(2 * WAKE_BYTES) }
-    }
-
-    /// `None` once closed.
-    pub(crate) fn push(&self, index: u64, commit: Bytes) -> Option<()> {
-        let mut commits = self.commits.wait(|commits| commits.bytes < self.max_bytes)?;
-        commits.bytes += commit.len() + COMMIT_COST;
-        commits.encoded.push((index, commit));
-        if commits.bytes >= WAKE_BYTES {
-            self.commits.notify();
-        }
-        Some(())
-    }
-
-    /// Waits for enough to be worth waking for, but no longer than any `limit`.
-    fn take(&self, limit: Option<Duration>) -> Option<Commits> {
-        let is_enough = |commits: &Commits| commits.bytes >= WAKE_BYTES;
-        let commits = mem::take(&mut *match limit {
-            Some(limit) => self.commits.wait_for(limit, is_enough)?,
-            None => self.commits.wait(is_enough)?,
-        });
-        self.commits.notify();
-        Some(commits)
-    }
-
-    pub(crate) fn close(&self) {
-        self.commits.close();
-    }
-}
-
 struct Folded {
     record: LogRecord,
     /// Its growth since it was last pruned.
@@ -100,7 +53,6 @@ struct Folded {
 /// What the log adds to the last checkpoint.
 pub(crate) struct Checkpointer {
     state: State,
-    stream: Arc<Stream>,
     interval: u64,
     /// The groups written to since, and those whose saved records still hold entries or a snapshot.
     groups: FxHashMap<GroupId, Folded>,
@@ -111,27 +63,17 @@ pub(crate) struct Checkpointer {
     values: BTreeMap<String, Option<Bytes>>,
     /// The last commit folded in.
     index: u64,
+    /// What the commits since the last checkpoint take of the log's files.
     bytes: u64,
     /// What has been folded in since the last turn, or replayed before the first.
     new_bytes: usize,
 }
 
 impl Checkpointer {
-    pub(crate) fn new(state: State, stream: Arc<Stream>, options: &Options) -> Checkpointer {
+    pub(crate) fn new(state: State, options: &Options) -> Checkpointer {
         let (groups, ballots, large, values, index, bytes, new_bytes) = Default::default();
         let interval = options.checkpoint_bytes;
-        Checkpointer {
-            state,
-            stream,
-            interval,
-            groups,
-            ballots,
-            large,
-            values,
-            index,
-            bytes,
-            new_bytes,
-        }
+        Checkpointer { state, interval, groups, ballots, large, values, index, bytes, new_bytes }
     }
 
     /// Takes up a saved record, if later records must be folded into it rather than replace it.
@@ -152,22 +94,20 @@ impl Checkpointer {
     }
 
     /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
-    pub(crate) fn turn(&mut self, backlog: &Backlog) -> Option<()> {
+    pub(crate) fn turn(&mut self, backlog: &Backlog, stream: &Arc<Stream>) -> Option<()> {
         let sweeps_before = self.sweeps_due();
         let limit = (!self.large.is_empty()).then_some(RELEASE_INTERVAL);
-        for (index, encoded) in backlog.take(limit)?.encoded {
-            let commit = self.stream.decode(&encoded, index);
-            self.fold(index, commit.expect("a commit decodes as it was encoded"));
+        for commit in backlog.take(limit)? {
+            self.fold(&commit).expect("a commit decodes as it was encoded");
         }
         self.state.note_logged(mem::take(&mut self.new_bytes));
         if self.bytes >= self.interval {
-            self.save();
+            self.save(Arc::clone(stream));
         } else if self.sweeps_due() > sweeps_before {
             self.sweep();
         } else if self.state.room().is_short() {
             self.release();
         }
-        self.stream.purge();
         Some(())
     }
 
@@ -197,37 +137,71 @@ impl Checkpointer {
 
     /// Folds in a commit that a start has read, and sweeps as often as a running node does. Nothing is
     /// applied meanwhile, so it drops only what the state store has made durable.
-    pub(crate) fn replay(&mut self, index: u64, commit: Commit) {
+    pub(crate) fn replay(&mut self, commit: &Synced<&[u8]>, writes: Vec<Write>) {
         let sweeps_before = self.sweeps_due();
-        self.fold(index, commit);
+        self.count(commit);
+        writes.into_iter().for_each(|write| self.fold_write(write, false));
         if self.sweeps_due() > sweeps_before {
             self.sweep();
         }
     }
 
-    fn fold(&mut self, index: u64, commit: Commit) {
-        self.index = index;
-        self.bytes += COMMIT_COST as u64;
-        for write in commit.writes {
-            let cost = write.cost();
-            self.bytes += cost as u64;
-            self.new_bytes += cost;
-            match write {
-                Write::Record(group, record) => self.fold_record(group, record, cost),
-                Write::Values(values) => self.values.extend(values),
-            }
-        }
+    fn count(&mut self, commit: &Synced<impl AsRef<[u8]>>) {
+        self.index = commit.index;
+        self.bytes += commit.used_bytes;
+        self.new_bytes += commit.records.as_ref().len();
     }
 
-    fn fold_record(&mut self, group: GroupId, record: LogRecord, cost: usize) {
-        let Some(folded) = self.groups.get_mut(&group) else {
-            self.groups.insert(group, Folded::new(record, cost));
-            return;
+    /// Most records have been applied, and change no ballot. They are not even decoded.
+    fn fold(&mut self, commit: &Synced<impl AsRef<[u8]>>) -> postcard::Result<()> {
+        self.count(commit);
+        for record in Record::all_in(commit.records.as_ref()) {
+            let record = record?;
+            let applied = record.outline.as_ref().filter(|outline| self.is_applied(outline));
+            let is_applied = applied.is_some();
+            if !applied.is_some_and(|outline| self.has_ballot_of(outline)) {
+                self.fold_write(record.decode()?, is_applied);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether pruning would leave it no entries.
+    fn is_applied(&self, outline: &Outline) -> bool {
+        outline.entry_count == 0
+            || self.state.progress(outline.group).is_some_and(|(replica, _, applied)| {
+                replica == outline.replica
+                    && outline.first_index + outline.entry_count <= applied + 1
+            })
+    }
+
+    /// Whether the group's record is settled, with the same ballot.
+    fn has_ballot_of(&self, outline: &Outline) -> bool {
+        let ballot = match self.groups.get(&outline.group) {
+            Some(folded) => Ballot::of(&folded.record),
+            None => self.ballots.get(&outline.group).copied(),
         };
-        folded.apart.note(&record);
-        folded.record.absorb(record);
-        folded.growth += cost;
-        if folded.growth >= PRUNE_BYTES {
+        ballot == Some(Ballot::new(outline.replica, outline.hard_state))
+    }
+
+    fn fold_write(&mut self, write: Write, is_applied: bool) {
+        let cost = write.cost();
+        let (group, record) = match write {
+            Write::Record(group, record) => (group, record),
+            Write::Values(values) => return self.values.extend(values),
+        };
+        let (folded, is_large) = match self.groups.entry(group) {
+            Slot::Vacant(slot) => (slot.insert(Folded::new(record, cost)), false),
+            Slot::Occupied(slot) => {
+                let folded = slot.into_mut();
+                folded.apart.note(&record);
+                folded.record.absorb(record);
+                folded.growth += cost;
+                let is_large = folded.growth >= PRUNE_BYTES;
+                (folded, is_large)
+            }
+        };
+        if is_applied || is_large {
             folded.prune(group, &self.state);
         }
     }
@@ -239,7 +213,7 @@ impl Checkpointer {
 
     /// Pruning relies on applies that may not be durable yet. That is safe, because the state store
     /// makes writes durable in order, and these come later.
-    fn save(&mut self) {
+    fn save(&mut self, stream: Arc<Stream>) {
         // In order, so that each block of the state store is read once.
         let mut groups: Vec<_> = mem::take(&mut self.groups).into_iter().collect();
         groups.sort_unstable_by_key(|(group, _)| *group);
@@ -256,8 +230,7 @@ impl Checkpointer {
         }
         state.set(Key::Checkpoint, &through);
         self.bytes = 0;
-        let stream = Arc::clone(&self.stream);
-        state.after_flush(FLUSH_TIMEOUT, move || stream.cut_before(through));
+        state.after_flush(FLUSH_TIMEOUT, move || stream.ring.cut_before(through));
     }
 
     /// Saves a record that has been taken out of `groups`, and puts it back unless it is settled.
@@ -320,11 +293,14 @@ struct Ballot {
 }
 
 impl Ballot {
+    fn new(replica: ReplicaId, HardState { term, vote, .. }: HardState) -> Ballot {
+        Ballot { replica, term, vote }
+    }
+
     fn of(record: &LogRecord) -> Option<Ballot> {
         match record {
             LogRecord::Tail(tail) if is_settled(record) => {
-                let HardState { term, vote, .. } = tail.hard_state;
-                Some(Ballot { replica: tail.replica, term, vote })
+                Some(Ballot::new(tail.replica, tail.hard_state))
             }
             _ => None,
         }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity      format, node, store, lanes and a checksum; `identity.new` until the store is complete
-//! log/N/        the files of each lane of the log, and its receipt
+//! log/0/        the log's files and its receipt; earlier formats have more such lanes
 //! state/        the state store
 //! spool/      entries for members that lag; it may be deleted while the node is down
 //! set-aside-N/  earlier contents; `setting-aside` while they are being moved
@@ -34,9 +34,11 @@ use std::{
 /// The node keeps this file beside its store, and it outlasts the store.
 pub const AUDIT_LOG: &str = "audit.jsonl";
 
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 /// The records of all formats from this on can still be read. But their releases cannot read this one's.
 const EARLIEST_FORMAT: u32 = 5;
+/// Of the log, in this format.
+const LANES: u64 = 1;
 const CHECKSUM: &str = "checksum ";
 
 /// Drawn at random for each store, and written into its log and its state store.
@@ -61,6 +63,13 @@ pub(crate) struct Anchors {
     lanes: Vec<Anchor>,
 }
 
+impl Anchors {
+    /// Where the log's files are.
+    pub(crate) fn log(&self) -> &Path {
+        &self.lanes[0]
+    }
+}
+
 impl Directory {
     pub(crate) fn open(path: &Path, options: &Options) -> Result<Directory, OpenError> {
         let root = Anchor::create(path)?;
@@ -71,14 +80,14 @@ impl Directory {
         let is_new = identity.is_none();
         let is_earlier = identity.as_deref().is_some_and(is_earlier);
         let (store, lanes) = match identity {
-            None => (begin(path, options)?, options.log_lanes),
+            None => (begin(path, options)?, LANES),
             Some(text) => identify(&text, options.node)?,
         };
         let anchored = parts(store, lanes).map(|(part, marker)| anchor_part(path, part, &marker));
         let mut anchored = anchored.collect::<Result<Vec<_>, _>>()?;
         let state = anchored.pop().expect("the state store comes last");
-        // With fewer lanes than it has, the log would be read with commits left out.
-        if path.join(LOG).join(lanes.to_string()).try_exists()? {
+        // With fewer lanes than it has, an earlier log would be read with commits left out.
+        if is_earlier && path.join(LOG).join(lanes.to_string()).try_exists()? {
             return Err(OpenError::damaged(format_args!("log/ should hold {lanes} lanes")));
         }
         // A part on a disk of its own can be reached without passing through the directory.
@@ -104,7 +113,7 @@ impl Directory {
     /// after every check, so that a store which is refused here can still be opened there.
     pub(crate) fn upgrade(&self, node: NodeId) -> io::Result<()> {
         if self.is_earlier {
-            write_draft(self.path(), node, self.store, self.lanes)?;
+            write_draft(self.path(), node, self.store, LANES)?;
             self.complete()?;
         }
         Ok(())
@@ -170,9 +179,9 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     }
     first_start::clear_parts(path, unfinished.and_then(|text| field(&text, "store ").ok()))?;
     let store: StoreId = rand::random();
-    write_draft(path, options.node, store, options.log_lanes)?;
+    write_draft(path, options.node, store, LANES)?;
     sync_directory(path)?;
-    for (part, marker) in parts(store, options.log_lanes) {
+    for (part, marker) in parts(store, LANES) {
         let part = path.join(part);
         fs::create_dir_all(&part)?;
         File::create(part.join(marker))?;
@@ -196,8 +205,12 @@ fn is_earlier(identity: &str) -> bool {
 
 /// The directories that make up a store, each with the name of its marker.
 fn parts(store: StoreId, lanes: u64) -> impl Iterator<Item = (String, String)> {
-    let lane = move |lane| (format!("{LOG}/{lane}"), format!("{MARKER}{store}-lane-{lane}"));
+    let lane = move |lane| (format!("{LOG}/{lane}"), lane_marker(store, lane));
     (0..lanes).map(lane).chain([(STATE.to_owned(), format!("{MARKER}{store}"))])
+}
+
+pub(crate) fn lane_marker(store: StoreId, lane: u64) -> String {
+    format!("{MARKER}{store}-lane-{lane}")
 }
 
 /// The store, and how many lanes its log has.

@@ -79,18 +79,6 @@ impl From<rocksdb::Error> for OpenError {
     }
 }
 
-impl From<raft_engine::Error> for OpenError {
-    fn from(error: raft_engine::Error) -> OpenError {
-        match error {
-            raft_engine::Error::Io(error) if error.kind() != io::ErrorKind::InvalidData => {
-                OpenError::Io(error)
-            }
-            raft_engine::Error::Other(error) => OpenError::Io(io::Error::other(error)),
-            error => OpenError::damaged(format_args!("log: {error}")),
-        }
-    }
-}
-
 impl From<postcard::Error> for OpenError {
     fn from(error: postcard::Error) -> OpenError {
         OpenError::damaged(format_args!("unreadable record: {error}"))

@@ -3,7 +3,7 @@
 use rustix::fs::{Mode, OFlags, open};
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io,
     os::unix::fs::MetadataExt,
     path::Path,
     thread,
@@ -46,11 +46,10 @@ pub(crate) fn forbid_read_ahead(file: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Reads a file into the page cache a little at a time, for as long as `go_on` holds.
-pub(crate) fn cache_gently(mut file: File, go_on: impl Fn() -> bool) -> io::Result<()> {
-    forbid_read_ahead(&file)?;
-    let mut buffer = vec![0; REQUEST_BYTES];
-    while file.read(&mut buffer)? > 0 && go_on() {}
+/// Drops those of a file's pages from the page cache that are not waiting to be written.
+pub(crate) fn forget_cached(file: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
     Ok(())
 }
 

@@ -19,8 +19,8 @@ pub struct Options {
     pub max_lingering: Duration,
     /// How long a deleted key waits for a flush, after which merges can free its space.
     pub deletion_timeout: Duration,
-    /// How many syncs of the log may overlap. A store keeps the number that it was made with.
-    pub log_lanes: u64,
+    /// How many syncs of the log may overlap.
+    pub overlapping_syncs: usize,
     /// The size of one log file.
     pub log_file_bytes: u64,
     /// How much log is written between checkpoints. It bounds the replay at start-up.
@@ -69,7 +69,7 @@ impl Options {
             max_lingering: Duration::from_secs(3 * 24 * 3600),
             // A full node flushes about as often anyway.
             deletion_timeout: Duration::from_secs(30),
-            log_lanes: 3,
+            overlapping_syncs: 4,
             log_file_bytes: checkpoint_bytes / 8,
             checkpoint_bytes,
             cache_bytes: memory_bytes.saturating_sub(buffer_bytes).max(16 * MIB) as usize,

@@ -13,6 +13,11 @@ pub(crate) const NEW_IDENTITY: &str = "identity.new";
 pub(crate) const LOG: &str = "log";
 pub(crate) const STATE: &str = "state";
 pub(crate) const SPOOL: &str = "spool";
+/// The extension of the log's files.
+pub(crate) const COMMITS: &str = "commits";
+/// A file of the log that is being deleted.
+pub(crate) const DISCARDED: &str = "discarded";
+pub(crate) const RECEIPT: &str = "receipt";
 /// What a file system keeps at its top.
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 /// How the name of a file begins until the state store has taken it in.
@@ -82,9 +87,14 @@ pub(crate) fn is_log_file(name: &str, extension: &str) -> bool {
 }
 
 pub(crate) fn is_lane_file(name: &str) -> bool {
-    matches!(name, "LOCK" | "receipt")
+    matches!(name, RECEIPT | DISCARDED)
         || name.starts_with(MARKER)
-        || ["raftlog", "rewrite", "spare"].iter().any(|extension| is_log_file(name, extension))
+        || is_log_file(name, COMMITS)
+        || is_earlier_log_file(name)
+}
+
+pub(crate) fn is_earlier_log_file(name: &str) -> bool {
+    name == "LOCK" || ["raftlog", "rewrite", "spare"].iter().any(|kind| is_log_file(name, kind))
 }
 
 pub(crate) fn is_state_file(name: &str) -> bool {

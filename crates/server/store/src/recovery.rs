@@ -1,9 +1,10 @@
 //! Start-up: the checkpoint, plus the rest of the log, checked against each other.
 
 use crate::{
-    OpenError, Write,
+    OpenError, Options, Write,
     checkpoint::{Checkpointer, Saved},
-    log::Stream,
+    directory::Directory,
+    log::{EarlierLog, Record, Stream, Synced},
     state::{Current, Key, Records, State},
 };
 use bytes::Bytes;
@@ -32,31 +33,38 @@ struct Recovery {
     synced: u64,
 }
 
-/// Reads everything, and brings `checkpointer` up to the end of the log.
+/// Reads everything, and brings `checkpointer` up to the end of the log. An earlier log is copied
+/// first, and the copy is read.
 pub(crate) fn recover(
+    directory: &Directory,
+    options: &Options,
     state: &State,
-    stream: &Stream,
     checkpointer: &mut Checkpointer,
-) -> Result<Recovered, OpenError> {
+) -> Result<(Stream, Recovered), OpenError> {
     let mut recovery = Recovery::default();
     recovery.read_checkpoint(state, checkpointer)?;
-    if stream.last() < recovery.synced {
+    if directory.is_earlier {
+        let is_needed = |index, write: &Write| recovery.is_needed(index, write);
+        EarlierLog::open(directory)?.copy(directory, options, recovery.checkpoint, is_needed)?;
+    }
+    let log = Stream::read(directory, &mut |commit| recovery.replay(&commit, checkpointer))?;
+    if log.first > recovery.checkpoint {
+        return Err(OpenError::damaged("the log starts later than the state store ends"));
+    }
+    if log.last.index < recovery.synced {
         return Err(OpenError::damaged("the log is older than the state store"));
     }
-    let last = stream.read(stream.last())?;
-    if state.flushed() < last.flushed {
+    if state.flushed() < log.last.flushed {
         return Err(OpenError::damaged("the state store is older than the log"));
     }
-    state.note_synced(stream.last());
-    stream.close_gap()?;
-    recovery.replay(state, stream, checkpointer)?;
-    let mut found = recovery.found;
+    state.note_synced(log.last.index);
+    let mut found = recovery.finish(state, checkpointer)?;
 
     state.resume_legacy(&mut found.values)?;
     state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
     destroy_tombstoned(state, &mut found);
     state.resume_marks(&mut found.groups)?;
-    Ok(found)
+    Ok((Stream::open(directory, options, log)?, found))
 }
 
 impl Recovery {
@@ -95,14 +103,39 @@ impl Recovery {
 
     fn replay(
         &mut self,
-        state: &State,
-        stream: &Stream,
+        commit: &Synced<&[u8]>,
         checkpointer: &mut Checkpointer,
     ) -> Result<(), OpenError> {
-        stream.replay(self.checkpoint + 1..=stream.last(), |index, mut commit| {
-            commit.writes.retain(|write| self.replay_write(index, write));
-            checkpointer.replay(index, commit);
-        })?;
+        if commit.index <= self.checkpoint {
+            return Ok(());
+        }
+        let writes = Record::all_in(commit.records).map(|record| record?.decode());
+        let mut writes = writes.collect::<Result<Vec<_>, _>>()?;
+        writes.retain(|write| self.is_needed(commit.index, write));
+        for write in &writes {
+            let Write::Values(values) = write else { continue };
+            for (name, value) in values {
+                match value {
+                    Some(value) => self.found.values.insert(name.clone(), value.clone()),
+                    None => self.found.values.remove(name),
+                };
+            }
+        }
+        checkpointer.replay(commit, writes);
+        Ok(())
+    }
+
+    /// Whether the checkpoint may still lack `write`, which is from a commit after it.
+    fn is_needed(&self, index: u64, write: &Write) -> bool {
+        let Write::Record(group, _) = write else { return true };
+        self.ahead.get(group).is_none_or(|&through| through < index)
+    }
+
+    fn finish(
+        mut self,
+        state: &State,
+        checkpointer: &mut Checkpointer,
+    ) -> Result<Recovered, OpenError> {
         for (group, record) in checkpointer.records() {
             let stored = self.found.groups.entry(group).or_default();
             if let Some(applied) = &stored.applied {
@@ -112,23 +145,7 @@ impl Recovery {
             }
             stored.record = Some(record.clone());
         }
-        Ok(())
-    }
-
-    /// Returns whether the checkpoint may still lack `write`.
-    fn replay_write(&mut self, index: u64, write: &Write) -> bool {
-        match write {
-            Write::Record(group, _) => self.ahead.get(group).is_none_or(|&through| through < index),
-            Write::Values(values) => {
-                for (name, value) in values {
-                    match value {
-                        Some(value) => self.found.values.insert(name.clone(), value.clone()),
-                        None => self.found.values.remove(name),
-                    };
-                }
-                true
-            }
-        }
+        Ok(self.found)
     }
 }
 

@@ -4,7 +4,7 @@ use crate::{
     Log, OpenError, Options, Recovered, Sink, Spool, State, aside,
     checkpoint::{Backlog, Checkpointer},
     directory::Directory,
-    log::{Stream, Writer},
+    log::{EarlierLog, Heading, Stream, Writer},
     ownership::SPOOL,
     recovery::recover,
     signal::{self, Signal},
@@ -51,42 +51,46 @@ impl Store {
         telemetry: Arc<Telemetry>,
     ) -> Result<(Store, Recovered), OpenError> {
         let directory = Directory::open(directory.as_ref(), &options)?;
-        cut_torn_end(directory.state(), || {
-            let stream = Stream::open(&directory, &options)?;
-            Ok(stream.read(stream.last())?.flushed)
+        cut_torn_end(directory.state(), || match directory.is_earlier {
+            true => EarlierLog::open(&directory)?.flushed(),
+            false => Ok(Stream::read(&directory, &mut |_| Ok(()))?.last.flushed),
         })?;
         let state = State::open(&directory, &options)?;
-        let stream = Arc::new(Stream::open(&directory, &options)?);
         if directory.is_new {
+            Stream::create(&directory, &options, Heading { index: 1, ..Heading::default() })?;
             directory.complete()?;
         }
-        let mut checkpointer = Checkpointer::new(state.clone(), Arc::clone(&stream), &options);
-        let recovered = recover(&state, &stream, &mut checkpointer)?;
+        let mut checkpointer = Checkpointer::new(state.clone(), &options);
+        let outcome = recover(&directory, &options, &state, &mut checkpointer);
         if directory.is_earlier {
-            state.note_inherited();
+            match outcome {
+                Ok(_) => state.note_inherited(),
+                Err(_) => EarlierLog::remove_copy(&directory)?,
+            }
         }
+        let (stream, recovered) = outcome?;
+        let stream = Arc::new(stream);
         directory.upgrade(options.node)?;
+        EarlierLog::remove(&directory)?;
 
         let (rebuild_bytes, room) = (aside::rebuild_bytes(directory.path())?, state.room());
         let left_bytes = room.spare_bytes().saturating_sub(rebuild_bytes.unwrap_or(0));
         let watched = state.clone();
         let spool = Spool::open(&directory.path().join(SPOOL), &options, move || watched.room())?;
 
-        let backlog = Arc::new(Backlog::new(options.buffer_bytes / 4));
+        let backlog = Arc::new(Backlog::new(&options));
         let mut threads = state.start()?;
         let copies = recovered.groups.iter();
         let copies = copies.filter_map(|(&group, it)| Some((group, it.applied.as_ref()?.copy)));
         threads.push(state.start_warming(copies));
         threads.extend(spool.start_threads());
-        let commits = Arc::clone(&backlog);
-        threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits)));
-        for spares in stream.spares() {
-            threads.push(signal::repeat("log-spares", move || spares.replenish()));
-        }
+        let (commits, cut, tended) = (Arc::clone(&backlog), stream.clone(), stream.clone());
+        threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits, &cut)));
+        threads.push(signal::repeat("log-spares", move || tended.ring.tend()));
 
         state.report_to(&telemetry);
-        let writer =
-            Writer::new(Arc::clone(&stream), state.clone(), Arc::clone(&backlog), telemetry);
+        let syncs = options.overlapping_syncs;
+        let writer = Writer::new(stream.clone(), state.clone(), backlog.clone(), telemetry, syncs);
         let store = Store {
             state,
             spool,
@@ -161,7 +165,7 @@ impl Drop for Store {
         }
         self.backlog.close();
         self.spool.close();
-        self.stream.spares().for_each(|spares| spares.close());
+        self.stream.ring.close();
         self.deleting.close();
         self.state.close();
         // The last owner may be the sink, on the log's own thread.

@@ -48,11 +48,11 @@ extern "C" fn fdatasync(descriptor: i32) -> i32 {
 static FAILS_LOG_DIRECTORY: AtomicBool = AtomicBool::new(false);
 
 /// Takes the place of the C library's too.
-#[expect(unsafe_code, reason = "the log engine syncs its directory by itself")]
+#[expect(unsafe_code, reason = "a filter in the kernel cannot tell a directory from a file")]
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: i32) -> i32 {
     let path = std::path::PathBuf::from(format!("/proc/self/fd/{descriptor}"));
-    if FAILS_LOG_DIRECTORY.load(Relaxed) && path.is_dir() && !files(path, ".raftlog").is_empty() {
+    if FAILS_LOG_DIRECTORY.load(Relaxed) && path.is_dir() && !files(path, ".commits").is_empty() {
         nix::errno::Errno::EIO.set();
         return -1;
     }
@@ -116,7 +116,7 @@ fn the_kernel_fails_a_sync() {
     });
 }
 
-/// The log engine would panic. It syncs the directory when it begins a new file.
+/// The directory is synced for each new file.
 #[test]
 fn a_failed_sync_of_the_directory_of_the_log() {
     let directory = assert_fatal("could not sync the log's directory", |directory| {
@@ -131,13 +131,13 @@ fn a_failed_sync_of_the_directory_of_the_log() {
     assert_eq!(node.recovered_tail(1).entries[0], tail(2, 10).entries[0]);
 }
 
-/// The log engine would take it for the end of the log, and the rest for damage.
+/// It must not pass for the end of the log, and the rest for damage.
 #[test]
 fn a_failed_read_of_the_log_at_start_up() {
     assert_fatal("could not read the log", |directory| {
         Node::open(directory).append(1, 2, 10);
-        // Only the engine reads in blocks of this size.
-        let size = SeccompCondition::new(2, SeccompCmpArgLen::Qword, SeccompCmpOp::Eq, 16 << 10);
+        // Only the log is read in blocks of this size.
+        let size = SeccompCondition::new(2, SeccompCmpArgLen::Qword, SeccompCmpOp::Eq, 128 << 10);
         fail_where([(libc::SYS_pread64, vec![SeccompRule::new(vec![size.unwrap()]).unwrap()])]);
         Node::open(directory);
     });

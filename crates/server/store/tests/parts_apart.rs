@@ -21,12 +21,12 @@ fn a_store_is_full_when_the_disk_of_any_part_is() {
     }
     let nothing = None::<&str>;
     mount(nothing, "/", nothing, MsFlags::MS_REC | MsFlags::MS_PRIVATE, nothing).unwrap();
-    for part in ["state", "log", "log/1"] {
+    for part in ["state", "log", "log/0"] {
         let (home, disk) = (tempdir().unwrap(), tempdir().unwrap());
         for (at, size) in [(&home, "size=4g"), (&disk, "size=128m")] {
             mount(Some("tmpfs"), at.path(), Some("tmpfs"), MsFlags::empty(), Some(size)).unwrap();
         }
-        let options = || Options { reserve_bytes: 64 << 20, log_lanes: 3, ..small() };
+        let options = || Options { reserve_bytes: 64 << 20, ..small() };
         drop(Node::open_with(&home, options()).unwrap());
         let (place, moved) = (home.path().join(part), disk.path().join("part"));
         assert!(Command::new("mv").args([&place, &moved]).status().unwrap().success());

@@ -46,12 +46,12 @@ impl Default for Histogram {
 }
 
 impl Histogram {
-    pub(crate) fn record(&self, wait: Duration) {
+    pub(crate) fn record(&self, wait: Duration, count: u64) {
         let micros = u64::try_from(wait.as_micros()).unwrap_or(u64::MAX);
         let bucket = BOUNDS.partition_point(|&bound| bound < micros).min(BOUNDS.len() - 1);
         let stripe = &self.0[OWN_STRIPE.with(|&stripe| stripe)];
-        stripe.counts[bucket].fetch_add(1, Relaxed);
-        stripe.sum_micros.fetch_add(micros, Relaxed);
+        stripe.counts[bucket].fetch_add(count, Relaxed);
+        stripe.sum_micros.fetch_add(micros.wrapping_mul(count), Relaxed);
     }
 
     /// The bound and count of each bucket that is not empty, ascending.

@@ -34,7 +34,12 @@ impl Telemetry {
 
     /// Notes one wait in `stage`, by a quiet or a hot group.
     pub fn record(&self, stage: Stage, hot: bool, wait: Duration) {
-        self.histogram(stage, hot).record(wait);
+        self.record_many(stage, hot, wait, 1);
+    }
+
+    /// The same, for `count` that waited together.
+    pub fn record_many(&self, stage: Stage, hot: bool, wait: Duration, count: u64) {
+        self.histogram(stage, hot).record(wait, count);
     }
 
     /// Every wait so far in one stage.

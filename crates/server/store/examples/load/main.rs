@@ -12,7 +12,9 @@ mod rounds;
 mod snapshots;
 mod writes;
 
-use quillmark_model::{Applied, CopyId, Entry, EntryKind, HardState, LogRecord, Membership, Position, ReplicaId, Tail};
+use quillmark_model::{
+    Applied, CopyId, Entry, EntryKind, HardState, LogRecord, Membership, Position, ReplicaId, Tail,
+};
 use quillmark_store::{Options, Recovered, Store, Write};
 use std::{
     env, fs,
@@ -40,7 +42,11 @@ fn main() {
             println!("{} groups in {:.2?}", recovered.groups.len(), started.elapsed());
         }
         ["snapshots", directory] => snapshots::run(&open(directory).0.state()),
-        _ => return eprintln!("usage: load quiet|storm DIR SECONDS | log DIR RATE | reopen|snapshots DIR"),
+        _ => {
+            return eprintln!(
+                "usage: load quiet|storm DIR SECONDS | log DIR RATE | reopen|snapshots DIR"
+            );
+        }
     }
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));

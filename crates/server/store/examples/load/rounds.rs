@@ -77,7 +77,8 @@ pub(crate) fn run(store: &Store, per_second: f64, duration: Duration) {
     });
     for name in ["log", "checkpoint", "log-spares"] {
         let (micros, runs) = used_by(name);
-        let (of_record, of_sync, runs) = (micros / waits.len() as f64, micros / count, runs / count);
+        let (of_record, of_sync, runs) =
+            (micros / waits.len() as f64, micros / count, runs / count);
         println!("{name}: {of_record:.2} µs a record; {of_sync:.1} µs and {runs:.2} sleeps a sync");
     }
     report("synced", waits);

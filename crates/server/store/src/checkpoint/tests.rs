@@ -5,17 +5,25 @@ use quillmark_model::{Applied, CopyId, Data, EntryKind, Membership, Position, Ta
 const GROUP: GroupId = 7;
 const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
 
+fn open() -> (tempfile::TempDir, State, Checkpointer) {
+    let (path, options) = (tempfile::tempdir().unwrap(), Options::new(1));
+    let state = State::open(&Directory::open(path.path(), &options).unwrap(), &options).unwrap();
+    (path, state.clone(), Checkpointer::new(state, &options))
+}
+
+fn tail(index: u64, bytes: usize) -> Tail {
+    let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data: vec![0; bytes].into() }];
+    let hard_state = HardState { term: 1, vote: None, commit: index - 1 };
+    Tail { replica: REPLICA, hard_state, restore: None, first_index: index, entries }
+}
+
+fn fold(checkpointer: &mut Checkpointer, tail: Tail) {
+    let records = Record::encode_all(&[Write::Record(GROUP, LogRecord::Tail(tail))]);
+    checkpointer.fold(&Synced { index: checkpointer.index + 1, used_bytes: 0, records }).unwrap();
+}
+
 fn append(checkpointer: &mut Checkpointer, index: u64, bytes: usize) {
-    let entry = Entry { term: 1, kind: EntryKind::Requests, data: vec![0; bytes].into() };
-    let tail = Tail {
-        replica: REPLICA,
-        hard_state: HardState { term: 1, vote: None, commit: index - 1 },
-        restore: None,
-        first_index: index,
-        entries: vec![entry],
-    };
-    let writes = vec![Write::Record(GROUP, LogRecord::Tail(tail))];
-    checkpointer.fold(index, Commit { writes, ..Commit::default() });
+    fold(checkpointer, tail(index, bytes));
 }
 
 fn apply(state: &State, index: u64) {
@@ -36,12 +44,7 @@ fn holds_entries_after_sweep(checkpointer: &mut Checkpointer) -> bool {
 
 #[test]
 fn a_sweep_comes_back_for_large_entries_that_were_applied_late() {
-    let (path, options) = (tempfile::tempdir().unwrap(), Options::new(1));
-    let directory = Directory::open(path.path(), &options).unwrap();
-    let state = State::open(&directory, &options).unwrap();
-    let stream = Arc::new(Stream::open(&directory, &options).unwrap());
-    let mut checkpointer = Checkpointer::new(state.clone(), stream, &options);
-
+    let (_path, state, mut checkpointer) = open();
     append(&mut checkpointer, 2, 100);
     apply(&state, 2);
     assert!(holds_entries_after_sweep(&mut checkpointer), "a small record is not worth a look");
@@ -59,4 +62,22 @@ fn the_sample_of_an_entry_that_was_saved_apart_is_still_read() {
     let (key, value) = setting(Key::Entry(7, 300), &entry);
     assert_eq!((Key::group(&key), Key::index(&key)), (7, 300));
     assert_eq!([key, value.unwrap()].concat(), include_bytes!("../../tests/samples/entry-1"));
+}
+
+#[test]
+fn a_record_that_has_been_applied_leaves_only_its_ballot() {
+    let (_path, state, mut checkpointer) = open();
+    apply(&state, 3);
+    append(&mut checkpointer, 2, 100);
+    let folded = checkpointer.groups.remove(&GROUP).unwrap();
+    assert!(is_settled(&folded.record));
+    checkpointer.save_record(GROUP, folded);
+    append(&mut checkpointer, 3, 100);
+    assert!(checkpointer.groups.is_empty(), "the saved ballot still holds");
+
+    let vote = HardState { term: 2, vote: Some(REPLICA), commit: 3 };
+    fold(&mut checkpointer, Tail { hard_state: vote, entries: Vec::new(), ..tail(4, 0) });
+    assert!(Ballot::of(&checkpointer.groups[&GROUP].record) == Some(Ballot::new(REPLICA, vote)));
+    fold(&mut checkpointer, Tail { hard_state: vote, ..tail(4, 100) });
+    assert!(!is_settled(&checkpointer.groups[&GROUP].record));
 }

@@ -1,110 +1,192 @@
-//! What one sync writes.
+//! What one sync writes: a label, some [records](super::records), and zeros to the end of a page.
 
-use super::Write;
-use crate::OpenError;
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use super::{
+    Write,
+    block::{Block, PAGE_BYTES},
+    records,
+};
+use crate::{OpenError, directory::StoreId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zerocopy::{FromBytes, IntoBytes, little_endian::U64};
 
-/// The layout of a commit, which follows its label.
-const VERSION: u8 = 1;
+/// The layout of a commit's records.
+const VERSION: u8 = 2;
+/// The version, the fields of [`Label`] and a checksum, each in eight bytes.
+pub(super) const LABEL_BYTES: usize = size_of::<[U64; 9]>();
+/// A commit can grow to this without allocating.
+pub(super) const USUAL_BYTES: usize = 128 << 10;
+/// One that has outgrown this gives its memory back.
+const MAX_KEPT_BYTES: usize = 2 << 20;
 
-/// Drawn at random, with the store's id.
-pub(super) type LaneId = u64;
+/// Heads a commit, so that it can be found even among wreckage. Its checksum is seeded with the
+/// store's id. Clients never learn that, so their data cannot pass for a label.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Label {
+    pub(super) heading: Heading,
+    pub(super) link: Link,
+    pub(super) records_bytes: u64,
+    records_checksum: u64,
+}
 
-/// One entry of the stream.
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Commit {
-    /// The last commit that was known to be synced when this one was written.
+/// What a commit says of the store.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Heading {
+    /// Higher than that of any commit before it.
+    pub(crate) index: u64,
+    /// The last commit that was known to be synced when this one began.
     pub(crate) synced: u64,
     /// How far the state store's history was known to be durable.
     pub(crate) flushed: u64,
-    pub(crate) writes: Vec<Write>,
 }
 
-/// Heads an encoded commit, so that it can be found even among wreckage: the lane, the commit's
-/// index in it, and a checksum of both. Clients never learn the lane's id, so their data cannot forge one.
-pub(super) type Label = [u8; LABEL_BYTES];
-const LABEL_BYTES: usize = 20;
+/// Ties a commit to the one before it. An index is used again if a crash loses its commit, but a tag never is.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Link {
+    pub(super) tag: u64,
+    pub(super) previous: u64,
+}
 
-pub(super) fn label(lane: LaneId, index: u64) -> Label {
-    let mut label = [0; LABEL_BYTES];
-    label[..8].copy_from_slice(&lane.to_le_bytes());
-    label[8..16].copy_from_slice(&index.to_le_bytes());
-    let checksum = crc32fast::hash(&label[..16]);
-    label[16..].copy_from_slice(&checksum.to_le_bytes());
-    label
+impl Label {
+    /// The label at the start of `page`, if there is one. Another version is no damage, so that it
+    /// stops the node instead of being set aside.
+    pub(super) fn decode(page: &[u8], store: StoreId) -> Result<Option<Label>, OpenError> {
+        let Ok((words, _)) = <[U64; 9]>::read_from_prefix(page) else { return Ok(None) };
+        let [fields @ .., checksum] = words;
+        if checksum != xxh3_64_with_seed(fields.as_bytes(), store) {
+            return Ok(None);
+        }
+        let [version, index, synced, flushed, tag, previous, records_bytes, records_checksum] =
+            fields.map(U64::get);
+        if version != u64::from(VERSION) {
+            return Err(OpenError::UnknownFormat { found: version as u32 });
+        }
+        let (heading, link) = (Heading { index, synced, flushed }, Link { tag, previous });
+        Ok(Some(Label { heading, link, records_bytes, records_checksum }))
+    }
+
+    fn encode(self, version: u8, store: StoreId) -> [U64; 9] {
+        let (Heading { index, synced, flushed }, Link { tag, previous }) =
+            (self.heading, self.link);
+        let (bytes, checksum) = (self.records_bytes, self.records_checksum);
+        let mut words = [version.into(), index, synced, flushed, tag, previous, bytes, checksum, 0]
+            .map(U64::new);
+        words[8] = xxh3_64_with_seed(words[..8].as_bytes(), store).into();
+        words
+    }
+
+    /// What the whole commit takes of a file.
+    pub(super) fn commit_bytes(&self) -> usize {
+        (LABEL_BYTES + self.records_bytes as usize).next_multiple_of(PAGE_BYTES)
+    }
+
+    /// The records of the commit at the start of `pages`, if they are whole.
+    pub(super) fn records<'a>(&self, pages: &'a [u8]) -> Option<&'a [u8]> {
+        let records = pages.get(LABEL_BYTES..LABEL_BYTES + self.records_bytes as usize)?;
+        (xxh3_64(records) == self.records_checksum).then_some(records)
+    }
+}
+
+/// A commit that is being put together, in the memory that it will be written from.
+pub(super) struct Commit(Block);
+
+impl Default for Commit {
+    fn default() -> Commit {
+        let mut block = Block::zeros(USUAL_BYTES);
+        block.set_length(LABEL_BYTES);
+        Commit(block)
+    }
 }
 
 impl Commit {
-    pub(crate) fn encode(&self, lane: LaneId, index: u64) -> Bytes {
-        let size = self.writes.iter().map(Write::cost).sum::<usize>();
-        let mut buffer = Vec::with_capacity(LABEL_BYTES + 24 + size);
-        buffer.extend(label(lane, index));
-        buffer.push(VERSION);
-        postcard::to_io(self, buffer).expect("a vector takes any commit").into()
+    pub(super) fn push(&mut self, write: &Write) {
+        records::encode(write, &mut self.0);
     }
 
-    /// Fails unless `bytes` is the commit at `index` of `lane`. Another version is no damage, so that
-    /// it stops the node instead of being set aside.
-    pub(crate) fn decode(bytes: &[u8], lane: LaneId, index: u64) -> Result<Commit, OpenError> {
-        match bytes.strip_prefix(&label(lane, index)) {
-            Some([VERSION, body @ ..]) => Ok(postcard::from_bytes(body)?),
-            Some(&[found, ..]) => Err(OpenError::UnknownFormat { found: found.into() }),
-            _ => Err(OpenError::damaged("the log comes from another disk")),
+    pub(super) fn records(&self) -> &[u8] {
+        &self.0[LABEL_BYTES..]
+    }
+
+    /// What it will take of a file.
+    pub(super) fn bytes(&self) -> u64 {
+        self.0.len().next_multiple_of(PAGE_BYTES) as u64
+    }
+
+    /// Labels it, and shows `write` its pages.
+    pub(super) fn seal<T>(
+        &mut self,
+        store: StoreId,
+        (heading, link): (Heading, Link),
+        write: impl FnOnce(&[u8]) -> T,
+    ) -> T {
+        let (records, length) = (self.records(), self.0.len());
+        let (records_bytes, records_checksum) = (records.len() as u64, xxh3_64(records));
+        let label = Label { heading, link, records_bytes, records_checksum };
+        self.0[..LABEL_BYTES].copy_from_slice(label.encode(VERSION, store).as_bytes());
+        self.0.fill_last_page();
+        let outcome = write(&self.0);
+        self.0.set_length(length);
+        outcome
+    }
+
+    pub(super) fn clear(&mut self) {
+        if self.0.capacity() > MAX_KEPT_BYTES {
+            *self = Commit::default();
         }
-    }
-
-    /// The index of each commit of `lane` that starts somewhere in `bytes`.
-    pub(crate) fn indexes_in(bytes: &[u8], lane: LaneId) -> Vec<u64> {
-        let index_at = |start: usize| {
-            let found = bytes[start..].first_chunk::<LABEL_BYTES>()?;
-            let index = u64::from_le_bytes(*found[8..].first_chunk()?);
-            (*found == label(lane, index)).then_some(index)
-        };
-        memchr::memmem::find_iter(bytes, &lane.to_le_bytes()).filter_map(index_at).collect()
+        self.0.set_length(LABEL_BYTES);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use proptest::{collection::vec, prelude::*};
+    use crate::log::Record;
+    use quillmark_model::{Entry, EntryKind, HardState, LogRecord, ReplicaId, Tail};
+
+    const SAMPLE: &[u8] = include_bytes!("../../tests/samples/commit-2");
+
+    #[test]
+    fn the_sample_of_a_commit_is_still_read_and_written() {
+        let replica = ReplicaId(1 << 20 | 1);
+        let tail = Tail {
+            replica,
+            hard_state: HardState { term: 3, vote: Some(replica), commit: 299 },
+            restore: None,
+            first_index: 300,
+            entries: vec![Entry { term: 3, kind: EntryKind::Requests, data: "data".into() }],
+        };
+        let writes = [
+            Write::Record(7, LogRecord::Tail(tail)),
+            Write::Record(8, LogRecord::Tombstone(replica)),
+            Write::Values(vec![("set".into(), Some("value".into())), ("gone".into(), None)]),
+        ];
+        let mut commit = Commit::default();
+        writes.iter().for_each(|write| commit.push(write));
+        let head = (Heading { index: 9, synced: 6, flushed: 4 }, Link { tag: 21, previous: 20 });
+        let pages = commit.seal(1, head, <[u8]>::to_vec);
+        assert_eq!(pages, [SAMPLE, &[0; PAGE_BYTES][SAMPLE.len()..]].concat());
+
+        let label = Label::decode(SAMPLE, 1).unwrap().unwrap();
+        assert_eq!((label.heading, label.link), head);
+        let records = Record::all_in(label.records(SAMPLE).unwrap());
+        assert!(records.map(|record| record.unwrap().decode().unwrap()).eq(writes));
+    }
+
+    #[test]
+    fn a_commit_counts_only_whole_and_in_its_own_store() {
+        assert_eq!(Label::decode(SAMPLE, 2).unwrap(), None);
+        let is_whole = |pages: &[u8]| {
+            Label::decode(pages, 1).unwrap().is_some_and(|label| label.records(pages).is_some())
+        };
+        for bit in 0..SAMPLE.len() * 8 {
+            let mut damaged = SAMPLE.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!is_whole(&damaged) && !is_whole(&SAMPLE[..bit / 8]));
+        }
+    }
 
     #[test]
     fn a_commit_of_another_version_is_refused_and_not_taken_for_damage() {
-        let mut encoded = Commit::default().encode(1, 1).to_vec();
-        encoded[LABEL_BYTES] += 1;
-        assert!(matches!(Commit::decode(&encoded, 1, 1), Err(OpenError::UnknownFormat { .. })));
-    }
-
-    proptest! {
-        #[test]
-        fn a_commit_decodes_only_in_its_own_place(
-            lane: u64,
-            index: u64,
-            name: String,
-            value: Option<Vec<u8>>,
-        ) {
-            let writes = vec![Write::Values(vec![(name, value.map(Bytes::from))])];
-            let commit = Commit { synced: index, writes, ..Commit::default() };
-            let encoded = commit.encode(lane, index);
-            prop_assert_eq!(Commit::decode(&encoded, lane, index).ok(), Some(commit));
-            prop_assert_eq!(Commit::decode(&encoded, lane ^ 1, index).ok(), None);
-            prop_assert_eq!(Commit::decode(&encoded, lane, index ^ 1).ok(), None);
-            prop_assert_eq!(Commit::decode(&encoded[..encoded.len() - 1], lane, index).ok(), None);
-        }
-
-        // Small numbers are valid lengths and variants, so they take the decoder deepest.
-        #[test]
-        fn noise_causes_no_panic(noise in vec(prop_oneof![9 => 0..3u8, 1 => any::<u8>()], 0..200)) {
-            _ = Commit::decode(&[&label(1, 1)[..], &[VERSION], &noise].concat(), 1, 1);
-        }
-
-        #[test]
-        fn a_commit_is_found_among_wreckage(lane: u64, index: u64, before: Vec<u8>, after: Vec<u8>) {
-            prop_assert_eq!(Commit::indexes_in(&before, lane), []);
-            let wreckage = [&before[..], &label(lane, index), &after].concat();
-            prop_assert_eq!(Commit::indexes_in(&wreckage, lane), [index]);
-        }
+        let label = Label::default().encode(VERSION + 1, 1);
+        assert!(matches!(Label::decode(label.as_bytes(), 1), Err(OpenError::UnknownFormat { .. })));
     }
 }

@@ -1,25 +1,31 @@
 //! One log for all groups: a queue, threads that sync it, and the files underneath.
 
+mod batch;
+mod block;
 mod commit;
 mod disk;
-mod inspection;
+mod earlier;
 mod job;
-mod lane;
-mod panics;
+#[cfg(test)]
+mod power_cuts;
 mod queue;
+mod reader;
 mod receipt;
-mod spares;
+mod records;
+mod ring;
 mod stream;
 mod writer;
 
-pub(crate) use commit::Commit;
+pub(crate) use commit::Heading;
+pub(crate) use earlier::EarlierLog;
 pub use job::{Job, Write};
+pub(crate) use reader::Synced;
+pub(crate) use records::{Outline, Record};
 pub(crate) use stream::Stream;
 pub(crate) use writer::Writer;
 
-use crate::signal::Signal;
-use disk::Faults;
-use queue::Queue;
+use parking_lot::{Condvar, Mutex};
+use queue::{Queue, Syncer};
 use std::{
     sync::{
         Arc,
@@ -27,6 +33,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
+use stream::Faults;
 
 /// The log's owner. It is called on the log's threads, so every microsecond here delays later jobs.
 pub trait Sink<T>: Send + Sync + 'static {
@@ -49,10 +56,30 @@ pub struct Log<T> {
 }
 
 struct Shared<T> {
-    queue: Signal<Queue<T>>,
+    queue: Mutex<Queue<T>>,
+    /// Each thread sleeps on its own.
+    bells: Vec<Condvar>,
     faults: Arc<Faults>,
     queued_bytes: AtomicUsize,
     recent_sync_micros: AtomicU64,
+}
+
+impl<T> Shared<T> {
+    /// Changes the queue, and wakes whom that calls for once it is unlocked.
+    fn change(&self, change: impl FnOnce(&mut Queue<T>) -> Option<Syncer>) {
+        let called = change(&mut self.queue.lock());
+        self.wake(called);
+    }
+
+    fn wake(&self, called: Option<Syncer>) {
+        if let Some(syncer) = called {
+            self.bells[syncer].notify_one();
+        }
+    }
+
+    fn recent_sync(&self) -> Duration {
+        Duration::from_micros(self.recent_sync_micros.load(Ordering::Relaxed))
+    }
 }
 
 impl<T> Log<T> {
@@ -62,23 +89,22 @@ impl<T> Log<T> {
         self.flush();
     }
 
-    /// Begins a sync as soon as a lane is free, unless all that is queued is lazy. It never blocks.
+    /// Begins a sync as soon as a thread is free, unless all that is queued is lazy. It never blocks.
     pub fn flush(&self) {
-        let must_wake = self.shared.queue.lock().flush();
-        if must_wake {
-            self.shared.queue.notify();
-        }
+        self.shared.change(Queue::flush);
     }
 
     /// Queues `jobs` for the next sync, without blocking. Callers bound the queue by watching
     /// [`Log::queued_bytes`].
-    pub fn queue(&self, jobs: Vec<Job<T>>) {
+    pub fn queue(&self, mut jobs: Vec<Job<T>>) {
+        self.queue_from(&mut jobs);
+    }
+
+    /// The same, for a caller that uses its vector again. That is left empty.
+    pub fn queue_from(&self, jobs: &mut Vec<Job<T>>) {
         let bytes = jobs.iter().map(|job| job.write.cost()).sum();
         self.shared.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let must_wake = self.shared.queue.lock().push(jobs, Instant::now());
-        if must_wake {
-            self.shared.queue.notify();
-        }
+        self.shared.change(|queue| queue.push(jobs, Instant::now()));
     }
 
     /// Roughly the size of the jobs that are not yet durable.
@@ -89,10 +115,9 @@ impl<T> Log<T> {
     /// How well the disk is doing.
     pub fn health(&self) -> Health {
         let oldest = self.shared.queue.lock().oldest_unsynced();
-        let micros = self.shared.recent_sync_micros.load(Ordering::Relaxed);
         Health {
             oldest_unsynced: oldest.map_or(Duration::ZERO, |submitted| submitted.elapsed()),
-            recent_sync: Duration::from_micros(micros),
+            recent_sync: self.shared.recent_sync(),
         }
     }
 
@@ -107,7 +132,8 @@ impl<T> Log<T> {
     }
 
     pub(crate) fn close(&self) {
-        self.shared.queue.close();
+        self.shared.queue.lock().is_closed = true;
+        self.shared.bells.iter().for_each(|bell| _ = bell.notify_one());
     }
 }
 

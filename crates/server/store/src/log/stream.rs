@@ -1,170 +1,131 @@
-//! One stream of commits numbered from 1, dealt round the lanes so that their syncs can overlap.
-//!
-//! A lane has one commit in flight at most, and a commit counts only once all before it are synced.
-//! After a crash the stream therefore ends at its first gap.
+//! One stream of commits in a ring of files, which several threads write and sync at once.
 
 use super::{
-    Commit, Write,
-    disk::Faults,
-    lane::Lane,
-    panics,
-    spares::{Sizes, Spares},
+    commit::{Commit, Heading},
+    disk::{Access, Disk, DiskFile, RealDisk},
+    reader::{self, Contents, Visitor},
+    receipt::Receipt,
+    ring::{Place, Ring, Sizes, file_name},
 };
 use crate::{
     OpenError, Options,
-    directory::{Anchors, Directory},
+    directory::{Directory, StoreId},
+    error::{OrFatal, fatal},
 };
-use bytes::Bytes;
 use std::{
-    ops::RangeInclusive,
-    sync::{Arc, mpsc},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     thread,
+    time::Duration,
 };
-
-/// A lane's reader hands over commits until they are this many, or this large. It is two such batches ahead at most.
-const BATCH_COMMITS: usize = 32;
-const BATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct Stream {
-    lanes: Vec<Lane>,
+    pub(crate) ring: Ring,
+    pub(super) receipt: Receipt,
     pub(super) faults: Arc<Faults>,
-    /// Last, so that it outlives the lanes.
-    _anchors: Arc<Anchors>,
+    store: StoreId,
+}
+
+/// Faults to inject into syncs.
+#[derive(Default)]
+pub(super) struct Faults {
+    delay_nanos: AtomicU64,
+    fail: AtomicBool,
+}
+
+/// One thread's way into the stream. Each opens the file for itself, since Linux reports a failed
+/// write only once for each open file.
+pub(super) struct Appender<'a> {
+    stream: &'a Stream,
+    open: Option<(u64, Box<dyn DiskFile>)>,
 }
 
 impl Stream {
-    pub(crate) fn open(directory: &Directory, options: &Options) -> Result<Stream, OpenError> {
-        panics::stop_if_directory_fails();
-        let faults = Arc::new(Faults::default());
-        let sizes = Sizes::new(options, directory.lanes);
-        let open_lane = |number: u64| {
-            let path = directory.lane(number);
-            let id = directory.store.wrapping_add(number);
-            Lane::open(path, id, directory.is_new, sizes, Arc::clone(&faults))
-        };
-        let lanes = (0..directory.lanes).map(open_lane).collect::<Result<_, _>>()?;
-        faults.set_delay(options.sync_delay);
-        Ok(Stream { lanes, faults, _anchors: Arc::clone(&directory.anchors) })
+    /// Shows `visit` every commit in the directory's log. It changes none.
+    pub(crate) fn read(directory: &Directory, visit: Visitor) -> Result<Contents, OpenError> {
+        reader::read(&*disk_of(directory), directory.store, visit)
     }
 
-    pub(super) fn lane_count(&self) -> usize {
-        self.lanes.len()
+    /// Goes on from the end of a log that has been read.
+    pub(crate) fn open(
+        directory: &Directory,
+        options: &Options,
+        contents: Contents,
+    ) -> io::Result<Stream> {
+        let ring = Ring::open(disk_of(directory), Sizes::new(options), contents.extent);
+        let stream = Stream::new(ring, directory.store)?;
+        stream.faults.set_delay(options.sync_delay);
+        Ok(stream)
     }
 
-    pub(crate) fn spares(&self) -> impl Iterator<Item = Arc<Spares>> {
-        self.lanes.iter().map(|lane| Arc::clone(&lane.spares))
+    /// Begins a log with an empty commit.
+    pub(crate) fn create(
+        directory: &Directory,
+        options: &Options,
+        first: Heading,
+    ) -> io::Result<Stream> {
+        let ring = Ring::create(disk_of(directory), Sizes::new(options));
+        let stream = Stream::new(ring, directory.store)?;
+        stream.appender().append(first, &mut Commit::default());
+        Ok(stream)
     }
 
-    /// The index of the last commit before any gap.
-    pub(crate) fn last(&self) -> u64 {
-        self.next_of_each_lane().min().expect("there is a lane") - 1
+    pub(super) fn new(ring: Ring, store: StoreId) -> io::Result<Stream> {
+        let receipt = Receipt::open(&*ring.disk, store)?;
+        Ok(Stream { ring, receipt, faults: Arc::default(), store })
     }
 
-    /// Blanks the commits that a crash left beyond a gap, and fills the gap. Nobody was told of
-    /// them, unless one of them says that the missing commit had been synced.
-    pub(crate) fn close_gap(&self) -> Result<(), OpenError> {
-        let (last, lanes) = (self.last(), self.lanes.len() as u64);
-        let ends = self.next_of_each_lane().map(|next| next.saturating_sub(lanes));
-        let beyond: Vec<_> = ends.filter(|&end| end > last).collect();
-        for &index in &beyond {
-            if self.read(index)?.synced > last {
-                return Err(OpenError::damaged("acknowledged entries of the log are missing"));
-            }
+    pub(super) fn appender(&self) -> Appender<'_> {
+        Appender { stream: self, open: None }
+    }
+}
+
+fn disk_of(directory: &Directory) -> Arc<dyn Disk> {
+    Arc::new(RealDisk(Arc::clone(&directory.anchors)))
+}
+
+impl Appender<'_> {
+    /// Places, writes and syncs a commit, in a stream that nothing else is writing to.
+    pub(super) fn append(&mut self, heading: Heading, commit: &mut Commit) {
+        self.write(heading, self.stream.ring.place(heading.index, commit.bytes()), commit);
+        self.sync();
+    }
+
+    pub(super) fn write(&mut self, heading: Heading, place: Place, commit: &mut Commit) {
+        let Stream { ring, store, .. } = self.stream;
+        self.open.take_if(|(number, _)| *number != place.file);
+        let (_, file) = self.open.get_or_insert_with(|| {
+            let file = ring.disk.open(&file_name(place.file), Access::Direct);
+            (place.file, file.or_fatal("write the log"))
+        });
+        let write = |pages: &[u8]| file.write(place.offset, pages);
+        commit.seal(*store, (heading, place.link), write).or_fatal("write the log");
+    }
+
+    /// Makes durable what this appender last wrote.
+    pub(super) fn sync(&self) {
+        let (_, file) = self.open.as_ref().expect("a sync follows a write");
+        self.stream.faults.inject();
+        file.sync().or_fatal("sync the log");
+    }
+}
+
+impl Faults {
+    pub(super) fn set_delay(&self, delay: Duration) {
+        self.delay_nanos.store(delay.as_nanos() as u64, Relaxed);
+    }
+
+    pub(super) fn fail_next_sync(&self) {
+        self.fail.store(true, Relaxed);
+    }
+
+    fn inject(&self) {
+        thread::sleep(Duration::from_nanos(self.delay_nanos.load(Relaxed)));
+        if self.fail.load(Relaxed) {
+            fatal("sync the log", "injected failure");
         }
-        let Some(&end) = beyond.iter().max() else { return Ok(()) };
-        let blank = Commit { synced: last, writes: vec![], ..self.read(last)? };
-        // Backwards, so that the gap stays open until nothing is left behind it.
-        for index in (last + 1..=end).rev() {
-            self.append(index, self.encode(&blank, index));
-        }
-        Ok(())
-    }
-
-    pub(crate) fn read(&self, index: u64) -> Result<Commit, OpenError> {
-        let mut found = None;
-        self.replay(index..=index, |_, commit| found = Some(commit))?;
-        Ok(found.expect("a replay shows every commit"))
-    }
-
-    /// Shows `visit` some commits, in order. Each lane is read by a new thread, as it must be.
-    pub(crate) fn replay(
-        &self,
-        indexes: RangeInclusive<u64>,
-        mut visit: impl FnMut(u64, Commit),
-    ) -> Result<(), OpenError> {
-        thread::scope(|scope| {
-            let start_reader = |first: u64| {
-                let (sender, batches) = mpsc::sync_channel(1);
-                let mut indexes = (first..=*indexes.end()).step_by(self.lanes.len());
-                scope.spawn(move || {
-                    while let batch = self.read_batch(&mut indexes)
-                        && !batch.is_empty()
-                        && sender.send(batch).is_ok()
-                    {}
-                });
-                batches.into_iter().flatten()
-            };
-            let mut readers: Vec<_> =
-                indexes.clone().take(self.lanes.len()).map(start_reader).collect();
-            for (index, lane) in indexes.clone().zip((0..readers.len()).cycle()) {
-                visit(index, readers[lane].next().expect("a reader sends all its commits")?);
-            }
-            Ok(())
-        })
-    }
-
-    /// Reads the next few of `indexes`, which must all be in one lane.
-    fn read_batch(&self, indexes: impl Iterator<Item = u64>) -> Vec<Result<Commit, OpenError>> {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        for index in indexes.take(BATCH_COMMITS) {
-            let (lane, place) = self.locate(index);
-            let commit = lane.read(place);
-            bytes += commit.iter().flat_map(|it| &it.writes).map(Write::cost).sum::<usize>();
-            batch.push(commit);
-            if bytes >= BATCH_BYTES {
-                break;
-            }
-        }
-        batch
-    }
-
-    pub(super) fn encode(&self, commit: &Commit, index: u64) -> Bytes {
-        let (lane, place) = self.locate(index);
-        commit.encode(lane.id, place)
-    }
-
-    pub(crate) fn decode(&self, encoded: &[u8], index: u64) -> Result<Commit, OpenError> {
-        let (lane, place) = self.locate(index);
-        Commit::decode(encoded, lane.id, place)
-    }
-
-    /// Writes and syncs an encoded commit. The one before it in its lane must be synced.
-    pub(super) fn append(&self, index: u64, encoded: Bytes) {
-        let (lane, place) = self.locate(index);
-        lane.append(place, encoded);
-    }
-
-    /// Lets the commits before `index` go.
-    pub(crate) fn cut_before(&self, index: u64) {
-        for first_kept in (index..).take(self.lanes.len()) {
-            let (lane, place) = self.locate(first_kept);
-            lane.cut_before(place);
-        }
-    }
-
-    /// Frees the files that hold only commits which have been cut.
-    pub(crate) fn purge(&self) {
-        self.lanes.iter().for_each(Lane::purge);
-    }
-
-    /// A commit's lane, and its place there. An index of 0 is nowhere.
-    fn locate(&self, index: u64) -> (&Lane, u64) {
-        let lanes = self.lanes.len() as u64;
-        (&self.lanes[(index.saturating_sub(1) % lanes) as usize], index.div_ceil(lanes))
-    }
-
-    fn next_of_each_lane(&self) -> impl Iterator<Item = u64> {
-        let lanes = self.lanes.len() as u64;
-        self.lanes.iter().zip(1..).map(move |(lane, first)| first + lane.last() * lanes)
     }
 }

@@ -1,30 +1,29 @@
 //! The threads that write and sync the log. Quiet writes wait for all that they do.
 //!
 //! With one sync at a time, a job first waits out the sync under way, and so takes up to two.
-//! Here commits begin in turn and finish in turn, but their syncs overlap, each in its own lane.
+//! Here commits take their places in turn and finish in turn, but their syncs overlap.
 
-use super::{Commit, Log, Shared, Sink, Stream};
+use super::{
+    Log, Shared, Sink, Stream, Synced,
+    batch::Batch,
+    commit::Heading,
+    queue::{Next, Queue, Syncer},
+};
 use crate::{
     checkpoint::Backlog,
     signal::{self, Signal},
-    state::{Callback, State},
+    state::State,
 };
-use bytes::Bytes;
-use parking_lot::Mutex;
-use quillmark_model::Urgency;
+use parking_lot::{Condvar, Mutex};
 use quillmark_priority::Priority;
-use quillmark_telemetry::{Stage, Telemetry};
+use quillmark_telemetry::Telemetry;
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
-    },
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
 
-/// How long lazy jobs wait for a sync to ride on.
-const LAZY_WAIT: Duration = Duration::from_millis(5);
 const RECENT_SYNCS: usize = 9;
 
 pub(crate) struct Writer {
@@ -32,15 +31,10 @@ pub(crate) struct Writer {
     state: State,
     backlog: Arc<Backlog>,
     telemetry: Arc<Telemetry>,
-    /// Held by the thread that is to begin the next commit.
-    begun: Mutex<Begun>,
+    threads: usize,
+    /// The last commit that has been given its place.
+    placed: Signal<u64>,
     finished: Signal<Finished>,
-}
-
-/// The last commit that was begun.
-struct Begun {
-    index: u64,
-    at: Instant,
 }
 
 /// The last commit whose jobs have been told that they are durable.
@@ -50,30 +44,19 @@ struct Finished {
     recent_micros: [u64; RECENT_SYNCS],
 }
 
-/// A commit between its beginning and its finish.
-struct InFlight<T> {
-    index: u64,
-    encoded: Bytes,
-    started: Instant,
-    bytes: usize,
-    waits: Vec<(Urgency, Instant)>,
-    done: Vec<T>,
-    callbacks: Vec<Callback>,
-}
-
 impl Writer {
+    /// For a stream that ends where `state` knows it to be synced.
     pub(crate) fn new(
         stream: Arc<Stream>,
         state: State,
         backlog: Arc<Backlog>,
         telemetry: Arc<Telemetry>,
+        threads: usize,
     ) -> Writer {
-        let index = stream.last();
-        state.note_synced(index);
-        let begun = Mutex::new(Begun { index, at: Instant::now() });
-        let finished = Signal::<Finished>::default();
-        finished.lock().index = index;
-        Writer { stream, state, backlog, telemetry, begun, finished }
+        let index = state.synced();
+        stream.receipt.note(index);
+        let finished = Signal::new(Finished { index, ..Finished::default() });
+        Writer { stream, state, backlog, telemetry, threads, placed: Signal::new(index), finished }
     }
 
     pub(crate) fn start<T: Send + 'static>(
@@ -81,100 +64,101 @@ impl Writer {
         sink: impl Sink<T>,
     ) -> (Log<T>, Vec<JoinHandle<()>>) {
         let shared = Arc::new(Shared {
-            queue: Signal::default(),
+            queue: Mutex::new(Queue::new(self.state.synced())),
+            bells: (0..self.threads).map(|_| Condvar::new()).collect(),
             faults: Arc::clone(&self.stream.faults),
-            queued_bytes: AtomicUsize::new(0),
-            recent_sync_micros: AtomicU64::new(0),
+            queued_bytes: 0.into(),
+            recent_sync_micros: 0.into(),
         });
         let log = Arc::downgrade(&shared);
         self.state.vouch_with(move |then| {
             if let Some(log) = log.upgrade() {
-                log.queue.lock().call_after_sync(then);
-                log.queue.notify();
+                log.change(|queue| queue.call_after_sync(then));
             }
         });
         let (writer, sink) = (Arc::new(self), Arc::new(sink));
-        let start_thread = |_| {
+        let start_thread = |syncer| {
             let (writer, sink, shared) = (writer.clone(), sink.clone(), shared.clone());
             signal::spawn("log", move || {
                 Priority::Prompt.adopt();
                 // Or an injected delay would be 50 µs longer than asked for.
                 #[cfg(target_os = "linux")]
                 let _ = nix::sys::prctl::set_timerslack(1);
-                while writer.commit_once(&shared, &*sink).is_some() {}
+                writer.run(syncer, &shared, &*sink);
             })
         };
-        let threads = (0..writer.stream.lane_count()).map(start_thread).collect();
+        let threads = (0..writer.threads).map(start_thread).collect();
         (Log { shared }, threads)
     }
 
-    /// There are as many threads as lanes, so a commit's lane is always free.
-    fn commit_once<T>(&self, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
-        let commit = self.begin(shared)?;
-        self.stream.append(commit.index, commit.encoded.clone());
-        self.finish(commit, shared, sink)
-    }
+    fn run<T>(&self, syncer: Syncer, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
+        let (mut appender, mut batch) = (self.stream.appender(), Batch::default());
+        loop {
+            let index = self.begin(syncer, shared, &mut batch)?;
+            let mut placed = self.placed.wait(|placed| placed + 1 == index)?;
+            let place = self.stream.ring.place(index, batch.commit.bytes());
+            // In turn, so that no commit vouches for less than the one before it.
+            let (synced, flushed) = (self.state.synced(), self.state.flushed());
+            *placed = index;
+            drop(placed);
+            self.placed.notify();
 
-    fn begin<T>(&self, shared: &Shared<T>) -> Option<InFlight<T>> {
-        let mut begun = self.begun.lock();
-        // Evenly spread, or the syncs would soon all start together and be as good as one.
-        let sync_time = Duration::from_micros(shared.recent_sync_micros.load(Ordering::Relaxed));
-        let stagger = sync_time / self.stream.lane_count() as u32;
-        drop(shared.queue.wait(|queue| queue.needs_sync())?);
-        let early = stagger.saturating_sub(begun.at.elapsed());
-        drop(shared.queue.wait_for(early, |queue| queue.is_idle())?);
-        let (jobs, callbacks) =
-            shared.queue.wait_for(LAZY_WAIT, |queue| queue.is_urgent())?.begin_sync();
+            let started = Instant::now();
+            appender.write(Heading { index, synced, flushed }, place, &mut batch.commit);
+            appender.sync();
+            let (sync_time, jobs) = (started.elapsed(), batch.done.len());
 
-        let mut writes = Vec::with_capacity(jobs.len());
-        let mut waits = Vec::with_capacity(jobs.len());
-        let mut done = Vec::with_capacity(jobs.len());
-        let mut bytes = 0;
-        for waiting in jobs {
-            bytes += waiting.job.write.cost();
-            waits.push((waiting.job.urgency, waiting.submitted));
-            done.push(waiting.job.then);
-            writes.extend(Some(waiting.job.write).filter(|write| !write.is_empty()));
+            let mut finished = self.finished.wait(|finished| finished.index + 1 == index)?;
+            let durable = self.announce(index, &mut batch, shared, sink);
+            let (used_bytes, records) = (place.used_bytes, batch.commit.records().into());
+            let is_open = self.backlog.push(Synced { index, used_bytes, records });
+            shared.recent_sync_micros.store(finished.advance(sync_time), Relaxed);
+            drop(finished);
+            self.finished.notify();
+
+            batch.report(&self.telemetry, durable, sync_time);
+            batch.clear(jobs);
+            is_open?;
         }
-        let (index, flushed) = (begun.index + 1, self.state.flushed());
-        let commit = Commit { synced: self.state.synced(), flushed, writes };
-        let encoded = self.stream.encode(&commit, index);
-
-        let started = Instant::now();
-        *begun = Begun { index, at: started };
-        Some(InFlight { index, encoded, started, bytes, waits, done, callbacks })
     }
 
-    fn finish<T>(
+    /// Waits until this thread is to sync, and fills `batch`. Returns its index, or `None` once closed.
+    fn begin<T>(&self, syncer: Syncer, shared: &Shared<T>, batch: &mut Batch<T>) -> Option<u64> {
+        let (mut queue, bell) = (shared.queue.lock(), &shared.bells[syncer]);
+        queue.rest(syncer);
+        let now = loop {
+            let now = (!queue.is_closed).then(Instant::now)?;
+            match queue.next(syncer, now) {
+                Next::Begin => break now,
+                Next::SleepUntil(due) => _ = bell.wait_until(&mut queue, due),
+                Next::Sleep => bell.wait(&mut queue),
+            }
+        };
+        let spacing = shared.recent_sync() / self.threads as u32;
+        let (index, others) = queue.begin_sync(syncer, batch, now + spacing);
+        let next = queue.call();
+        drop(queue);
+        shared.wake(next);
+        others.into_iter().for_each(|waiting| batch.push(waiting.job, waiting.submitted));
+        Some(index)
+    }
+
+    /// Tells everyone that a commit and all before it are synced. Returns when that was.
+    fn announce<T>(
         &self,
-        commit: InFlight<T>,
+        index: u64,
+        batch: &mut Batch<T>,
         shared: &Shared<T>,
         sink: &impl Sink<T>,
-    ) -> Option<()> {
-        let InFlight { index, encoded, started, bytes, waits, done, callbacks } = commit;
-        let sync_time = started.elapsed();
-        let mut finished = self.finished.wait(|finished| finished.index + 1 == index)?;
-        let now = Instant::now();
+    ) -> Instant {
+        self.stream.receipt.note(index);
         self.state.note_synced(index);
-        shared.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
-        let may_start_early = shared.queue.lock().end_sync();
-        sink.synced(done);
-        callbacks.into_iter().for_each(|then| then());
-        if may_start_early {
-            shared.queue.notify();
-        }
-        let is_open = self.backlog.push(index, encoded);
-        let median_micros = finished.advance(sync_time);
-        shared.recent_sync_micros.store(median_micros, Ordering::Relaxed);
-        drop(finished);
-        self.finished.notify();
-
-        for &(urgency, submitted) in waits.iter().filter(|(urgency, _)| *urgency != Urgency::Lazy) {
-            self.telemetry.record(Stage::Log, urgency == Urgency::Hot, now - submitted);
-        }
-        let any_quiet = waits.iter().any(|(urgency, _)| *urgency == Urgency::Quiet);
-        self.telemetry.record(Stage::Sync, !any_quiet, sync_time);
-        is_open
+        shared.queued_bytes.fetch_sub(batch.bytes, Relaxed);
+        shared.queue.lock().end_sync();
+        let now = Instant::now();
+        sink.synced(mem::take(&mut batch.done));
+        batch.callbacks.drain(..).for_each(|then| then());
+        now
     }
 }
 

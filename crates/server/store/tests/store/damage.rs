@@ -1,15 +1,12 @@
 //! Torn writes are dropped. Anything worse is reported, and reported again at the next start.
 //!
-//! These logs have one lane. What can happen between lanes is in `lanes.rs`.
+//! These logs sync one commit at a time. What can happen when syncs overlap is in `gaps.rs`.
 
 use crate::fixture::*;
-use quillmark_model::Data;
-use quillmark_store::{Options, set_aside};
+use quillmark_model::{Data, LogRecord, Tail};
+use quillmark_store::{Options, Write, set_aside};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
 use tempfile::{TempDir, tempdir};
 
 /// A closed store whose group 1 has entries `2..=last`. A power cut has taken its receipt, so
@@ -22,7 +19,7 @@ fn store_with(last: u64, bytes: usize) -> TempDir {
 
 fn killed_store_with(last: u64, bytes: usize) -> TempDir {
     let directory = tempdir().unwrap();
-    let node = Node::open_with(&directory, Options { log_lanes: 1, ..small() }).unwrap();
+    let node = Node::open(&directory);
     (2..=last).for_each(|index| node.append(1, index, bytes));
     directory
 }
@@ -32,18 +29,21 @@ fn receipt(directory: &TempDir) -> PathBuf {
 }
 
 fn log_files(directory: &TempDir) -> Vec<PathBuf> {
-    files(directory.path().join("log/0"), ".raftlog")
+    files(directory.path().join("log/0"), ".commits")
 }
 
-fn offset_of(file: &Path, index: u64) -> usize {
-    memchr::memmem::find(&fs::read(file).unwrap(), &payload(index, 15)).unwrap()
+/// Where the commit of an entry lies.
+fn commit_of(directory: &TempDir, index: u64, bytes: usize) -> (PathBuf, Range<usize>) {
+    let find = |file| {
+        commit_around(&fs::read(&file).ok()?, &payload(index, bytes)).map(|bytes| (file, bytes))
+    };
+    log_files(directory).into_iter().find_map(find).unwrap()
 }
 
 /// The disk keeps any subset of the sectors of the write under way, over zeros or old entries.
 #[test]
 fn a_power_cut_loses_only_the_write_that_it_tears() {
     let (directory, mut random) = (store_with(1, 0), StdRng::seed_from_u64(1));
-    let log = directory.path().join("log/0");
     let (mut last, mut torn) = (1, 0);
     for round in 0..60 {
         let node = Node::open(&directory);
@@ -60,13 +60,20 @@ fn a_power_cut_loses_only_the_write_that_it_tears() {
             node.flush();
             continue;
         }
-        let file = files(&log, ".raftlog").pop().unwrap();
-        let (before, noted) = (fs::read(&file).unwrap(), fs::read(receipt(&directory)).unwrap());
-        node.append(1, last + 1, random.random_range(0..8000));
         drop(node);
+        // A start moves no file, so what a commit overwrites can be noted beforehand.
+        let read = |file: PathBuf| (file.clone(), fs::read(file).unwrap());
+        let mut before = BTreeMap::from_iter(log_files(&directory).into_iter().map(read));
+        let noted = fs::read(receipt(&directory)).unwrap();
+        // Its contents are like no other entry's, not even one that was torn.
+        let (name, bytes) = (1_000_000 + round, random.random_range(0..8000).max(15));
+        let record = Tail { entries: tail(name, bytes).entries, ..tail(last + 1, 0) };
+        let node = Node::open_with(&directory, Options { checkpoint_bytes: u64::MAX, ..small() });
+        node.unwrap().sync(Write::Record(1, LogRecord::Tail(record)));
         // The sync never returned.
         fs::write(receipt(&directory), noted).unwrap();
-        if files(&log, ".raftlog").last() == Some(&file) && tear(&file, before, &mut random) {
+        let (file, _) = commit_of(&directory, name, bytes);
+        if tear(&file, before.remove(&file).unwrap_or_default(), &mut random) {
             torn += 1;
         } else {
             last += 1;
@@ -82,16 +89,15 @@ fn a_crash_while_changing_files_loses_nothing() {
     let mut last = 30;
     for spare in [vec![0; 256 << 10], oldest, vec![]] {
         let node = Node::open(&directory);
-        let count = log_files(&directory).len();
-        let mut noted = Vec::new();
-        while log_files(&directory).len() == count {
+        let (full, mut noted) = (commit_of(&directory, last, 10_000).0, Vec::new());
+        while commit_of(&directory, last, 10_000).0 == full {
             noted = fs::read(receipt(&directory)).unwrap();
             last += 1;
             node.append(1, last, 10_000);
         }
         drop(node);
         // The spare got its name, but none of what was written to it.
-        fs::write(log_files(&directory).pop().unwrap(), spare).unwrap();
+        fs::write(commit_of(&directory, last, 10_000).0, spare).unwrap();
         fs::write(receipt(&directory), noted).unwrap();
         last -= 1;
         assert_eq!(Node::open(&directory).recovered_tail(1).entries.len() as u64, last - 1);
@@ -101,8 +107,8 @@ fn a_crash_while_changing_files_loses_nothing() {
 #[test]
 fn any_damaged_byte_of_an_earlier_entry_is_reported() {
     let directory = store_with(6, 15);
-    let file = log_files(&directory).pop().unwrap();
-    for offset in offset_of(&file, 3)..offset_of(&file, 4) {
+    let (file, bytes) = commit_of(&directory, 3, 15);
+    for offset in bytes {
         flip_byte(&file, offset);
         assert_damaged(&directory);
         flip_byte(&file, offset);
@@ -113,16 +119,17 @@ fn any_damaged_byte_of_an_earlier_entry_is_reported() {
 #[test]
 fn damage_to_an_older_file_is_reported() {
     let directory = store_with(60, 10_000);
-    let file = &log_files(&directory)[1];
+    let (file, bytes) = &commit_of(&directory, 30, 10_000);
     let (contents, kept) = (fs::read(file).unwrap(), directory.path().join(".kept"));
-    for offset in [0, 30, contents.len() / 2, contents.len() - 1000, contents.len() - 1] {
+    let last =
+        (30..60).rev().find_map(|it| commit_around(&contents, &payload(it, 10_000))).unwrap();
+    for offset in [0, 30, bytes.start + 5000, last.end - 1000, last.end - 1] {
         flip_byte(file, offset);
         assert_damaged(&directory);
         flip_byte(file, offset);
     }
     // Cut at the boundary between two entries, so that every checksum is right.
-    let stride = offset_of(file, 31) - offset_of(file, 30);
-    fs::write(file, &contents[..contents.len() - stride]).unwrap();
+    fs::write(file, &contents[..last.start]).unwrap();
     assert_damaged(&directory);
     fs::rename(file, kept).unwrap();
     assert_damaged(&directory);
@@ -138,10 +145,9 @@ fn a_damaged_header_of_the_newest_file_is_reported() {
 #[test]
 fn any_damage_to_the_last_entry_is_reported_unless_the_power_failed_too() {
     let directory = killed_store_with(6, 15);
-    let file = log_files(&directory).pop().unwrap();
-    let (contents, end) = (fs::read(&file).unwrap(), offset_of(&file, 6) + 15);
-    let start = end - (offset_of(&file, 6) - offset_of(&file, 5));
-    for offset in start..end {
+    let (file, bytes) = commit_of(&directory, 6, 15);
+    let contents = fs::read(&file).unwrap();
+    for offset in bytes {
         flip_byte(&file, offset);
         assert_damaged(&directory);
         fs::write(&file, &contents[..offset]).unwrap();
@@ -169,8 +175,9 @@ fn a_damaged_last_entry_is_reported_if_it_was_applied() {
     node.state.write(1, &applied(6), &[]);
     node.flush();
     drop(node);
-    let file = log_files(&directory).pop().unwrap();
-    flip_byte(&file, offset_of(&file, 6));
+    fs::remove_file(receipt(&directory)).unwrap();
+    let (file, bytes) = commit_of(&directory, 6, 15);
+    flip_byte(&file, bytes.end - 15);
     assert_damaged(&directory);
 }
 

@@ -20,56 +20,8 @@ fn refuses_a_directory_that_is_not_its_to_use() {
     drop(node);
     assert!(matches!(error(Options { node: 2, ..small() }), OpenError::OtherNode { owner: 1 }));
 
-    fs::write(directory.path().join("identity"), "quillmark 10\n").unwrap();
-    assert!(matches!(error(small()), OpenError::UnknownFormat { found: 10 }));
-}
-
-#[test]
-fn an_earlier_store_gets_the_new_format_once_it_has_been_accepted() {
-    for earlier in ["quillmark 5\n", "quillmark 6\n", "quillmark 7\n", "quillmark 8\n"] {
-        let directory = tempdir().unwrap();
-        Node::open(&directory).append(1, 2, 10);
-        let identity = || fs::read_to_string(directory.path().join("identity")).unwrap();
-        let new = identity();
-        let fields = new.split_once("checksum").unwrap().0.strip_prefix("quillmark 9\n").unwrap();
-        fs::write(directory.path().join("identity"), format!("{earlier}{fields}")).unwrap();
-        // As if an earlier try had been cut short.
-        fs::write(directory.path().join("identity.new"), "quill").unwrap();
-
-        assert!(Node::open_with(&directory, Options { node: 2, ..small() }).is_err());
-        assert!(identity().starts_with(earlier));
-        assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 1);
-        assert_eq!(identity(), new);
-    }
-}
-
-/// Gives the store in `directory` another format, and leaves out the checksum.
-fn set_format(directory: impl AsRef<Path>, format: u32) {
-    let path = directory.as_ref().join("identity");
-    let text = fs::read_to_string(&path).unwrap();
-    let fields = text.split_once('\n').unwrap().1.split_once("checksum").unwrap().0;
-    fs::write(path, format!("quillmark {format}\n{fields}")).unwrap();
-}
-
-fn format_of(directory: impl AsRef<Path>) -> u32 {
-    let text = fs::read_to_string(directory.as_ref().join("identity")).unwrap();
-    text.split_whitespace().nth(1).unwrap().parse().unwrap()
-}
-
-#[test]
-fn an_earlier_store_takes_no_record_while_its_release_would_still_open_it() {
-    let directory = tempdir().unwrap();
-    Node::open(&directory).append(1, 2, 10);
-    set_format(&directory, 5);
-    // The new identity cannot be written.
-    fs::create_dir(directory.path().join("identity.new")).unwrap();
-    assert!(Node::open_with(&directory, small()).is_err());
-    assert_eq!(format_of(&directory), 5);
-
-    fs::remove_dir(directory.path().join("identity.new")).unwrap();
-    let node = Node::open(&directory);
-    assert!(format_of(&directory) > 5);
-    assert_eq!(node.recovered_tail(1).entries.len(), 1);
+    fs::write(directory.path().join("identity"), "quillmark 11\n").unwrap();
+    assert!(matches!(error(small()), OpenError::UnknownFormat { found: 11 }));
 }
 
 #[test]
@@ -91,7 +43,7 @@ fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format()
         "server/store/src/state/record.rs",
         "server/store/src/state/history.rs",
     ];
-    let rows = [(6, [2, 2, 1, 1, 2]), (9, [3, 2, 1, 1, 2])];
+    let rows = [(6, [2, 2, 1, 1, 2]), (9, [3, 2, 1, 1, 2]), (10, [3, 2, 2, 1, 2])];
 
     let latest_version = |source| {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(source);
@@ -114,6 +66,7 @@ fn the_sample_of_an_identity_is_still_read() {
         include_str!("../samples/identity-7"),
         include_str!("../samples/identity-8"),
         include_str!("../samples/identity-9"),
+        include_str!("../samples/identity-10"),
     ];
     for sample in samples {
         let directory = tempdir().unwrap();
@@ -216,7 +169,7 @@ fn a_strangers_files_under_the_stores_own_names_are_left_alone() {
 fn a_part_that_is_not_mounted_or_is_another_stores_is_not_damage() {
     let other = tempdir().unwrap();
     Node::open(&other).append(1, 2, 10);
-    for part in ["log", "log/1", "state"] {
+    for part in ["log", "log/0", "state"] {
         let (directory, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
         Node::open(&directory).append(1, 2, 10);
         let (path, away) = (directory.path().join(part), elsewhere.path().join("part"));
@@ -240,7 +193,7 @@ fn a_strangers_files_in_a_store_are_never_moved_or_deleted() {
     let beside = ["lost+found/#12", ".hidden"];
     beside.iter().for_each(|file| plant(&directory, file));
     drop(Node::open(&directory));
-    let inside = ["log/app.log", "log/0/my.spare", "log/0/my.raftlog", "state/notes"];
+    let inside = ["log/app.log", "log/0/my.spare", "log/0/my.commits", "state/notes"];
     for file in inside {
         plant(&directory, file);
         drop(Node::open(&directory));
@@ -264,7 +217,7 @@ fn a_strangers_files_in_a_store_are_never_moved_or_deleted() {
 
 #[test]
 fn a_new_store_takes_an_empty_disk_for_any_part_and_closes_it_to_others() {
-    for part in ["log", "log/1", "state"] {
+    for part in ["log", "log/0", "state"] {
         let (directory, disk) = (tempdir().unwrap(), tempdir().unwrap());
         let (path, identity) = (directory.path().join(part), directory.path().join("identity"));
         fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -278,7 +231,7 @@ fn a_new_store_takes_an_empty_disk_for_any_part_and_closes_it_to_others() {
         Node::open(&directory).append(1, 2, 10);
         assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 1);
         assert!(path.is_symlink() && path.join("lost+found").exists());
-        for used in ["log/1", "state"] {
+        for used in ["log/0", "state"] {
             let mode = fs::metadata(directory.path().join(used)).unwrap().permissions().mode();
             assert_eq!(mode & 0o007, 0, "{used}");
         }
@@ -289,7 +242,7 @@ fn a_new_store_takes_an_empty_disk_for_any_part_and_closes_it_to_others() {
 fn a_new_store_never_clears_a_disk_that_holds_part_of_another() {
     let other = tempdir().unwrap();
     Node::open(&other).append(1, 2, 10);
-    for part in ["log", "log/1", "state"] {
+    for part in ["log", "log/0", "state"] {
         let directory = tempdir().unwrap();
         let (path, identity) = (directory.path().join(part), directory.path().join("identity"));
         drop(Node::open(&directory));

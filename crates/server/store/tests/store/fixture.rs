@@ -7,6 +7,7 @@ use quillmark_store::{Job, Log, OpenError, Options, Recovered, Sink, State, Stor
 use rand::{Rng, rngs::StdRng};
 use std::{
     fs,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -15,6 +16,7 @@ use std::{
 };
 
 const SECTOR: usize = 512;
+pub(crate) const PAGE: usize = 4096;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
 pub(crate) const SUCCESSOR: ReplicaId = ReplicaId(2 << 20 | 1);
@@ -175,6 +177,24 @@ pub(crate) fn copy_tree(from: impl AsRef<Path>, to: impl AsRef<Path>) {
         let target = to.as_ref().join(path.file_name().unwrap());
         if path.is_dir() { copy_tree(path, target) } else { _ = fs::copy(path, target).unwrap() }
     }
+}
+
+/// Gives the store in `directory` another format, and leaves out the checksum.
+pub(crate) fn set_format(directory: impl AsRef<Path>, format: u32) {
+    let path = directory.as_ref().join("identity");
+    let text = fs::read_to_string(&path).unwrap();
+    let fields = text.split_once('\n').unwrap().1.split_once("checksum").unwrap().0;
+    fs::write(path, format!("quillmark {format}\n{fields}")).unwrap();
+}
+
+pub(crate) fn format_of(directory: impl AsRef<Path>) -> u32 {
+    let text = fs::read_to_string(directory.as_ref().join("identity")).unwrap();
+    text.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+/// Where in a file of the log the commit lies that ends with `data`, and has little else.
+pub(crate) fn commit_around(contents: &[u8], data: &[u8]) -> Option<Range<usize>> {
+    memchr::memmem::find(contents, data).map(|start| start / PAGE * PAGE..start + data.len())
 }
 
 pub(crate) fn flip_byte(path: &Path, offset: usize) {

@@ -10,7 +10,7 @@ mod directory;
 mod fixture;
 mod footers;
 mod full_disk;
-mod lanes;
+mod gaps;
 mod lingering;
 mod log;
 mod manifest;

@@ -102,7 +102,7 @@ fn crash_often(seed: u64) {
     let (groups, values) = Default::default();
     let mut model = Model { random: StdRng::seed_from_u64(seed), groups, values, syncs: 0 };
     // A cut is made in the background, and a crash can come first. So it goes on until one was made.
-    let is_cut = || !directory.path().join("log/0/0000000000000001.raftlog").exists();
+    let is_cut = || !directory.path().join("log/0/0000000000000001.commits").exists();
     for _ in (0..200).take_while(|&round| round < 10 || !is_cut()) {
         let node = Node::open(&directory);
         model.check(&node);
@@ -119,7 +119,8 @@ fn crash_often(seed: u64) {
 #[test]
 fn a_checkpoint_cut_short_is_not_replayed_into() {
     let directory = tempdir().unwrap();
-    let node = Node::open(&directory);
+    // All is in one file, which a checkpoint cannot free. One that was cut short would have freed none.
+    let node = Node::open_with(&directory, Options { log_file_bytes: 1 << 20, ..small() }).unwrap();
     (2..=21).for_each(|index| node.append(1, index, 10));
     // Folding entry 21 into the record that this leaves would make a gap.
     node.append(1, 8, 20);

@@ -1,0 +1,151 @@
+//! Reads one lane of an earlier log: files of raft-engine 0.4, holding commits numbered from 1.
+//!
+//! ```text
+//! file    a header, and then batches; what follows them is zeros, torn, or left from an earlier use
+//! batch   its length << 8, and where its items begin, as big-endian u64s
+//!         entries and their CRC-32, unless there are none
+//!         items, and their CRC-32 XOR the file's number
+//! entry   as protobuf, the index in field 3 and the commit in field 4
+//! commit  a label, the layout's number, and postcard's encoding
+//! label   the lane's id and the index, as little-endian u64s, and their CRC-32
+//! ```
+//!
+//! The items only repeat where the entries are, and say which are no longer needed. The engine copied
+//! some old entries into `.rewrite` files, and a later entry replaces one with the same index.
+
+use super::{EarlierCommit, LAYOUT};
+use crate::{
+    OpenError,
+    files::names,
+    log::disk::DiskFile,
+    ownership::{RECEIPT, is_log_file},
+};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+const FILE_HEADER_BYTES: usize = 69;
+const BATCH_HEADER_BYTES: usize = 16;
+const LABEL_BYTES: usize = 20;
+const INDEX_TAG: u8 = 3 << 3;
+const COMMIT_TAG: u8 = 4 << 3 | 2;
+
+pub(super) struct Lane {
+    id: u64,
+    files: Vec<File>,
+    /// Which of those each commit is in, and where.
+    commits: BTreeMap<u64, (usize, Range<usize>)>,
+}
+
+impl Lane {
+    /// A commit was written only once the one before it in its lane was synced. So the commit after
+    /// the last readable one was merely torn, unless it has a receipt or there is a trace of yet another.
+    pub(super) fn open(path: &Path, id: u64) -> Result<Lane, OpenError> {
+        let mut lane = Lane { id, files: Vec::new(), commits: BTreeMap::new() };
+        let mut synced = match fs::read(path.join(RECEIPT)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            receipt => lane.highest_label(&receipt?),
+        };
+        let mut names = names(path)?;
+        names.sort();
+        for name in names.iter().filter(|name| is_log_file(name, "rewrite")) {
+            lane.add_file(path, name)?;
+        }
+        let (mut has_ended, mut goes_on_after_end) = (false, false);
+        for name in names.iter().filter(|name| is_log_file(name, "raftlog")) {
+            let (contents, end) = lane.add_file(path, name)?;
+            let unread = contents.get(end..).unwrap_or_default();
+            synced = synced.max(lane.highest_label(unread).saturating_sub(1));
+            goes_on_after_end |= has_ended && end > FILE_HEADER_BYTES;
+            has_ended |= !unread.is_empty();
+        }
+        if goes_on_after_end || lane.last() < synced.max(1) {
+            let path = path.display();
+            return Err(OpenError::damaged(format_args!("synced entries of {path} are missing")));
+        }
+        Ok(lane)
+    }
+
+    pub(super) fn last(&self) -> u64 {
+        self.commits.last_key_value().map_or(0, |(&index, _)| index)
+    }
+
+    pub(super) fn read(&self, index: u64) -> Result<EarlierCommit, OpenError> {
+        let Some((file, range)) = self.commits.get(&index) else {
+            return Err(OpenError::damaged("the log lacks entries that the state store needs"));
+        };
+        let mut bytes = vec![0; range.len()];
+        self.files[*file].read_exact_at(&mut bytes, range.start as u64)?;
+        match bytes.strip_prefix(&self.label(index)) {
+            Some([LAYOUT, body @ ..]) => Ok(postcard::from_bytes(body)?),
+            Some(&[found, ..]) => Err(OpenError::UnknownFormat { found: found.into() }),
+            _ => Err(OpenError::damaged("the log comes from another disk")),
+        }
+    }
+
+    /// Notes the commits in a file. Returns its contents, and where its batches end.
+    fn add_file(&mut self, directory: &Path, name: &str) -> Result<(Vec<u8>, usize), OpenError> {
+        let (mut file, mut contents) = (File::open(directory.join(name))?, Vec::new());
+        file.settle()?;
+        file.read_to_end(&mut contents)?;
+        let number = name[..16].parse::<u64>().map_err(OpenError::damaged)?;
+        let mut offset = FILE_HEADER_BYTES;
+        while let Some((length, mut entries)) = batch_at(&contents, offset, number as u32) {
+            let entries_end = offset + BATCH_HEADER_BYTES + entries.len();
+            while !entries.is_empty() {
+                // Postcard's integers and byte strings are protobuf's.
+                let ((INDEX_TAG, index, COMMIT_TAG, commit), rest) =
+                    postcard::take_from_bytes::<(u8, u64, u8, &[u8])>(entries)?
+                else {
+                    return Err(OpenError::damaged(format_args!("{name} is another program's")));
+                };
+                let end = entries_end - rest.len();
+                self.commits.insert(index, (self.files.len(), end - commit.len()..end));
+                entries = rest;
+            }
+            offset += length;
+        }
+        self.files.push(file);
+        Ok((contents, offset))
+    }
+
+    fn label(&self, index: u64) -> [u8; LABEL_BYTES] {
+        let mut label = [0; LABEL_BYTES];
+        label[..8].copy_from_slice(&self.id.to_le_bytes());
+        label[8..16].copy_from_slice(&index.to_le_bytes());
+        let checksum = crc32fast::hash(&label[..16]);
+        label[16..].copy_from_slice(&checksum.to_le_bytes());
+        label
+    }
+
+    /// The highest index that has its label somewhere in `bytes`, or 0.
+    fn highest_label(&self, bytes: &[u8]) -> u64 {
+        let index_at = |start: usize| {
+            let found = bytes[start..].first_chunk::<LABEL_BYTES>()?;
+            let index = u64::from_le_bytes(*found[8..].first_chunk()?);
+            (*found == self.label(index)).then_some(index)
+        };
+        let id = self.id.to_le_bytes();
+        memchr::memmem::find_iter(bytes, &id).filter_map(index_at).max().unwrap_or(0)
+    }
+}
+
+/// The length and the entries of the batch at `offset`, if it is whole and belongs to this file.
+fn batch_at(contents: &[u8], offset: usize, file_number: u32) -> Option<(usize, &[u8])> {
+    let batch = contents.get(offset..)?;
+    let word = |at: usize| Some(u64::from_be_bytes(*batch.get(at..)?.first_chunk()?) as usize);
+    let (length, items) = (word(0)? >> 8, word(8)?);
+    checked(batch.get(items..length)?, file_number)?;
+    let entries = batch.get(BATCH_HEADER_BYTES..items)?;
+    Some((length, if entries.is_empty() { entries } else { checked(entries, 0)? }))
+}
+
+fn checked(bytes: &[u8], signature: u32) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(body) ^ signature == u32::from_le_bytes(*checksum)).then_some(body)
+}

@@ -1,0 +1,233 @@
+//! The log's files on a simulated disk. A seed decides how the steps of four overlapping syncs and
+//! of the work on files follow each other, and at which call the process dies or the power fails.
+
+mod disk;
+
+use super::{
+    Write,
+    block::PAGE_BYTES,
+    commit::{Commit, Heading, LABEL_BYTES},
+    disk::Disk,
+    reader::{self, Contents},
+    ring::{Place, Ring, Sizes, file_name},
+    stream::{Appender, Stream},
+};
+use crate::{OpenError, ownership::RECEIPT};
+use disk::{Image, SECTOR_BYTES, SimulatedDisk};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    env,
+    sync::Arc,
+};
+
+const STORE: u64 = 7;
+const OVERLAP: usize = 4;
+const PAGE: u64 = PAGE_BYTES as u64;
+
+struct World {
+    seed: u64,
+    random: StdRng,
+    sizes: Sizes,
+    image: Image,
+    /// The latest commit that was begun under each index.
+    commits: BTreeMap<u64, Begun>,
+    /// The last commit that someone has been told of, by its sync or by a start.
+    told: u64,
+    cut: u64,
+    /// How often a commit was synced and yet lost, since one before it was not.
+    overtakers: u64,
+}
+
+struct Begun {
+    heading: Heading,
+    place: Place,
+    records: Vec<u8>,
+    is_written: bool,
+    is_synced: bool,
+}
+
+impl World {
+    fn new(seed: u64) -> World {
+        let mut random = StdRng::seed_from_u64(seed);
+        let sizes = Sizes {
+            file_bytes: random.random_range(2..16) * PAGE,
+            max_spares: random.random_range(1..4),
+            request_bytes: random.random_range(1..6) * PAGE,
+        };
+        let (image, commits, overtakers) = Default::default();
+        let mut world = World { seed, random, sizes, image, commits, told: 1, cut: 1, overtakers };
+        let disk = SimulatedDisk::new(Image::default(), u64::MAX);
+        let stream = Stream::new(Ring::create(Arc::new(disk.clone()), sizes), STORE).unwrap();
+        let (mut commit, mut appender) = (Commit::default(), stream.appender());
+        world.begin(&stream, Heading { index: 1, ..Heading::default() }, &mut commit);
+        (0..2).for_each(|_| world.advance(1, &mut appender, &mut commit));
+        world.image = disk.remains();
+        world.image.cut_power(&mut world.random);
+        world
+    }
+
+    /// One life of a process.
+    fn live(&mut self) {
+        let most_calls = [20, 300][self.random.random_range(0..2)];
+        let disk = SimulatedDisk::new(self.image.clone(), self.random.random_range(0..most_calls));
+        let log = self.read(&disk).unwrap_or_else(|error| panic!("seed {}: {error}", self.seed));
+        if !disk.is_dead() {
+            self.told = log.last.index;
+            let lost = self.commits.split_off(&(self.told + 1));
+            self.overtakers += lost.values().filter(|commit| commit.is_synced).count() as u64;
+            if self.random.random_bool(0.1) {
+                self.sizes.file_bytes = self.random.random_range(2..16) * PAGE;
+            }
+            let ring = Ring::open(Arc::new(disk.clone()), self.sizes, log.extent);
+            self.work(&Stream::new(ring, STORE).unwrap(), &disk);
+        }
+        self.image = disk.remains();
+    }
+
+    /// Demands all that anyone was told of, and nothing but the latest commit of each index.
+    fn read(&self, disk: &SimulatedDisk) -> Result<Contents, OpenError> {
+        let (seed, mut next) = (self.seed, None);
+        let log = reader::read(disk, STORE, &mut |commit| {
+            let (index, begun) = (commit.index, self.commits.get(&commit.index));
+            assert!(begun.is_some_and(|it| it.records == commit.records), "seed {seed}: {index}");
+            assert_eq!(next.replace(index + 1).unwrap_or(index), index, "seed {seed}");
+            Ok(())
+        })?;
+        assert!(log.first <= self.cut && log.last.index >= self.told, "seed {seed} lost a commit");
+        Ok(log)
+    }
+
+    fn work(&mut self, stream: &Stream, disk: &SimulatedDisk) {
+        let mut idle = Vec::from_iter((0..OVERLAP).map(|_| (stream.appender(), Commit::default())));
+        let (mut busy, tending) = (VecDeque::new(), self.random.random_range(0..6));
+        while !disk.is_dead() {
+            match self.random.random_range(0..12 + tending) {
+                0..3 => {
+                    let Some((appender, mut commit)) = idle.pop() else { continue };
+                    let index = self.told + 1 + busy.len() as u64;
+                    self.begin(
+                        stream,
+                        Heading { index, synced: self.told, flushed: 0 },
+                        &mut commit,
+                    );
+                    busy.push_back((appender, commit));
+                }
+                3..9 => {
+                    let chosen = self.random.random_range(0..OVERLAP);
+                    let Some((appender, commit)) = busy.get_mut(chosen) else { continue };
+                    self.advance(self.told + 1 + chosen as u64, appender, commit);
+                }
+                9..11 if self.commits.get(&(self.told + 1)).is_some_and(|it| it.is_synced) => {
+                    stream.receipt.note(self.told + 1);
+                    self.told += u64::from(!disk.is_dead());
+                    idle.extend(busy.pop_front());
+                }
+                11 if self.random.random_bool(0.1) => {
+                    self.cut = self.random.random_range(self.cut..=self.told);
+                    stream.ring.cut_before(self.cut);
+                }
+                12.. => _ = stream.ring.work(),
+                _ => {}
+            }
+        }
+    }
+
+    /// Contents come from a few kinds, so that a commit is often the same as the one that it replaces.
+    fn begin(&mut self, stream: &Stream, heading: Heading, commit: &mut Commit) {
+        let bytes = [0, 0, 900, 900, 4000, 6000, 6000, 20_000][self.random.random_range(0..8)];
+        let value = vec![self.random.random_range(1..3); bytes];
+        commit.clear();
+        commit.push(&Write::Values(vec![(String::new(), Some(value.into()))]));
+        let place = stream.ring.place(heading.index, commit.bytes());
+        let records = commit.records().to_vec();
+        let begun = Begun { heading, place, records, is_written: false, is_synced: false };
+        self.commits.insert(heading.index, begun);
+    }
+
+    fn advance(&mut self, index: u64, appender: &mut Appender, commit: &mut Commit) {
+        let begun = self.commits.get_mut(&index).unwrap();
+        match (begun.is_written, begun.is_synced) {
+            (false, _) => appender.write(begun.heading, begun.place, commit),
+            (true, false) => appender.sync(),
+            (true, true) => {}
+        }
+        (begun.is_written, begun.is_synced) = (true, begun.is_written);
+    }
+
+    fn live_and_die(&mut self, lives: u32) {
+        for _ in 0..lives {
+            self.live();
+            if self.random.random_bool(0.7) {
+                self.image.cut_power(&mut self.random);
+            }
+        }
+    }
+}
+
+fn worlds() -> impl Iterator<Item = World> {
+    (0..env::var("SEEDS").map_or(2_000, |seeds| seeds.parse().unwrap())).map(World::new)
+}
+
+#[test]
+fn no_power_cut_loses_what_anyone_was_told_of_or_brings_back_what_was_lost() {
+    let (mut seeds, mut overtakers, mut reused) = (0, 0, 0);
+    for mut world in worlds() {
+        world.live_and_die(12);
+        let log = world.read(&SimulatedDisk::new(world.image.clone(), u64::MAX)).unwrap();
+        seeds += 1;
+        overtakers += world.overtakers;
+        reused += log.extent.oldest - 1;
+    }
+    assert!(overtakers.min(reused) > seeds, "{overtakers} overtakers, {reused} files cut off");
+}
+
+#[test]
+fn damage_to_a_commit_is_reported_if_the_receipt_or_a_later_commit_knows_of_it() {
+    for mut world in worlds() {
+        world.live_and_die(3);
+        let told_before = world.told;
+        while world.told == told_before {
+            world.live();
+        }
+        let (random, last) = (&mut world.random, &world.commits[&world.told]);
+        let mut known = last.heading.synced;
+        match world.image.contents(RECEIPT) {
+            receipt if random.random() => receipt.clear(),
+            receipt => {
+                known = known.max(receipt.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)))
+            }
+        }
+        // The last few are the hardest to tell from a torn write.
+        let index = known.saturating_sub([0, 1, 5, 30][random.random_range(0..4)]).max(world.cut);
+        if index > known {
+            continue;
+        }
+        let Begun { place, records, .. } = &world.commits[&index];
+        let file = world.image.contents(&file_name(place.file));
+        let start = place.offset as usize;
+        let byte = start + random.random_range(0..LABEL_BYTES + records.len());
+        match random.random_range(0..3) {
+            0 => file[byte] ^= 1 << random.random_range(0..8),
+            1 => file[start..][..SECTOR_BYTES].fill(0),
+            _ => random.fill(&mut file[byte / PAGE_BYTES * PAGE_BYTES..][..PAGE_BYTES]),
+        }
+        let error = world.read(&SimulatedDisk::new(world.image.clone(), u64::MAX)).err();
+        assert!(matches!(error, Some(OpenError::Damaged(_))), "seed {}", world.seed);
+    }
+}
+
+#[test]
+fn a_ring_keeps_no_more_spares_than_it_may() {
+    for mut world in worlds().take(100) {
+        world.live_and_die(6);
+        let disk = SimulatedDisk::new(world.image.clone(), u64::MAX);
+        let log = world.read(&disk).unwrap();
+        // Files that hold only lost commits have become spares.
+        let most = world.sizes.max_spares.max(log.extent.newest - log.extent.current());
+        let ring = Ring::open(Arc::new(disk.clone()), world.sizes, log.extent);
+        ring.cut_before(log.last.index);
+        while ring.work().is_some() {}
+        assert!(disk.names().unwrap().len() as u64 <= most + 2, "seed {}", world.seed);
+    }
+}

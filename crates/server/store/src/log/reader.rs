@@ -1,0 +1,130 @@
+//! Reads the log at start-up, and tells a torn end from damage.
+//!
+//! A commit lies where the one before it ends, or else at the start of the next file. Syncs overlap,
+//! and a commit counts only once all before it are synced. So the log ends at its first gap. Nobody was
+//! told of what lies beyond, unless a label there or the receipt says that the missing commit had been synced.
+//!
+//! Nothing has to be mended. A commit that overtook a lost one names that one's tag, and so never
+//! follows the commit that takes its place.
+
+use super::{
+    block::{Block, PAGE_BYTES},
+    commit::{Heading, Label, Link},
+    disk::{Access, Disk, DiskFile},
+    receipt::Receipt,
+    ring::{Extent, file_name},
+};
+use crate::{
+    OpenError,
+    directory::StoreId,
+    error::OrFatal,
+    files::REQUEST_BYTES,
+    ownership::{COMMITS, is_log_file},
+};
+use std::{io, ops::RangeInclusive};
+
+/// A commit that counts.
+pub(crate) struct Synced<Records> {
+    pub(crate) index: u64,
+    /// What it takes of the log's files.
+    pub(crate) used_bytes: u64,
+    pub(crate) records: Records,
+}
+
+/// Is shown each commit, in order.
+pub(crate) type Visitor<'a> = &'a mut dyn FnMut(Synced<&[u8]>) -> Result<(), OpenError>;
+
+/// What a log was found to hold.
+pub(crate) struct Contents {
+    pub(crate) first: u64,
+    pub(crate) last: Heading,
+    pub(super) extent: Extent,
+}
+
+pub(super) fn read(disk: &dyn Disk, store: StoreId, visit: Visitor) -> Result<Contents, OpenError> {
+    // A killed process may have left names that are not durable.
+    disk.sync()?;
+    let (oldest, newest) = numbers(disk)?.into_inner();
+    let (mut extent, mut last) = (Extent { oldest, newest, ..Extent::default() }, None::<Label>);
+    let mut synced = Receipt::open(disk, store)?.read()?;
+    for number in oldest..=newest {
+        let (mut file, mut offset) = (Pages::open(disk, number)?, 0);
+        let may_go_on = number == oldest + extent.starts.len() as u64;
+        while may_go_on
+            && let Some(label) = Label::decode(file.at(offset, PAGE_BYTES), store)?
+            && last.is_none_or(|last| label.link.previous == last.link.tag)
+            && let Some(records) = label.records(file.at(offset, label.commit_bytes()))
+        {
+            let (index, used_bytes) = (label.heading.index, label.commit_bytes() as u64);
+            visit(Synced { index, used_bytes, records })?;
+            extent.starts.extend((offset == 0).then_some(index));
+            offset += used_bytes;
+            (extent.offset, last) = (offset, Some(label));
+        }
+        // A file that lies a whole file beyond the end would show at once that it had been used.
+        let end = if may_go_on { file.length } else { REQUEST_BYTES as u64 };
+        for offset in (offset..end).step_by(PAGE_BYTES) {
+            let label = Label::decode(file.at(offset, PAGE_BYTES), store)?;
+            synced = synced.max(label.map_or(0, |label| label.heading.synced));
+        }
+    }
+    let Some(last) = last.filter(|last| last.heading.index >= synced) else {
+        return Err(OpenError::damaged(format_args!(
+            "synced entries of the log are unreadable after byte {} of {}",
+            extent.offset,
+            file_name(extent.current().max(oldest))
+        )));
+    };
+    extent.link = Link { tag: rand::random(), previous: last.link.tag };
+    Ok(Contents { first: extent.starts[0], last: last.heading, extent })
+}
+
+fn numbers(disk: &dyn Disk) -> Result<RangeInclusive<u64>, OpenError> {
+    let names = disk.names()?.into_iter().filter(|name| is_log_file(name, COMMITS));
+    let mut numbers = Vec::from_iter(names.flat_map(|name| u64::from_str_radix(&name[..16], 16)));
+    numbers.sort_unstable();
+    match numbers.first().zip(numbers.last()) {
+        Some((&oldest, &newest)) if oldest > 0 && numbers.iter().copied().eq(oldest..=newest) => {
+            Ok(oldest..=newest)
+        }
+        _ => Err(OpenError::damaged("files of the log are missing")),
+    }
+}
+
+/// A window that moves forward through a file.
+struct Pages {
+    file: Box<dyn DiskFile>,
+    length: u64,
+    start: u64,
+    window: Block,
+}
+
+impl Pages {
+    fn open(disk: &dyn Disk, number: u64) -> io::Result<Pages> {
+        let file = disk.open(&file_name(number), Access::Direct)?;
+        file.settle()?;
+        Ok(Pages { length: file.length()?, file, start: 0, window: Block::default() })
+    }
+
+    /// At least `bytes` from `offset` on, unless the file ends first. No page may be left out.
+    fn at(&mut self, offset: u64, bytes: usize) -> &[u8] {
+        let wanted = self.length.min(offset + bytes as u64);
+        while let end = self.start + self.window.len() as u64
+            && end < wanted
+        {
+            let kept = (end - offset) as usize;
+            if offset > self.start {
+                self.window.copy_within((offset - self.start) as usize.., 0);
+                self.start = offset;
+            }
+            let left = (self.length - end).min(REQUEST_BYTES as u64) as usize;
+            self.window.set_length(kept + left.next_multiple_of(PAGE_BYTES));
+            let read = match self.file.read(end, &mut self.window[kept..]) {
+                Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+                read => read,
+            };
+            self.window.set_length(kept + read.or_fatal("read the log"));
+        }
+        self.window.get((offset - self.start) as usize..).unwrap_or_default()
+    }
+}
