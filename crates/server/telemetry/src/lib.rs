@@ -37,7 +37,7 @@ impl Telemetry {
         self.record_many(stage, hot, wait, 1);
     }
 
-    /// The same, for `count` that waited together.
+    /// The same for `count` waits of one length.
     pub fn record_many(&self, stage: Stage, hot: bool, wait: Duration, count: u64) {
         self.histogram(stage, hot).record(wait, count);
     }

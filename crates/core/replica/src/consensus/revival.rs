@@ -2,7 +2,7 @@
 
 use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_ledger::Command;
+use quillmark_ledger::{Command, Heading};
 use quillmark_model::{Membership, Replicas};
 
 impl Consensus {
@@ -23,12 +23,13 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let entry = Command::Configure(alone).to_entry(term, self.receipt());
-        self.raft.become_follower(term, raft::INVALID_ID);
-        self.raft.vote = self.raft.id;
-        let index = self.last_index() + 1;
-        self.raft.raft_log.append(&[to_raft_entry(index, entry)]);
-        self.raft.raft_log.commit_to(index);
+        let entry = Command::Configure(alone)
+            .to_entry(term, Heading { agreed: self.receipt(), ..Heading::default() });
+        let (index, raft) = (self.last_index() + 1, self.library());
+        raft.become_follower(term, raft::INVALID_ID);
+        raft.vote = raft.id;
+        raft.raft_log.append(&[to_raft_entry(index, entry)]);
+        raft.raft_log.commit_to(index);
         true
     }
 }
