@@ -33,17 +33,8 @@ impl<T> Default for Batch<T> {
 }
 
 impl<T> Batch<T> {
-    pub(super) fn push(&mut self, job: Job<T>, submitted: Instant) {
-        self.commit.push(&job.write);
-        self.push_encoded(job, submitted);
-    }
-
-    /// Takes a job whose write is already in the commit.
-    pub(super) fn push_encoded(
-        &mut self,
-        Job { write, urgency, then }: Job<T>,
-        submitted: Instant,
-    ) {
+    pub(super) fn push(&mut self, Job { write, urgency, then }: Job<T>, submitted: Instant) {
+        self.commit.push(&write);
         self.done.push(then);
         let cost = write.cost();
         self.bytes += cost;

@@ -79,23 +79,18 @@ impl<T> Queue<T> {
 
     /// Takes all of `jobs`. Returns whom to wake.
     pub(super) fn push(&mut self, jobs: &mut Vec<Job<T>>, submitted: Instant) -> Option<Syncer> {
-        for job in jobs.iter() {
+        for job in jobs.drain(..) {
             match job.urgency {
                 Urgency::Lazy => _ = self.lazy_deadline.get_or_insert(submitted + LAZY_WAIT),
                 Urgency::Quiet | Urgency::Hot => self.has_eager = true,
             }
+            let has_room = self.filling.bytes + 2 * SMALL_BYTES <= USUAL_BYTES;
+            if self.waiting.is_empty() && has_room && job.write.cost() <= SMALL_BYTES {
+                self.filling.push(job, submitted);
+            } else {
+                self.waiting.push(Waiting { job, submitted });
+            }
         }
-        // All are encoded before any is dropped, since that waits until its bytes are in the cache.
-        let (commit, mut encoded) = (&mut self.filling.commit, 0);
-        while self.waiting.is_empty()
-            && commit.records().len() + 2 * SMALL_BYTES <= USUAL_BYTES
-            && let Some(job) = jobs.get(encoded).filter(|job| job.write.cost() <= SMALL_BYTES)
-        {
-            commit.push(&job.write);
-            encoded += 1;
-        }
-        self.waiting.extend(jobs.drain(encoded..).map(|job| Waiting { job, submitted }));
-        jobs.drain(..).for_each(|job| self.filling.push_encoded(job, submitted));
         // A thread that is syncing will see to lazy jobs when it has finished.
         if self.syncing.is_empty() && !self.is_called { self.call() } else { None }
     }
