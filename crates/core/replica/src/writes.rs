@@ -2,11 +2,11 @@
 
 use crate::{LogWrite, Task, Turn};
 use quillmark_model::{Applied, Envelope, LogRecord, MapVersion, Position, ReplicaId, Urgency};
-use std::collections::VecDeque;
+use smallvec::SmallVec;
 
 /// Oldest first.
 #[derive(Default)]
-pub(crate) struct Writes(VecDeque<OnPersisted>);
+pub(crate) struct Writes(SmallVec<[OnPersisted; 1]>);
 
 enum OnPersisted {
     AppendAccepted(ReplicaId, Option<Position>),
@@ -36,7 +36,7 @@ impl Writes {
 
     /// Notes that the write which was just started is a barrier.
     pub(crate) fn mark_as_barrier(&mut self) {
-        *self.0.back_mut().expect("a write was started") = OnPersisted::Barrier;
+        *self.0.last_mut().expect("a write was started") = OnPersisted::Barrier;
     }
 
     pub(crate) fn start<T>(
@@ -46,7 +46,7 @@ impl Writes {
         urgency: Urgency,
         turn: &mut Turn<'_, T>,
     ) {
-        self.0.push_back(match &record {
+        self.0.push(match &record {
             LogRecord::Tombstone(_) => OnPersisted::Tombstone,
             LogRecord::Tail(tail) => match &tail.restore {
                 Some(applied) => OnPersisted::Restored(applied.clone()),
@@ -66,14 +66,14 @@ impl Writes {
         if self.is_idle() {
             turn.hand_to_applier(Task::Enforced(version));
         } else {
-            self.0.push_back(OnPersisted::Enforced(version));
+            self.0.push(OnPersisted::Enforced(version));
         }
     }
 
     /// Ends the oldest write. If it held entries, returns their owner and the last of them.
     pub(crate) fn finish<T>(&mut self, turn: &mut Turn<'_, T>) -> Option<(ReplicaId, Position)> {
         let mut persisted = None;
-        match self.0.pop_front() {
+        match (!self.is_idle()).then(|| self.0.remove(0)) {
             Some(OnPersisted::AppendAccepted(replica, last)) => {
                 persisted = last.map(|last| (replica, last))
             }
@@ -82,12 +82,12 @@ impl Writes {
             Some(OnPersisted::Barrier) => {}
             Some(OnPersisted::Enforced(_)) | None => panic!("no write was outstanding"),
         }
-        while let Some(&OnPersisted::Enforced(version)) = self.0.front() {
-            self.0.pop_front();
+        while let Some(&OnPersisted::Enforced(version)) = self.0.first() {
+            self.0.remove(0);
             turn.hand_to_applier(Task::Enforced(version));
         }
         if self.is_idle() {
-            self.0 = VecDeque::new();
+            self.0 = SmallVec::new();
         }
         persisted
     }

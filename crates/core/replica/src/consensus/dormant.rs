@@ -38,7 +38,9 @@ impl Dormant {
     pub(crate) fn lead_bootstrap_term(&mut self) {
         let matched = Position::BOOTSTRAP.index;
         let others = self.log.membership.members().filter(|&id| id != self.id);
-        self.followers = others.map(|id| Follower { id, matched, probe_at: None }).collect();
+        self.followers = others
+            .map(|id| Follower { id, matched, probe_at: None, is_suspended: false })
+            .collect();
     }
 
     pub(crate) fn id(&self) -> ReplicaId {
@@ -118,8 +120,9 @@ impl Consensus {
         assert_eq!(self.engine.persisted(), last, "parked with a write outstanding");
         let (mut log, followers) = match self.engine {
             Engine::Steady(Steady { log, mut followers, .. }) => {
-                for follower in followers.iter_mut().filter(|it| it.matched < last) {
-                    follower.probe_at.get_or_insert(follower.matched + 1);
+                for it in &mut followers {
+                    let next = it.probe_at.unwrap_or(it.matched + 1);
+                    (it.probe_at, it.is_suspended) = ((it.matched < last).then_some(next), false);
                 }
                 (log, followers)
             }

@@ -1,9 +1,10 @@
 //! What only a leader asks of the Raft library.
 
-use super::{Consensus, engine::Engine, membership::decode_membership, steady::Event, wire};
+use super::{
+    Consensus, engine::Engine, library, membership::decode_membership, steady::Event, wire,
+};
 use quillmark_ledger::{Command, Heading};
 use quillmark_model::{Body, Entry, EntryKind, Membership, Position, ReplicaId};
-use raft::ProgressState;
 
 /// A follower this few entries behind can be promoted or handed the lead without a long wait.
 const NEARBY_ENTRIES: u64 = 16;
@@ -56,7 +57,7 @@ impl Consensus {
 
     /// Stops building appends for `follower`, until it answers or they are resent.
     pub(crate) fn suspend(&mut self, follower: ReplicaId) {
-        self.probe(follower).pause();
+        self.handle(Event::Suspend(follower));
     }
 
     /// Assumes that everything unacknowledged was lost.
@@ -145,12 +146,6 @@ impl Consensus {
     }
 
     fn probe(&mut self, follower: ReplicaId) -> &mut raft::Progress {
-        let progress =
-            self.library().mut_prs().get_mut(follower.0).expect("a follower is a member");
-        // Probing anew would forget how far the present probe has got.
-        if progress.state == ProgressState::Replicate {
-            progress.become_probe();
-        }
-        progress
+        library::probe(self.library(), follower)
     }
 }

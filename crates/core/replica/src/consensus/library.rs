@@ -49,11 +49,11 @@ pub(super) fn rebuild(steady: Steady, handed: u64) -> Machine {
     let own = raft.mut_prs().get_mut(id.0).expect("a leader is a member");
     own.matched = persisted;
     own.become_replicate();
-    for Follower { id, matched, probe_at } in followers {
+    for Follower { id, matched, probe_at, is_suspended } in followers {
         let progress = raft.mut_prs().get_mut(id.0).expect("a follower is a member");
         progress.matched = matched;
         match probe_at {
-            Some(index) => progress.next_idx = index,
+            Some(index) => (progress.next_idx, progress.paused) = (index, is_suspended),
             None => {
                 progress.become_replicate();
                 (matched + 1..=last).for_each(|index| progress.update_state(index));
@@ -98,6 +98,7 @@ pub(super) fn handle(raft: &mut Raft<Log>, event: Event) {
             raft.bcast_append();
         }
         Event::Persisted(last) => raft.on_persist_entries(last.index, last.term),
+        Event::Suspend(follower) => probe(raft, follower).pause(),
         Event::Confirm(round) => {
             let data = wire::round_to_context(round);
             let entries = vec![eraftpb::Entry { data, ..Default::default() }].into();
@@ -108,6 +109,16 @@ pub(super) fn handle(raft: &mut Raft<Log>, event: Event) {
     }
 }
 
+/// Has a leader stop taking it for granted that its appends reach `follower`.
+pub(super) fn probe(raft: &mut Raft<Log>, follower: ReplicaId) -> &mut raft::Progress {
+    let progress = raft.mut_prs().get_mut(follower.0).expect("a follower is a member");
+    // Probing anew would forget how far the present probe has got.
+    if progress.state == ProgressState::Replicate {
+        progress.become_probe();
+    }
+    progress
+}
+
 /// What a leader knows of the others. Whatever they have not acknowledged is taken for lost.
 pub(super) fn followers(raft: &Raft<Log>) -> Followers {
     let others = raft.prs().iter().filter(|(id, _)| **id != raft.id);
@@ -115,7 +126,7 @@ pub(super) fn followers(raft: &Raft<Log>) -> Followers {
         let is_replicating = progress.state == ProgressState::Replicate;
         let next = if is_replicating { progress.matched + 1 } else { progress.next_idx };
         let probe_at = (progress.matched < raft.raft_log.last_index()).then_some(next);
-        Follower { id: ReplicaId(id), matched: progress.matched, probe_at }
+        Follower { id: ReplicaId(id), matched: progress.matched, probe_at, is_suspended: false }
     };
     others.filter(|_| raft.state == StateRole::Leader).map(follower).collect()
 }

@@ -17,6 +17,8 @@ pub(super) enum Event {
     Persisted(Position),
     /// A leader begins this round of reads.
     Confirm(u64),
+    /// A leader stops building appends for this follower, until it answers.
+    Suspend(ReplicaId),
 }
 
 /// What comes of events.
@@ -54,6 +56,7 @@ pub(super) struct Follower {
     pub(super) matched: u64,
     /// The entry that it is to be sent next, unless it has been sent all, one to an append.
     pub(super) probe_at: Option<u64>,
+    pub(super) is_suspended: bool,
 }
 
 impl Steady {
@@ -79,6 +82,9 @@ impl Steady {
 
     /// Whether it can [`handle`](Self::handle) `event`.
     pub(super) fn knows(&self, event: &Event) -> bool {
+        if let Event::Suspend(id) = event {
+            return self.follower(*id).is_some();
+        }
         if self.is_leader() && !self.supplies_two_voters() {
             return false;
         }
@@ -91,7 +97,7 @@ impl Steady {
                 Body::Notice { commit, .. } => !self.is_leader() && *commit <= self.last_index(),
                 Body::ReadIndex { round } => !self.is_leader() && *round != 0,
                 Body::AppendAccepted { .. } | Body::ReadIndexAck { .. } => {
-                    self.follower(*from).is_some()
+                    self.follower(*from).is_some_and(|it| !it.is_suspended)
                 }
                 _ => false,
             }
@@ -102,7 +108,7 @@ impl Steady {
         match event {
             Event::Message(Envelope { from, body, .. }) => self.receive(from, body, output),
             Event::Propose(entry) => {
-                for follower in &self.followers {
+                for follower in self.followers.iter().filter(|it| !it.is_suspended) {
                     output.messages.push((follower.id, term, self.append(Some(entry.clone()))));
                 }
                 self.unwritten.reserve_exact(1);
@@ -113,6 +119,12 @@ impl Steady {
                 self.commit_by_majority();
             }
             Event::Persisted(_) => {}
+            Event::Suspend(id) => {
+                for follower in self.followers.iter_mut().filter(|it| it.id == id) {
+                    follower.probe_at.get_or_insert(follower.matched + 1);
+                    follower.is_suspended = true;
+                }
+            }
             Event::Confirm(round) => {
                 self.unconfirmed.push(round);
                 let ask = |follower: &Follower| (follower.id, term, Body::ReadIndex { round });
@@ -126,8 +138,10 @@ impl Steady {
         let mut answer = |body| output.messages.push((from, term, body));
         match body {
             Body::Append { entries, commit, .. } => {
-                self.unwritten.reserve_exact(entries.len());
-                self.unwritten.extend(entries);
+                match self.unwritten.is_empty() {
+                    true => self.unwritten = entries,
+                    false => self.unwritten.extend(entries),
+                }
                 self.follow(from, commit.min(self.last_index()));
                 answer(Body::AppendAccepted { index: self.last_index() });
             }
@@ -165,14 +179,17 @@ impl Steady {
         Position { index, term: self.term_at(index).expect("a log knows its end") }
     }
 
-    /// Whether it is one of three voters, and the others have been sent all and can take another append.
+    /// Whether it is one of three voters, and each other is suspended, or has been sent all and can take more.
     fn supplies_two_voters(&self) -> bool {
         let (membership, last) = (&self.log.membership, self.last_index());
         let has_room = |it: &Follower| last - it.matched + 1 < APPENDS_IN_FLIGHT as u64;
         self.followers.len() == 2
             && membership.voters.len() == 3
             && membership.outgoing.is_empty()
-            && self.followers.iter().all(|it| it.probe_at.is_none() && has_room(it))
+            && self
+                .followers
+                .iter()
+                .all(|it| it.is_suspended || it.probe_at.is_none() && has_room(it))
     }
 
     fn append(&self, entry: Option<Entry>) -> Body {

@@ -51,6 +51,15 @@ impl Followers {
         self.laggards.iter_mut().find(|laggard| laggard.id == member)
     }
 
+    /// Spares a leader that has just woken the appends for those who are away.
+    pub(super) fn suspend_absent<T>(&self, consensus: &mut Consensus, turn: &Turn<'_, T>) {
+        for &Laggard { id, .. } in self.laggards.iter().filter(|it| !turn.is_present(it.id)) {
+            if consensus.membership().votes(id) && consensus.matched(id) < consensus.last_index() {
+                consensus.suspend(id);
+            }
+        }
+    }
+
     /// Resends and orders transfers as needed, and returns when to look again.
     pub(super) fn tend<T>(
         &mut self,
@@ -71,6 +80,7 @@ impl Followers {
         }
         if self.laggards.is_empty() {
             self.laggards = Vec::new();
+            return None;
         }
         // Catching up can wait while the group commits without it, and its log grows slowly.
         let is_supplied =

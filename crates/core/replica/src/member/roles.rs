@@ -20,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl<T> Member<T> {
     pub(super) fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
         self.lasting.election.lead();
+        self.lasting.followers.suspend_absent(&mut self.consensus, turn);
         let is_condemned = self.lasting.is_condemned;
         let fit = turn.is_present(self.id())
             && !is_condemned
