@@ -11,7 +11,7 @@ use quillmark_store::{ChunkBuilder, State};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::{iter, sync::mpsc, thread, time::Instant};
 
-const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
+pub(crate) const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
 /// The key and value of the entry that stands for all those of an account.
 const PLACEHOLDER: &[u8] = b"?";
 

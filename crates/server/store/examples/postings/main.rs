@@ -7,6 +7,7 @@
 //!
 //! A posting expects its random key to be missing, puts it, and adds to its account's balance.
 
+mod bare;
 mod fill;
 mod moves;
 mod run;
@@ -37,6 +38,8 @@ enum Mode {
     Fill,
     /// Post to the groups that are there
     Run,
+    /// Make only a posting's calls of the store, without the ledger, in a new directory
+    Bare,
     /// Read the first groups out, as snapshots
     Send,
     /// Remove some groups, and wait for their cleanup
@@ -67,6 +70,9 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Postings in each draft, when bare
+    #[arg(long, default_value_t = 1)]
+    batch: u64,
     /// Seconds for each line of the report
     #[arg(long, default_value_t = 60)]
     window: u64,
@@ -96,6 +102,7 @@ fn main() {
     match arguments.mode {
         Mode::Fill => fill::fill(state, arguments),
         Mode::Run => run::run(state, groups, arguments),
+        Mode::Bare => bare::run(state, arguments),
         Mode::Send => moves::send(state, groups.min(arguments.groups)),
         Mode::Remove => moves::remove(state, groups, arguments),
     }

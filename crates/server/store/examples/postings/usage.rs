@@ -41,6 +41,15 @@ pub(crate) fn thread_cpu() -> Duration {
     cpu(ClockId::CLOCK_THREAD_CPUTIME_ID)
 }
 
+/// Of all the living threads that have this name.
+pub(crate) fn cpu_of_threads(name: &str) -> Duration {
+    let threads =
+        fs::read_dir("/proc/self/task").expect("this is Linux").flatten().map(|it| it.path());
+    let named =
+        threads.filter(|it| fs::read_to_string(it.join("comm")).is_ok_and(|it| it.trim() == name));
+    Duration::from_nanos(named.map(|it| field(&format!("{}/schedstat", it.display()), "")).sum())
+}
+
 pub(crate) fn peak_memory() -> u64 {
     field("/proc/self/status", "VmHWM:") << 10
 }

@@ -1,27 +1,39 @@
-//! The latest values of as many numbers as fit. Every write passes through it, and `warming` loads the rest.
+//! The flushed values of as many numbers as fit. Every flush passes through it, and `warming` loads the rest.
 //!
 //! Each posting reads a number. The block cache serves that badly: every flush and merge puts the
 //! busiest numbers into new blocks, which must all be read from the disk again.
 //!
-//! It is set-associative, so a number is forgotten only to make room for one other, and all the memory holds numbers.
+//! It lies beneath the buffer, so a write never touches it. A number may be in either of two sets,
+//! so hardly any is forgotten until nearly all the memory holds numbers.
 
+use super::spin::lock_soon;
 use parking_lot::Mutex;
 use std::{
     hash::{BuildHasher, RandomState},
-    mem,
+    iter, mem,
 };
 
 /// So many that growing one holds its lock only for a moment.
 const SHARDS: usize = 4096;
-/// With half of the slots in use, one number in a thousand finds its set full.
 const WAYS: usize = 16;
+/// The bits of a tag which say that its slot is taken, and that it has been used lately.
+const TAKEN: u32 = 2;
+const USED: u32 = 1;
 
-/// A key's hash. It is 128 bits long and secretly keyed, so no two keys share one.
-type Name = [u64; 2];
-const VACANT: Name = [0; 2];
+/// A key's hash. With the shard's number it is 106 bits long, and secretly keyed, so no two keys share one.
+#[derive(Clone, Copy)]
+struct Name {
+    tag: u32,
+    rest: u64,
+}
 
-/// The most lately used comes first, and vacant slots last.
-type Set = [(Name, i64); WAYS];
+/// A search reads the tags, which fill one cache line, and then only the slot that matches.
+#[derive(Default, Clone)]
+#[repr(C, align(64))]
+struct Set {
+    tags: [u32; WAYS],
+    slots: [(u64, i64); WAYS],
+}
 
 pub(super) struct Balances {
     hashers: [RandomState; 2],
@@ -30,7 +42,7 @@ pub(super) struct Balances {
     max_sets: usize,
 }
 
-/// It grows whenever a set is full, so a small store takes little memory.
+/// It grows whenever a number finds no room, so a small store takes little memory.
 #[derive(Default)]
 struct Shard(Vec<Set>);
 
@@ -48,22 +60,22 @@ impl Balances {
         SHARDS * self.max_sets * WAYS
     }
 
-    pub(super) fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+    /// It finds nothing rather than wait for a lock.
+    pub(super) fn get(&self, key: &[u8]) -> Option<i64> {
         let (name, shard) = self.find(key);
-        let number = shard.lock().touch(name)?[0].1;
-        Some(number.to_string().into_bytes())
+        let mut shard = lock_soon(shard)?;
+        let (set, way) = shard.find(name)?;
+        set.tags[way] |= USED;
+        Some(set.slots[way].1)
     }
 
-    /// Notes what `key` now holds. Calls for one key must not overlap a change to it.
+    /// Notes what the files now hold for `key`, or will before the buffer lets go of it.
     pub(super) fn set(&self, key: &[u8], value: Option<&[u8]>) {
         let (number, (name, shard)) = (value.and_then(parse), self.find(key));
         let mut shard = shard.lock();
-        match (shard.touch(name), number) {
-            (Some(set), Some(number)) => set[0].1 = number,
-            (Some(set), None) => {
-                set[0].0 = VACANT;
-                set.rotate_left(1);
-            }
+        match (shard.find(name), number) {
+            (Some((set, way)), Some(number)) => set.slots[way].1 = number,
+            (Some((set, way)), None) => set.tags[way] = 0,
             (None, Some(number)) => shard.insert(name, number, self.max_sets),
             (None, None) => {}
         }
@@ -74,50 +86,80 @@ impl Balances {
         let Some(number) = parse(value) else { return };
         let (name, shard) = self.find(key);
         let mut shard = shard.lock();
-        if shard.touch(name).is_none() {
-            shard.insert(name, number, self.max_sets);
+        if shard.find(name).is_none() {
+            shard.insert(Name { tag: name.tag & !USED, ..name }, number, self.max_sets);
         }
     }
 
     fn find(&self, key: &[u8]) -> (Name, &Mutex<Shard>) {
-        let [first, second] = self.hashers.each_ref().map(|hasher| hasher.hash_one(key));
-        ([first, second | 1], &self.shards[first as usize % SHARDS])
+        let [first, rest] = self.hashers.each_ref().map(|hasher| hasher.hash_one(key));
+        let tag = (first >> 32) as u32 | TAKEN | USED;
+        (Name { tag, rest }, &self.shards[first as usize % SHARDS])
     }
 }
 
 impl Shard {
-    fn set_of(&mut self, name: Name) -> Option<&mut Set> {
-        let place = (u128::from(name[1]) * self.0.len() as u128) >> 64;
-        self.0.get_mut(place as usize)
+    /// `None` while it has no sets.
+    fn places(&self, name: Name) -> Option<[usize; 2]> {
+        let place = |bits: u32| ((u64::from(bits) * self.0.len() as u64) >> 32) as usize;
+        (!self.0.is_empty()).then(|| [name.rest as u32, (name.rest >> 32) as u32].map(place))
     }
 
-    /// If it holds `name`, moves that to the front of its set, and returns the set.
-    fn touch(&mut self, name: Name) -> Option<&mut Set> {
-        let set = self.set_of(name)?;
-        let way = set.iter().position(|slot| slot.0 == name)?;
-        set[..=way].rotate_right(1);
-        Some(set)
+    fn find(&mut self, name: Name) -> Option<(&mut Set, usize)> {
+        // Both sets are read before either is judged, so that the two waits for memory overlap.
+        let matches =
+            self.places(name)?.map(|it| (it, self.0[it].ways(|tag| tag | USED == name.tag)));
+        let (place, way) = matches.into_iter().find_map(|(place, mut ways)| {
+            Some((place, ways.find(|&way| self.0[place].slots[way].0 == name.rest)?))
+        })?;
+        Some((&mut self.0[place], way))
+    }
+
+    /// The emptier of its two sets, and how many slots are vacant there.
+    fn roomier(&self, name: Name) -> Option<(usize, usize)> {
+        let vacant =
+            |place: usize| (place, self.0[place].tags.iter().filter(|&&it| it == 0).count());
+        self.places(name)?.map(vacant).into_iter().max_by_key(|it| it.1)
     }
 
     /// It must not hold `name` already.
     fn insert(&mut self, name: Name, number: i64, max_sets: usize) {
-        while self.0.len() < max_sets
-            && self.set_of(name).is_none_or(|set| set[WAYS - 1].0 != VACANT)
-        {
+        if self.0.len() < max_sets && self.roomier(name).is_none_or(|(_, vacant)| vacant == 0) {
             let larger = vec![Set::default(); (2 * self.0.len()).clamp(1, max_sets)];
-            let smaller = mem::replace(&mut self.0, larger);
-            for &(name, number) in smaller.iter().flatten().rev().filter(|it| it.0 != VACANT) {
-                self.push(name, number);
+            for Set { tags, slots } in mem::replace(&mut self.0, larger) {
+                for (tag, (rest, number)) in iter::zip(tags, slots).filter(|it| it.0 != 0) {
+                    self.push(Name { tag, rest }, number);
+                }
             }
         }
         self.push(name, number);
     }
 
-    /// In place of the least lately used of its set.
     fn push(&mut self, name: Name, number: i64) {
-        let Some(set) = self.set_of(name) else { return };
-        set.rotate_right(1);
-        set[0] = (name, number);
+        let Some((place, _)) = self.roomier(name) else { return };
+        let set = &mut self.0[place];
+        let way = set.way_for(name);
+        (set.tags[way], set.slots[way]) = (name.tag, (name.rest, number));
+    }
+}
+
+impl Set {
+    fn ways<F: Fn(u32) -> bool>(&self, is_wanted: F) -> impl Iterator<Item = usize> + use<F> {
+        let bits =
+            (0..WAYS).fold(0, |bits, way| bits | u32::from(is_wanted(self.tags[way])) << way);
+        iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)))
+            .take_while(|&bits| bits != 0)
+            .map(|bits| bits.trailing_zeros() as usize)
+    }
+
+    /// A vacant slot, or else one that has not been used since all of them last had been.
+    fn way_for(&mut self, name: Name) -> usize {
+        if self.tags.iter().all(|tag| tag & USED != 0) {
+            self.tags.iter_mut().for_each(|tag| *tag &= !USED);
+        }
+        let first = (name.tag >> 2) as usize;
+        let ways = (first..first + WAYS).map(|way| way % WAYS);
+        ways.min_by_key(|&way| self.tags[way] & (TAKEN | USED)).expect("a set has ways")
     }
 }
 
@@ -138,24 +180,34 @@ mod tests {
         let mut latest = std::collections::HashMap::new();
         for _ in 0..300_000 {
             let key = rand::random_range(0..100_000_u32).to_be_bytes();
-            if let Some(value) = balances.get(&key) {
-                assert_eq!(latest[&key], Some(&value[..]));
+            if let Some(number) = balances.get(&key) {
+                assert_eq!(latest[&key], Some(number.to_string().as_bytes()));
             }
             let value = texts.get(rand::random_range(0..=texts.len())).map(|it| it.as_bytes());
             balances.set(&key, value);
             latest.insert(key, value);
         }
         balances.set(b"key", Some(b"-7"));
-        assert_eq!(balances.get(b"key").as_deref(), Some(&b"-7"[..]));
+        assert_eq!(balances.get(b"key"), Some(-7));
     }
 
     #[test]
-    fn numbers_that_fill_half_of_it_stay_however_often_they_are_written() {
-        let (balances, bytes) = Balances::within(16 << 20);
-        let keys = || (0..balances.capacity() / 2).map(usize::to_be_bytes);
+    fn numbers_that_fill_nine_tenths_of_it_stay_however_often_they_are_written() {
+        let (balances, bytes) = Balances::within(64 << 20);
+        let keys = || (0..balances.capacity() / 10 * 9).map(usize::to_be_bytes);
         keys().chain(keys()).for_each(|key| balances.set(&key, Some(b"1")));
-        assert!(keys().filter(|key| balances.get(key).is_none()).count() < keys().count() / 300);
+        assert!(keys().filter(|key| balances.get(key).is_none()).count() < keys().count() / 1000);
         let sets: usize = balances.shards.iter().map(|it| it.lock().0.capacity()).sum();
-        assert!(sets * size_of::<Set>() <= bytes && bytes <= 16 << 20);
+        assert!(sets * size_of::<Set>() <= bytes && bytes <= 64 << 20);
+    }
+
+    #[test]
+    fn numbers_in_use_outlast_those_that_are_only_loaded() {
+        let (balances, _) = Balances::within(SHARDS * size_of::<Set>());
+        let used = || (0..balances.capacity() / 8).map(usize::to_be_bytes);
+        used().for_each(|key| balances.set(&key, Some(b"1")));
+        let others = (balances.capacity()..5 * balances.capacity()).map(usize::to_be_bytes);
+        others.for_each(|key| balances.offer(&key, b"2"));
+        assert!(used().all(|key| balances.get(&key) == Some(1)));
     }
 }

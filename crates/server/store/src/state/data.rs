@@ -1,17 +1,61 @@
 //! The state store as replicas use it.
 
 use super::{
-    Current, Key, READ, State, deletion,
+    Current, Key, READ, State,
+    buffer::{Stripe, Write},
+    deletion,
     garbage::{Garbage, Reason},
     keys::{self, Table},
     merge::Direction,
+    record::encode_into,
 };
 use crate::error::OrFatal;
 use bytes::Bytes;
-use quillmark_model::{Applied, CopyId, Data, GroupId, PackedChanges};
+use parking_lot::MutexGuard;
+use quillmark_model::{Applied, CopyId, Data, GroupId, PackedChanges, section};
+use smallvec::SmallVec;
+use std::cell::RefCell;
 
 /// Most keys are shorter.
 const USUAL_KEY_BYTES: usize = 128;
+
+thread_local! {
+    /// Room for a head, and for the change that sets it.
+    static SCRATCH: RefCell<[Vec<u8>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
+}
+
+/// As [`Key::Data`] is encoded, but without allocating.
+fn encode_key(group: GroupId, copy: CopyId, key: &[u8]) -> SmallVec<[u8; USUAL_KEY_BYTES]> {
+    let mut encoded = SmallVec::from_slice(&Table::of(key).prefix(keys::number_of(group, copy)));
+    encoded.extend_from_slice(key);
+    encoded
+}
+
+impl State {
+    fn advance(
+        &self,
+        stripe: MutexGuard<'_, Stripe>,
+        group: GroupId,
+        applied: &Applied,
+        mut changes: PackedChanges<'_>,
+    ) {
+        // It may have been surrendered or stopped while this waited. The log must then keep these entries.
+        if self.0.marks.is_held(group, applied.copy) {
+            return;
+        }
+        let (copy, data) = (keys::number_of(group, applied.copy), changes.as_bytes());
+        SCRATCH.with_borrow_mut(|[head, records]| {
+            encode_into(&Current { synced: self.synced(), applied }, head);
+            records.clear();
+            PackedChanges::push(records, &keys::current(group), Some(head));
+            let write = Write { copy, data, records };
+            self.0.buffer.write(stripe, |stripe| stripe.advance(group, applied, write));
+        });
+        if changes.any(|(key, value)| value.is_none() && key.first() != Some(&section::OUTCOMES)) {
+            self.0.flusher.note_deletion();
+        }
+    }
+}
 
 impl Data for State {
     fn applied(&self, group: GroupId) -> Option<Applied> {
@@ -19,11 +63,17 @@ impl Data for State {
     }
 
     fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        let mut value = Vec::new();
+        self.get_into(group, copy, key, &mut value).then(|| value.into())
+    }
+
+    fn get_into(&self, group: GroupId, copy: CopyId, key: &[u8], out: &mut Vec<u8>) -> bool {
         if self.0.faults.hides(group, copy, key) {
-            return None;
+            return false;
         }
-        let options = self.0.caching.options(Table::of(key));
-        self.check_read(group, self.look_up(Key::Data(group, copy, key), options))?
+        let options = || self.0.caching.options(Table::of(key));
+        let found = self.look_up_into(group, &encode_key(group, copy, key), options, out);
+        self.check_read(group, found) == Some(true)
     }
 
     /// A scan asks no filter for its keys, and does not use the cache of numbers. That forgets the key.
@@ -34,16 +84,27 @@ impl Data for State {
             false
         });
         if Table::of(key) == Table::Numbers {
-            self.0.balances.set(&Key::Data(group, copy, key).encode(), None);
+            self.0.balances.set(&encode_key(group, copy, key), None);
         }
         found
     }
 
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {
+        let mut value = Vec::new();
+        Some(self.get_cached_into(group, copy, key, &mut value)?.then(|| value.into()))
+    }
+
+    fn get_cached_into(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        key: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Option<bool> {
         if self.0.faults.hides(group, copy, key) {
-            return Some(None);
+            return Some(false);
         }
-        let found = self.look_up_cached(Key::Data(group, copy, key));
+        let found = self.look_up_cached(group, &encode_key(group, copy, key), out);
         if found.is_none() {
             self.0.lookups.uncached.add(1);
         }
@@ -95,26 +156,24 @@ impl Data for State {
 
     fn write_packed(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) {
         self.0.buffer.wait_for_room();
-        let (number, (current, record)) =
-            (keys::number_of(group, applied.copy), self.current(group, applied));
-        let mut encoded = Vec::with_capacity(USUAL_KEY_BYTES);
-        let (lost, mut is_condemned) = (self.lost_change(group, applied.copy, changes), false);
-        self.write_buffer(group, |stripe| {
-            // It may have been surrendered or stopped while this waited. The log must then keep these entries.
-            is_condemned = self.0.marks.is_held(group, applied.copy);
-            if is_condemned {
-                return;
-            }
-            for (key, value) in changes.filter(|&(key, _)| Some(key) != lost) {
-                Table::of(key).write_key(number, key, &mut encoded);
-                self.change(stripe, &encoded, value);
-            }
-            self.change(stripe, &current, record.as_deref());
-        });
-        if is_condemned {
-            return;
+        let fewer = self.without_lost_change(group, applied.copy, changes);
+        let changes = fewer.as_deref().map_or(changes, PackedChanges::new);
+        self.advance(self.0.buffer.stripe(group), group, applied, changes);
+        if self.0.buffer.needs_flush() {
+            self.0.flusher.wake();
         }
-        self.0.progress.insert(group, (applied.replica, applied.copy, applied.position.index));
+    }
+
+    fn try_write(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) -> bool {
+        if !self.0.buffer.has_room() || self.0.faults.is_losing(group) {
+            return false;
+        }
+        let Some(stripe) = self.0.buffer.try_stripe(group) else { return false };
+        self.advance(stripe, group, applied, changes);
+        if self.0.buffer.needs_flush() {
+            self.0.flusher.nudge();
+        }
+        true
     }
 
     fn spare_reserve(&self) {

@@ -6,9 +6,14 @@ use parking_lot::Mutex;
 use quillmark_model::{ChangeRef, CopyId, Data, GroupId, PackedChanges, section};
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::Duration,
 };
+
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A way to damage a copy. One that finds no record to act on does nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,6 +50,11 @@ impl Faults {
     pub(super) fn hides(&self, group: GroupId, copy: CopyId, key: &[u8]) -> bool {
         self.is_armed.load(Relaxed) && self.hidden.lock().contains(&(group, copy, key.to_vec()))
     }
+
+    /// Whether a change of the group's is to be lost.
+    pub(super) fn is_losing(&self, group: GroupId) -> bool {
+        self.is_armed.load(Relaxed) && self.losing.lock().contains(&group)
+    }
 }
 
 impl State {
@@ -79,6 +89,10 @@ impl State {
                 _ = faults.hidden.lock().insert((group, copy, key))
             }
             (Fault::Miscache, Some((key, value))) => {
+                // The cache is not asked for a number that is in the buffer.
+                let (flushed, wait) = mpsc::channel();
+                self.after_flush(Duration::ZERO, move || _ = flushed.send(()));
+                _ = wait.recv_timeout(FLUSH_TIMEOUT);
                 let number: i64 = String::from_utf8_lossy(&value).parse().unwrap_or(0);
                 let wrong = number.wrapping_add(1).to_string();
                 self.0.balances.set(&Key::Data(group, copy, &key).encode(), Some(wrong.as_bytes()));
@@ -87,36 +101,38 @@ impl State {
         self.after_flush(Duration::ZERO, || ());
     }
 
-    /// The key among `changes` whose change is to be lost, if any.
-    pub(super) fn lost_change<'a>(
+    /// The rest of `changes`, packed, if one of them is to be lost. May block.
+    pub(super) fn without_lost_change(
         &self,
         group: GroupId,
         copy: CopyId,
-        mut changes: PackedChanges<'a>,
-    ) -> Option<&'a [u8]> {
-        let Faults { is_armed, losing, .. } = &self.0.faults;
-        if !is_armed.load(Relaxed) || !losing.lock().contains(&group) {
+        changes: PackedChanges<'_>,
+    ) -> Option<Vec<u8>> {
+        if !self.0.faults.is_losing(group) {
             return None;
         }
         let overwrites = |&(key, value): &ChangeRef<'_>| {
             key.first() != Some(&section::OUTCOMES)
                 && self.get(group, copy, key).is_some_and(|old| Some(&old[..]) != value)
         };
-        let (key, _) = changes.find(overwrites)?;
-        losing.lock().remove(&group);
-        Some(key)
+        let ((lost, _), mut rest) = ({ changes }.find(overwrites)?, Vec::new());
+        self.0.faults.losing.lock().remove(&group);
+        for (key, value) in changes.filter(|&(key, _)| key != lost) {
+            PackedChanges::push(&mut rest, key, value);
+        }
+        Some(rest)
     }
 
     fn behead(&self, group: GroupId) {
         let key = Key::Current(group);
         let Ok(Some(stored)) = self.read::<Current>(key) else { return };
         self.write_buffer(group, |stripe| {
-            let newer = stripe.get(&key.encode()).flatten().and_then(|it| decode(it).ok());
+            let newer = stripe.get(group, &key.encode()).flatten().and_then(|it| decode(it).ok());
             let mut current: Current = newer.unwrap_or(stored);
             let mut summary = current.applied.summary.to_vec();
             summary.last_mut().into_iter().for_each(|byte| *byte ^= 1);
             current.applied.summary = summary.into();
-            self.change(stripe, &key.encode(), Some(&encode(&current)));
+            self.change(stripe, group, &key.encode(), Some(&encode(&current)));
         });
     }
 

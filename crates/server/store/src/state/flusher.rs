@@ -1,14 +1,9 @@
 //! Moves the buffer's writes into RocksDB, as seldom as memory and those who wait allow.
 
-use super::{
-    Key, State,
-    buffer::{Change, in_order},
-    history,
-    ingest::Ingestion,
-};
+use super::{Key, State, buffer::Share, history, ingest::Ingestion, keys::Table};
 use crate::signal::{self, Signal};
 use std::{
-    hint, mem,
+    mem,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -18,9 +13,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pace of a flush while the buffer has slack. A burst would hold up the log's syncs.
 const BYTES_PER_SECOND: f64 = 64e6;
 const SLICE_KEYS: usize = 1024;
-const CACHE_LINE_BYTES: usize = 64;
-/// Beyond this much of a value, the processor reads ahead by itself.
-const FETCHED_BYTES: usize = 512;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// This much is flushed as soon as writes pause, when that disturbs nobody.
 const IDLE_FLUSH_BYTES: usize = 8 << 20;
@@ -66,6 +58,11 @@ impl Flusher {
 
     pub(super) fn wake(&self) {
         let _waiters = self.waiters.lock();
+        self.waiters.notify();
+    }
+
+    /// The same without the lock. If that is missed, the next write makes up for it, or the next poll.
+    pub(super) fn nudge(&self) {
         self.waiters.notify();
     }
 }
@@ -130,6 +127,9 @@ impl State {
             self.0.compaction.wait_for_levels()?;
             self.flush();
             callbacks.into_iter().for_each(|then| then());
+        } else if is_idle {
+            drop(waiters);
+            buffer.free_spare_memory();
         }
         Some(())
     }
@@ -138,37 +138,42 @@ impl State {
     pub(super) fn flush(&self) {
         let (buffer, stamp_key) = (&self.0.buffer, Key::Generation.encode());
         // This only keeps the stamp's place, since a stamp must be made after all that it covers.
-        buffer.write(Key::Generation.owner(), |stripe| stripe.set(&stamp_key, Some(&[])));
+        self.delete(Key::Generation);
         self.0.flusher.logged_bytes.store(0, Relaxed);
         let frozen = buffer.freeze();
         let stamp = history::stamp(self.synced());
-        let layers: Vec<_> = frozen.iter().map(|layer| &**layer).collect();
-        let (mut changes, mut slice) = (in_order(&layers).peekable(), Vec::new());
         let mut ingestion = Ingestion::new(self, &self.0.flush_options, "flush the state store");
-        while changes.peek().is_some() {
-            let (began, mut bytes) = (Instant::now(), 0);
-            slice.clear();
-            slice.extend(changes.by_ref().take(SLICE_KEYS));
-            fetch(&slice);
-            for &(key, value) in &slice {
-                bytes += key.len() + value.map_or(0, <[u8]>::len);
+        for share in frozen.shares() {
+            let table = share.table;
+            self.drain_at_pace(share, |key, value| {
+                if table == Table::Numbers {
+                    self.0.balances.set(key, value);
+                }
                 ingestion.add(key, if key == stamp_key { Some(&stamp) } else { value });
-            }
-            self.0.compaction.note_flushed(slice[0].0[0], bytes);
-            let share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
-            if slice.len() == SLICE_KEYS && buffer.has_slack() {
-                thread::sleep(share.min(MAX_PAUSE).saturating_sub(began.elapsed()));
-            }
+            });
         }
-        drop(changes);
         ingestion.commit();
         buffer.release(frozen);
     }
-}
 
-/// Brings changes into the processor's cache. It can wait for many lines at once in so short a loop.
-fn fetch(changes: &[Change<'_>]) {
-    let parts = changes.iter().flat_map(|&(key, value)| [key, value.unwrap_or_default()]);
-    let samples = parts.flat_map(|part| part.iter().take(FETCHED_BYTES).step_by(CACHE_LINE_BYTES));
-    hint::black_box(samples.fold(0, |all, byte| all ^ byte));
+    fn drain_at_pace(&self, share: Share<'_>, mut add: impl FnMut(&[u8], Option<&[u8]>)) {
+        let (buffer, table) = (&self.0.buffer, share.table as u8);
+        let (mut began, mut keys, mut bytes) = (Instant::now(), 0, 0);
+        share.drain(|key, value| {
+            add(key, value);
+            (keys, bytes) = (keys + 1, bytes + key.len() + value.map_or(0, <[u8]>::len));
+            if keys == SLICE_KEYS {
+                self.0.compaction.note_flushed(table, bytes);
+                buffer.limit_spare_memory();
+                if buffer.has_slack() {
+                    let due = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+                    thread::sleep(due.min(MAX_PAUSE).saturating_sub(began.elapsed()));
+                }
+                (began, keys, bytes) = (Instant::now(), 0, 0);
+            }
+        });
+        if keys > 0 {
+            self.0.compaction.note_flushed(table, bytes);
+        }
+    }
 }

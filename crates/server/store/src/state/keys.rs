@@ -65,6 +65,8 @@ pub(crate) enum Key<'a> {
 pub(super) const COPY_PREFIX_BYTES: usize = 9;
 
 impl Table {
+    pub(super) const ALL: [Table; TABLES] =
+        [Table::Meta, Table::Garbage, Table::Entries, Table::Numbers, Table::Outcomes];
     /// Those that hold copies, in the order of the keys within a copy.
     pub(super) const DATA: [Table; 3] = [Table::Entries, Table::Numbers, Table::Outcomes];
 
@@ -78,17 +80,23 @@ impl Table {
 
     /// A key within the copy that has `number`.
     pub(super) fn key(self, number: u64, rest: &[u8]) -> Vec<u8> {
-        let mut key = Vec::with_capacity(COPY_PREFIX_BYTES + rest.len());
-        self.write_key(number, rest, &mut key);
-        key
+        [&self.prefix(number)[..], rest].concat()
     }
 
-    /// The same, in place of what `key` holds.
-    pub(super) fn write_key(self, number: u64, rest: &[u8], key: &mut Vec<u8>) {
-        key.clear();
-        key.push(self as u8);
-        key.extend_from_slice(&number.to_be_bytes());
-        key.extend_from_slice(rest);
+    /// What all its keys within that copy begin with.
+    pub(super) fn prefix(self, number: u64) -> [u8; COPY_PREFIX_BYTES] {
+        let mut prefix = [self as u8; COPY_PREFIX_BYTES];
+        prefix[1..].copy_from_slice(&number.to_be_bytes());
+        prefix
+    }
+
+    /// The least key within a copy that it may hold, and the least above those, if any.
+    pub(super) fn bounds(self) -> (&'static [u8], Option<&'static [u8]>) {
+        match self {
+            Table::Outcomes => (&[section::OUTCOMES], None),
+            Table::Numbers => (&[section::NUMBERS], Some(&[section::OUTCOMES])),
+            _ => (&[], Some(&[section::NUMBERS])),
+        }
     }
 }
 
@@ -125,7 +133,7 @@ impl Key<'_> {
             Key::Entry(group, index) => {
                 Records::Entries.key(&[group.to_be_bytes(), index.to_be_bytes()].concat())
             }
-            Key::Current(group) => Records::Current.key(&group.to_be_bytes()),
+            Key::Current(group) => current(group).into(),
             Key::Agreed(group) => named(&[&b"agreed"[..], &group.to_be_bytes()].concat()),
             Key::Mark(group, copy, mark) => {
                 let kind: &[u8] = match mark {
@@ -171,6 +179,14 @@ impl Key<'_> {
     pub(crate) fn name(key: &[u8]) -> String {
         String::from_utf8_lossy(&key[2..]).into_owned()
     }
+}
+
+/// An encoded [`Key::Current`].
+pub(super) fn current(group: GroupId) -> [u8; 10] {
+    let mut key = [0; 10];
+    key[..2].copy_from_slice(Records::Current.prefix());
+    key[2..].copy_from_slice(&group.to_be_bytes());
+    key
 }
 
 /// What a copy's keys begin with. Initial copies come first, the metadata group's before all, and the

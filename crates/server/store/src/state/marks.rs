@@ -160,7 +160,7 @@ impl State {
                 marks.found.fetch_add(is_news.into(), SeqCst);
                 marks.set(group, copy, new);
                 for (key, value) in Mark::ALL.map(|it| record(group, copy, it, new == Some(it))) {
-                    self.change(stripe, &key, value.as_deref());
+                    self.change(stripe, group, &key, value.as_deref());
                 }
             }
         });

@@ -1,6 +1,6 @@
 //! Merges the buffer's changes with what RocksDB holds, in either direction.
 
-use super::buffer::{SortKey, Value};
+use super::changes::{SortKey, Value};
 use rocksdb::DBRawIterator;
 
 /// Sees one key and value, and says whether to go on.

@@ -10,6 +10,7 @@ mod balances;
 mod buffer;
 mod caching;
 mod ceiling;
+mod changes;
 mod chunk;
 mod cleanup;
 mod compaction;
@@ -37,6 +38,7 @@ mod record;
 mod salvage;
 mod scans;
 mod snapshot;
+mod spin;
 mod staging;
 mod table_writer;
 mod tables;
@@ -72,20 +74,17 @@ use caching::Caching;
 use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
 use damage::Damage;
-use dashmap::DashMap;
 use faults::Faults;
 use flusher::Flusher;
 use garbage::Garbage;
 use history::History;
-use keys::COPY_PREFIX_BYTES;
 use legacy::Legacy;
 use lingering::Lingering;
 use marks::Marks;
-use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
+use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId};
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use staging::Arrivals;
 use std::{
@@ -118,8 +117,6 @@ struct Inner {
     balances: Balances,
     caching: Caching,
     buffer: Buffer,
-    /// The owner, name and applied index of each copy written in this boot, for checkpoints.
-    progress: DashMap<GroupId, (ReplicaId, CopyId, u64), FxBuildHasher>,
     flusher: Flusher,
     history: History,
     /// Each snapshot that reads ahead holds one, which is how they are counted.
@@ -172,7 +169,6 @@ impl State {
             balances,
             caching: Caching::new(cache_bytes),
             buffer,
-            progress: DashMap::default(),
             flusher: Flusher::new(sizes.deletion_timeout),
             history: History::default(),
             readers_ahead: Arc::default(),
@@ -252,7 +248,7 @@ impl State {
 
     /// Whose the group's current copy is, which, and an index that has been applied to it.
     pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, CopyId, u64)> {
-        let noted = self.0.progress.get(&group).map(|noted| *noted);
+        let noted = self.0.buffer.stripe(group).progress(group);
         noted.or_else(|| {
             self.applied(group)
                 .map(|applied| (applied.replica, applied.copy, applied.position.index))
@@ -276,7 +272,7 @@ impl State {
     fn commit(&self, group: GroupId, changes: impl IntoIterator<Item = Setting>) {
         self.write_buffer(group, |stripe| {
             for (key, value) in changes {
-                self.change(stripe, &key, value.as_deref());
+                self.change(stripe, group, &key, value.as_deref());
             }
         });
     }
@@ -295,25 +291,17 @@ impl State {
     }
 
     fn write_buffer(&self, group: GroupId, write: impl FnOnce(&mut Stripe)) {
-        self.0.buffer.write(group, write);
+        self.0.buffer.write(self.0.buffer.stripe(group), write);
         if self.0.buffer.needs_flush() {
             self.0.flusher.wake();
         }
     }
 
-    fn change(&self, stripe: &mut Stripe, key: &[u8], value: Option<&[u8]>) {
-        if keys::is_number(key) {
-            self.0.balances.set(key, value);
-        }
-        let is_outcome = keys::number_in(key).is_some()
-            && key.get(COPY_PREFIX_BYTES) == Some(&section::OUTCOMES);
-        if value.is_none() && !is_outcome && keys::number_in(key).is_some() {
+    fn change(&self, stripe: &mut Stripe, group: GroupId, key: &[u8], value: Option<&[u8]>) {
+        if value.is_none() && keys::number_in(key).is_some() {
             self.0.flusher.note_deletion();
         }
-        match value {
-            None if is_outcome => stripe.delete_unique(key),
-            value => stripe.set(key, value),
-        }
+        stripe.set(group, key, value);
     }
 
     fn current(&self, group: GroupId, applied: &Applied) -> Setting {
@@ -327,7 +315,7 @@ impl State {
         changes: impl IntoIterator<Item = Setting>,
         garbage: Option<Garbage>,
     ) {
-        self.0.progress.remove(&group);
+        self.0.buffer.stripe(group).forget_progress(group);
         let listing =
             garbage.as_ref().map(|garbage| setting(Key::Garbage(group, garbage.copy), &garbage));
         self.commit(group, changes.into_iter().chain(listing));

@@ -1,18 +1,18 @@
 //! Reading through the buffer to RocksDB.
 //!
-//! The buffer is always read first. Data only ever moves from it to RocksDB, so nothing is missed.
+//! The buffer is always read first. Data only ever moves from it to the balances and RocksDB, so nothing is missed.
 
 use super::{
     Key, Records, State,
-    buffer::{Changes, SortKey},
     caching::uncached,
+    changes::{Changes, SortKey},
     decode,
     detour::{Detour, Moment},
     keys::{Table, is_number},
     merge::{Direction, Visit, merge},
 };
 use crate::OpenError;
-use bytes::Bytes;
+use quillmark_model::GroupId;
 use rocksdb::{Error, ReadOptions};
 use serde::de::DeserializeOwned;
 use std::ops::Range;
@@ -44,37 +44,64 @@ impl State {
         outcome
     }
 
-    pub(super) fn look_up(&self, key: Key, options: &ReadOptions) -> Result<Option<Bytes>, Error> {
-        self.look_up_in(key, |encoded| {
-            let value = self.0.database.get_pinned_opt(encoded, options)?;
-            Ok(value.as_deref().map(Bytes::copy_from_slice))
+    pub(super) fn look_up(
+        &self,
+        key: Key,
+        options: &ReadOptions,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let mut value = Vec::new();
+        let is_found = self.look_up_into(key.owner(), &key.encode(), || options, &mut value)?;
+        Ok(is_found.then_some(value))
+    }
+
+    /// Appends the value of one of the group's encoded keys to `out`, and says whether it has one.
+    pub(super) fn look_up_into<'a>(
+        &self,
+        group: GroupId,
+        key: &[u8],
+        options: impl FnOnce() -> &'a ReadOptions,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Error> {
+        if let Some(value) = self.0.buffer.stripe(group).get(group, key) {
+            return Ok(append(value, out));
+        }
+        self.look_beneath_buffer(key, out, |out| {
+            let value = self.0.database.get_pinned_opt(key, options())?;
+            if let Some(value) = value.as_ref().filter(|_| is_number(key)) {
+                self.0.balances.set(key, Some(value));
+            }
+            Ok(append(value.as_deref(), out))
         })
     }
 
-    /// `None` if that needs the disk. It never waits for RocksDB.
-    pub(super) fn look_up_cached(&self, key: Key) -> Option<Option<Bytes>> {
-        self.look_up_in(key, |encoded| self.0.latest.get_cached(encoded).ok_or(())).ok()
+    /// The same, but `None` rather than wait for the disk or for a lock.
+    pub(super) fn look_up_cached(
+        &self,
+        group: GroupId,
+        key: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Option<bool> {
+        if let Some(value) = self.0.buffer.try_stripe(group)?.get(group, key) {
+            return Some(append(value, out));
+        }
+        let files =
+            |out: &mut _| Ok(append(self.0.latest.get_cached(key).ok_or(())?.as_deref(), out));
+        self.look_beneath_buffer::<()>(key, out, files).ok()
     }
 
-    fn look_up_in<E>(
+    fn look_beneath_buffer<E>(
         &self,
-        key: Key,
-        files: impl FnOnce(&[u8]) -> Result<Option<Bytes>, E>,
-    ) -> Result<Option<Bytes>, E> {
-        let encoded = key.encode();
-        let balances = is_number(&encoded).then_some(&self.0.balances);
-        if let Some(value) = balances.and_then(|it| it.get(&encoded)) {
-            return Ok(Some(value.into()));
-        }
-        if let Some(value) = self.0.buffer.stripe(key.owner()).get(&encoded) {
-            return Ok(value.map(Bytes::copy_from_slice));
+        key: &[u8],
+        out: &mut Vec<u8>,
+        files: impl FnOnce(&mut Vec<u8>) -> Result<bool, E>,
+    ) -> Result<bool, E> {
+        if is_number(key)
+            && let Some(number) = self.0.balances.get(key)
+        {
+            return Ok(append(Some(itoa::Buffer::new().format(number).as_bytes()), out));
         }
         self.0.lookups.all.add(1);
-        let value = files(&encoded)?;
-        if let (Some(balances), Some(value)) = (balances, &value) {
-            balances.set(&encoded, Some(value));
-        }
-        Ok(value)
+        files(out)
     }
 
     /// Shows `visit` the keys in `range`, as amended by `changes`. Returns whether it saw them all.
@@ -111,4 +138,8 @@ impl State {
             merge(direction, changes, detour, rest).map_err(|_| error)
         })
     }
+}
+
+fn append(value: Option<&[u8]>, out: &mut Vec<u8>) -> bool {
+    value.inspect(|value| out.extend_from_slice(value)).is_some()
 }

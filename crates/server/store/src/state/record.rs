@@ -9,8 +9,15 @@ const VERSION: u8 = 1;
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(512);
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+/// In place of what `bytes` holds.
+pub(super) fn encode_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    bytes.clear();
     bytes.push(VERSION);
-    postcard::to_extend(value, bytes).expect("a vector takes any value")
+    postcard::to_io(value, bytes).expect("a vector takes any value");
 }
 
 /// A record of another version is not damage, so the directory is left as it is.

@@ -2,7 +2,7 @@
 
 use super::{
     State,
-    buffer::SortKey,
+    changes::SortKey,
     keys::{COPY_PREFIX_BYTES, Table, number_of},
     merge::{Direction, Visit},
 };
@@ -51,7 +51,9 @@ impl State {
         rest: &mut Range<SortKey>,
         visit: Visit,
     ) -> Result<bool, Error> {
-        let (changes, next) = self.0.buffer.stripe(group).copy(&rest.start..&rest.end, SCAN_PAGE);
+        let changes =
+            self.0.buffer.stripe(group).copy(group, rest, Direction::Ascending, SCAN_PAGE + 1);
+        let next = changes.keys().nth(SCAN_PAGE).unwrap_or(&rest.end).clone();
         let page = &rest.start.bytes[..]..&next.bytes[..];
         let walked = self.walk(Default::default(), page, Direction::Ascending, &changes, visit);
         rest.start = next;
@@ -65,8 +67,9 @@ impl State {
         rest: &mut Range<SortKey>,
         visit: Visit,
     ) -> Result<bool, Error> {
-        let (changes, first) =
-            self.0.buffer.stripe(group).copy_last(&rest.start..&rest.end, SCAN_PAGE);
+        let changes =
+            self.0.buffer.stripe(group).copy(group, rest, Direction::Descending, SCAN_PAGE + 1);
+        let first = changes.keys().nth_back(SCAN_PAGE).unwrap_or(&rest.start).clone();
         let page = &first.bytes[..]..&rest.end.bytes[..];
         let walked = self.walk(Default::default(), page, Direction::Descending, &changes, visit);
         rest.end = first;

@@ -2,8 +2,9 @@
 
 use super::{
     Current, Key, READ, State,
-    buffer::{Changes, SortKey, Value, copy_of},
+    buffer::Span,
     caching::uncached,
+    changes::{Changes, SortKey, Value},
     chunk::ChunkBuilder,
     cleanup::Pin,
     decode,
@@ -27,7 +28,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Copying this many changes of each table holds the buffer's lock for about a millisecond.
+/// Copying this many changes holds the buffer's lock for about a millisecond.
 const MAX_LOCKED_CHANGES: usize = 2_000;
 /// How much is read at once: a full group, or a little, for a scan that may want only one key.
 const AHEAD_BYTES: usize = 3 << 20;
@@ -76,14 +77,13 @@ impl State {
     /// A hot group may have most of the buffer. Once that is frozen, it is copied without the lock.
     fn freeze_if_busy(&self, group: GroupId, copy: CopyId) {
         let stripe = self.0.buffer.stripe(group);
-        let is_busy = |range| stripe.active.count(borrowed(range)) > MAX_LOCKED_CHANGES;
-        if !ranges_of(number_of(group, copy)).iter().any(is_busy) {
+        if stripe.active(group).count(Span::whole(number_of(group, copy))) <= MAX_LOCKED_CHANGES {
             return;
         }
-        let (freezes, began) = (stripe.freezes, Instant::now());
+        let (freezes, began) = (stripe.freezes(), Instant::now());
         drop(stripe);
         self.after_flush(Duration::ZERO, || ());
-        while self.0.buffer.stripe(group).freezes == freezes && began.elapsed() < FREEZE_TIMEOUT {
+        while self.0.buffer.stripe(group).freezes() == freezes && began.elapsed() < FREEZE_TIMEOUT {
             thread::sleep(FREEZE_POLL);
         }
     }
@@ -99,14 +99,14 @@ impl State {
         let (number, current_key) = (number_of(group, copy), Key::Current(group).encode());
         let pin = self.pin(number);
         let stripe = self.0.buffer.stripe(group);
-        let (freezes, current) = (stripe.freezes, stripe.get(&current_key));
-        let (ranges, flushing) = (ranges_of(number), stripe.frozen.clone());
+        let (freezes, current) = (stripe.freezes(), stripe.get(group, &current_key));
+        let (all, flushing) = (Span::whole(number), stripe.flushing(group));
         let current = current.map(|value| value.map(<[u8]>::to_vec));
-        let newer = copy_of(ranges.iter().flat_map(|it| stripe.active.ascending(borrowed(it))));
+        let newer = Vec::from_iter(stripe.active(group).walk(all, Direction::Ascending));
         drop(stripe);
         let frozen = Frozen::new(self.clone(), |state| state.0.database.snapshot());
         let moment = Moment::now(self);
-        if self.0.buffer.stripe(group).freezes != freezes {
+        if self.0.buffer.stripe(group).freezes() != freezes {
             return None;
         }
         let stored = || frozen.borrow_dependent().get(&current_key).or_fatal(READ);
@@ -114,9 +114,8 @@ impl State {
             Some(applied) => applied,
             None => decode::<Current>(&current.unwrap_or_else(stored)?).or_fatal(READ).applied,
         };
-        let older =
-            flushing.iter().flat_map(|layer| ranges.iter().map(|it| layer.ascending(borrowed(it))));
-        let mut changes = copy_of(older.flatten());
+        let older = flushing.iter().flat_map(|it| it.view().walk(all, Direction::Ascending));
+        let mut changes = Changes::from_iter(older);
         changes.extend(newer);
         let (next, (windows, permit)) = (Some(Vec::new()), Default::default());
         (applied.copy == copy).then_some(SnapshotReader {
@@ -135,10 +134,6 @@ impl State {
 /// The keys of the copy with this number, in each table.
 fn ranges_of(number: u64) -> [Range<Vec<u8>>; Table::DATA.len()] {
     Table::DATA.map(|table| table.key(number, &[])..table.key(number + 1, &[]))
-}
-
-fn borrowed(range: &Range<Vec<u8>>) -> Range<&[u8]> {
-    &range.start..&range.end
 }
 
 impl SnapshotReader {

@@ -146,7 +146,7 @@ impl State {
                 if read >= PAGE || *room == 0 || buffer.releases() != releases {
                     return ControlFlow::Continue(key.to_vec());
                 }
-                if stripe.get(key).is_none() {
+                if stripe.get(group, key).is_none() {
                     self.0.balances.offer(key, value);
                 }
                 (*room, passed) = (*room - 1, 0);

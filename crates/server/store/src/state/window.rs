@@ -4,7 +4,7 @@
 //! An iterator that stayed open would spare them, but a slow reader's would keep old files on the disk.
 
 use super::{
-    buffer::{Changes, SortKey},
+    changes::{Changes, SortKey},
     chunk::make_room,
     merge::Visit,
 };

@@ -1,159 +1,200 @@
-//! Keys and their values, packed into chunks that are freed all together.
+//! Writes, one after another, in chunks that are given back all together and used again.
 
-use std::{mem, sync::Arc};
+use super::write::{Space, Write};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quillmark_model::{ChangeRef, PackedChanges};
+use std::{iter, mem};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-const CHUNK_BYTES: usize = 8 << 10;
-/// The first chunks are smaller, since every stripe has an arena.
-const FIRST_CHUNK_BYTES: usize = 512;
-/// A larger value has an allocation of its own, which snapshots share. It is let go when the value
-/// is replaced.
-pub(super) const MAX_PACKED_BYTES: usize = 512;
-const HEADER_BYTES: usize = 12;
+pub(super) const MAX_CHUNK_BYTES: usize = 16 << 10;
+/// A larger value is shared with a snapshot rather than copied, if it has an allocation to share.
+const MAX_COPIED_BYTES: usize = 512;
 
-/// A chunk's number and an offset within it.
+/// Where a write is: a chunk's number, and an offset within it. Zero is nowhere.
 pub(super) type Address = u32;
 
-#[derive(Default)]
-pub(super) struct Arena {
-    full: Vec<Vec<u8>>,
-    open: Vec<u8>,
-    large: Vec<Arc<[u8]>>,
-    bytes: usize,
-}
-
-/// What precedes each key.
+/// Where a change is.
 #[derive(Clone, Copy)]
-struct Header {
-    key_bytes: u16,
-    /// How much is set aside at `place`. Without any, `place` counts the large values.
-    room: u16,
-    place: u32,
-    /// Of the value, or one of the two marks.
-    length: u32,
+pub(super) struct Place {
+    /// Counts the large writes from one. With zero, `offset` is an [`Address`].
+    large: u32,
+    offset: u32,
 }
 
-const DELETED: u32 = u32::MAX;
-const WITHDRAWN: u32 = u32::MAX - 1;
+/// Chunks that have been used. A new one would cost its writer a page fault for every few postings.
+pub(super) struct Pool {
+    chunk_bytes: usize,
+    spare: Mutex<Vec<Vec<u8>>>,
+}
+
+#[derive(Default)]
+#[repr(C)]
+pub(super) struct Arena {
+    open: Vec<u8>,
+    bytes: usize,
+    /// The first is empty.
+    full: Vec<Vec<u8>>,
+    /// The changes of each write that would take over half a chunk.
+    large: Vec<Bytes>,
+}
+
+/// What precedes each write's changes.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Header {
+    copy: u64,
+    previous: Address,
+    large: u32,
+    data_bytes: u32,
+    record_bytes: u32,
+}
+
+/// A write where it lies.
+#[derive(Clone, Copy)]
+pub(super) struct Stored<'a> {
+    pub(super) write: Write<'a>,
+    /// Of its first change. Its records follow its data.
+    place: Place,
+    /// The group's write before it.
+    pub(super) previous: Address,
+}
+
+impl<'a> Stored<'a> {
+    /// Those that it changes in `space`, each with the place of its change.
+    pub(super) fn keys(self, space: Space) -> impl Iterator<Item = (&'a [u8], Place)> {
+        let Stored { write: Write { copy, data, records }, mut place, .. } = self;
+        let (skipped, packed) = match space {
+            Space::Records => (data.len(), records),
+            Space::Copy(number) => (0, if number == copy { data } else { &[] }),
+        };
+        place.offset += skipped as u32;
+        PackedChanges::new(packed).map(move |(key, value)| {
+            let offset = place.offset + PackedChanges::size_of(key, value) as u32;
+            let next = Place { offset, ..place };
+            (key, mem::replace(&mut place, next))
+        })
+    }
+}
+
+impl Pool {
+    pub(super) fn new(chunk_bytes: usize) -> Pool {
+        Pool { chunk_bytes, spare: Mutex::default() }
+    }
+
+    /// Frees chunks until it holds no more than `max_bytes`.
+    pub(super) fn trim(&self, max_bytes: usize) {
+        let mut spare = self.spare.lock();
+        let kept = spare.len().min(max_bytes / self.chunk_bytes);
+        let _freed_without_the_lock = spare.split_off(kept);
+        drop(spare);
+    }
+
+    fn take(&self) -> Vec<u8> {
+        let spare = self.spare.try_lock().and_then(|mut spare| spare.pop());
+        spare.unwrap_or_else(|| Vec::with_capacity(self.chunk_bytes))
+    }
+}
 
 impl Arena {
-    /// The memory that it uses, with whatever has been overwritten but not freed.
+    /// The memory that it uses, but for the rest of its last chunk.
     pub(super) fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Adds a key, which never moves. `None` is a deletion.
-    pub(super) fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Address {
-        let address = self.allocate(HEADER_BYTES + key.len());
-        self.open.extend_from_slice(&[0; HEADER_BYTES]);
-        self.open.extend_from_slice(key);
-        let header = Header { key_bytes: key.len() as u16, room: 0, place: 0, length: DELETED };
-        self.store(address, header, value);
-        address
-    }
-
-    pub(super) fn replace(&mut self, address: Address, value: Option<&[u8]>) {
-        self.store(address, self.header(address), value);
-    }
-
-    /// Makes it as if the key had never been added.
-    pub(super) fn withdraw(&mut self, address: Address) {
-        self.replace(address, None);
-        self.set_header(address, Header { length: WITHDRAWN, ..self.header(address) });
-    }
-
-    pub(super) fn is_withdrawn(&self, address: Address) -> bool {
-        self.header(address).length == WITHDRAWN
-    }
-
-    pub(super) fn key(&self, address: Address) -> &[u8] {
-        &self.at(address)[HEADER_BYTES..][..self.header(address).key_bytes.into()]
-    }
-
-    pub(super) fn value(&self, address: Address) -> Option<&[u8]> {
-        match self.header(address) {
-            Header { length: DELETED | WITHDRAWN, .. } => None,
-            Header { room: 0, place, .. } => Some(&self.large[place as usize]),
-            Header { place, length, .. } => Some(&self.at(place)[..length as usize]),
+    pub(super) fn add(&mut self, write: Write<'_>, previous: Address, pool: &Pool) -> Address {
+        let Write { copy, mut data, mut records } = write;
+        let length = |part: &[u8]| u32::try_from(part.len()).expect("no write takes 4 GiB");
+        let (data_bytes, record_bytes) = (length(data), length(records));
+        let mut header = Header { copy, previous, large: 0, data_bytes, record_bytes };
+        self.bytes += header.bytes();
+        if header.bytes() > pool.chunk_bytes / 2 {
+            self.large.push([mem::take(&mut data), mem::take(&mut records)].concat().into());
+            header.large = self.large.len() as u32;
         }
-    }
-
-    /// The value, to keep. Only a small one is copied.
-    pub(super) fn share(&self, address: Address) -> Option<Arc<[u8]>> {
-        match self.header(address) {
-            Header { length: DELETED | WITHDRAWN, .. } => None,
-            Header { room: 0, place, .. } => Some(Arc::clone(&self.large[place as usize])),
-            _ => self.value(address).map(Arc::from),
-        }
-    }
-
-    fn store(&mut self, address: Address, mut header: Header, value: Option<&[u8]>) {
-        if header.room == 0 && header.length < WITHDRAWN {
-            self.bytes -= mem::take(&mut self.large[header.place as usize]).len();
-        }
-        match value {
-            None => {}
-            Some(value) if value.len() > MAX_PACKED_BYTES => {
-                (header.room, header.place) = (0, self.large.len() as u32);
-                self.large.push(value.into());
-                self.bytes += value.len() + size_of::<Arc<[u8]>>();
-            }
-            Some(value) if header.room > 0 && value.len() <= header.room.into() => {
-                self.at_mut(header.place)[..value.len()].copy_from_slice(value);
-            }
-            Some(value) => {
-                // A value that has grown once is likely to do so again.
-                let room = (value.len() + usize::from(header.room / 2)).max(1);
-                (header.room, header.place) = (room as u16, self.allocate(room));
-                let end = self.open.len() + room;
-                self.open.extend_from_slice(value);
-                self.open.resize(end, 0);
-            }
-        }
-        let length = value.map_or(DELETED, |value| value.len() as u32);
-        self.set_header(address, Header { length, ..header });
-    }
-
-    /// Makes room at the end of the open chunk, which the caller must fill.
-    fn allocate(&mut self, bytes: usize) -> Address {
         let left = self.open.capacity() - self.open.len();
-        if left < bytes {
-            assert!(bytes <= CHUNK_BYTES, "no key is that long");
-            let size = (self.bytes / 8).clamp(FIRST_CHUNK_BYTES, CHUNK_BYTES).max(bytes);
-            self.full
-                .push(mem::replace(&mut self.open, Vec::with_capacity(size.next_power_of_two())));
+        if left < header.bytes() {
+            self.full.push(mem::replace(&mut self.open, pool.take()));
             self.bytes += left;
         }
-        self.bytes += bytes;
-        let address = self.full.len() * CHUNK_BYTES + self.open.len();
+        let address = self.full.len() * MAX_CHUNK_BYTES + self.open.len();
+        for part in [header.as_bytes(), data, records] {
+            self.open.extend_from_slice(part);
+        }
         address.try_into().expect("the buffer is smaller than 4 GiB")
     }
 
-    fn at(&self, address: Address) -> &[u8] {
-        let chunk = self.full.get(address as usize / CHUNK_BYTES).unwrap_or(&self.open);
-        &chunk[address as usize % CHUNK_BYTES..]
+    /// `None` if no write is there.
+    pub(super) fn get(&self, address: Address) -> Option<Stored<'_>> {
+        let (header, _) =
+            Header::read_from_prefix((address != 0).then(|| self.at(address))?).ok()?;
+        let Header { copy, previous, large, data_bytes, record_bytes } = header;
+        let offset = if large == 0 { address + size_of::<Header>() as u32 } else { 0 };
+        let place = Place { large, offset };
+        let (data, rest) = self.from(place).split_at(data_bytes as usize);
+        let write = Write { copy, data, records: &rest[..record_bytes as usize] };
+        Some(Stored { write, place, previous })
     }
 
-    fn at_mut(&mut self, address: Address) -> &mut [u8] {
-        let chunk = self.full.get_mut(address as usize / CHUNK_BYTES).unwrap_or(&mut self.open);
-        &mut chunk[address as usize % CHUNK_BYTES..]
+    /// In the order in which they were added.
+    pub(super) fn writes(&self) -> impl Iterator<Item = Write<'_>> {
+        (1..=self.full.len()).flat_map(move |chunk| {
+            let mut offset = 0;
+            iter::from_fn(move || {
+                let address =
+                    (offset < MAX_CHUNK_BYTES).then_some(chunk * MAX_CHUNK_BYTES + offset);
+                let Stored { write, place, .. } = self.get(address? as Address)?;
+                let inline = if place.large == 0 { write.bytes() } else { 0 };
+                offset += size_of::<Header>() + inline;
+                Some(write)
+            })
+        })
     }
 
-    fn header(&self, address: Address) -> Header {
-        let [a, b, c, d, e, f, g, h, i, j, k, l] =
-            *self.at(address).first_chunk().expect("a key has a header");
-        Header {
-            key_bytes: u16::from_le_bytes([a, b]),
-            room: u16::from_le_bytes([c, d]),
-            place: u32::from_le_bytes([e, f, g, h]),
-            length: u32::from_le_bytes([i, j, k, l]),
+    /// The write at `last`, and then each that it follows.
+    pub(super) fn chain(&self, last: Address) -> impl Iterator<Item = Stored<'_>> {
+        let mut next = last;
+        iter::from_fn(move || self.get(next).inspect(|stored| next = stored.previous))
+    }
+
+    pub(super) fn change(&self, place: Place) -> ChangeRef<'_> {
+        PackedChanges::split_first(self.from(place)).expect("a change is there").0
+    }
+
+    /// The bytes from there on, to the end of that write at least.
+    fn from(&self, Place { large, offset }: Place) -> &[u8] {
+        match large.checked_sub(1) {
+            None => self.at(offset),
+            Some(large) => &self.large[large as usize][offset as usize..],
         }
     }
 
-    fn set_header(&mut self, address: Address, header: Header) {
-        let bytes = self.at_mut(address);
-        bytes[0..2].copy_from_slice(&header.key_bytes.to_le_bytes());
-        bytes[2..4].copy_from_slice(&header.room.to_le_bytes());
-        bytes[4..8].copy_from_slice(&header.place.to_le_bytes());
-        bytes[8..12].copy_from_slice(&header.length.to_le_bytes());
+    /// The `value` of the change at `place`, to keep.
+    pub(super) fn share(&self, place: Place, value: &[u8]) -> Bytes {
+        match place.large.checked_sub(1).filter(|_| value.len() > MAX_COPIED_BYTES) {
+            None => Bytes::copy_from_slice(value),
+            Some(large) => self.large[large as usize].slice_ref(value),
+        }
+    }
+
+    pub(super) fn give_back(self, pool: &Pool) {
+        let mut chunks = self.full;
+        chunks.push(self.open);
+        chunks.retain(|chunk| chunk.capacity() > 0);
+        chunks.iter_mut().for_each(Vec::clear);
+        pool.spare.lock().append(&mut chunks);
+    }
+
+    fn at(&self, address: Address) -> &[u8] {
+        let chunk = self.full.get(address as usize / MAX_CHUNK_BYTES).unwrap_or(&self.open);
+        &chunk[address as usize % MAX_CHUNK_BYTES..]
+    }
+}
+
+impl Header {
+    /// What it and its changes take of a chunk.
+    fn bytes(&self) -> usize {
+        let changes = self.data_bytes as usize + self.record_bytes as usize;
+        size_of::<Header>() + if self.large == 0 { changes } else { 0 }
     }
 }
