@@ -9,6 +9,7 @@
 
 mod bare;
 mod fill;
+mod misses;
 mod moves;
 mod run;
 mod usage;
@@ -40,6 +41,8 @@ enum Mode {
     Run,
     /// Make only a posting's calls of the store, without the ledger, in a new directory
     Bare,
+    /// Look up keys that are missing, as fast as one thread can
+    Miss,
     /// Read the first groups out, as snapshots
     Send,
     /// Remove some groups, and wait for their cleanup
@@ -103,6 +106,7 @@ fn main() {
         Mode::Fill => fill::fill(state, arguments),
         Mode::Run => run::run(state, groups, arguments),
         Mode::Bare => bare::run(state, arguments),
+        Mode::Miss => misses::miss(state, groups),
         Mode::Send => moves::send(state, groups.min(arguments.groups)),
         Mode::Remove => moves::remove(state, groups, arguments),
     }

@@ -5,30 +5,24 @@ use super::{
     buffer::{Stripe, Write},
     deletion,
     garbage::{Garbage, Reason},
-    keys::{self, Table},
+    keys::{self, SmallKey, Table},
     merge::Direction,
     record::encode_into,
+    spin::lock_soon,
 };
 use crate::error::OrFatal;
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use quillmark_model::{Applied, CopyId, Data, GroupId, PackedChanges, section};
-use smallvec::SmallVec;
 use std::cell::RefCell;
-
-/// Most keys are shorter.
-const USUAL_KEY_BYTES: usize = 128;
 
 thread_local! {
     /// Room for a head, and for the change that sets it.
     static SCRATCH: RefCell<[Vec<u8>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
 }
 
-/// As [`Key::Data`] is encoded, but without allocating.
-fn encode_key(group: GroupId, copy: CopyId, key: &[u8]) -> SmallVec<[u8; USUAL_KEY_BYTES]> {
-    let mut encoded = SmallVec::from_slice(&Table::of(key).prefix(keys::number_of(group, copy)));
-    encoded.extend_from_slice(key);
-    encoded
+fn encode_key(group: GroupId, copy: CopyId, key: &[u8]) -> SmallKey {
+    Table::of(key).small_key(keys::number_of(group, copy), key)
 }
 
 impl State {
@@ -158,6 +152,7 @@ impl Data for State {
         self.0.buffer.wait_for_room();
         let fewer = self.without_lost_change(group, applied.copy, changes);
         let changes = fewer.as_deref().map_or(changes, PackedChanges::new);
+        self.0.gaps.note_puts(keys::number_of(group, applied.copy), changes, |it| Some(it.lock()));
         self.advance(self.0.buffer.stripe(group), group, applied, changes);
         if self.0.buffer.needs_flush() {
             self.0.flusher.wake();
@@ -165,7 +160,10 @@ impl Data for State {
     }
 
     fn try_write(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) -> bool {
-        if !self.0.buffer.has_room() || self.0.faults.is_losing(group) {
+        if !self.0.buffer.has_room()
+            || self.0.faults.is_losing(group)
+            || !self.0.gaps.note_puts(keys::number_of(group, applied.copy), changes, lock_soon)
+        {
             return false;
         }
         let Some(stripe) = self.0.buffer.try_stripe(group) else { return false };

@@ -6,6 +6,7 @@
 
 use super::Mark;
 use quillmark_model::{CopyId, GroupId, section};
+use smallvec::SmallVec;
 
 pub(super) const TABLES: usize = 5;
 
@@ -64,6 +65,9 @@ pub(crate) enum Key<'a> {
 /// The length of what precedes a key within a copy.
 pub(super) const COPY_PREFIX_BYTES: usize = 9;
 
+/// An encoded key. Most fit in line.
+pub(super) type SmallKey = SmallVec<[u8; 128]>;
+
 impl Table {
     pub(super) const ALL: [Table; TABLES] =
         [Table::Meta, Table::Garbage, Table::Entries, Table::Numbers, Table::Outcomes];
@@ -81,6 +85,13 @@ impl Table {
     /// A key within the copy that has `number`.
     pub(super) fn key(self, number: u64, rest: &[u8]) -> Vec<u8> {
         [&self.prefix(number)[..], rest].concat()
+    }
+
+    /// The same, mostly without allocating.
+    pub(super) fn small_key(self, number: u64, rest: &[u8]) -> SmallKey {
+        let mut key = SmallKey::from_slice(&self.prefix(number));
+        key.extend_from_slice(rest);
+        key
     }
 
     /// What all its keys within that copy begin with.

@@ -28,7 +28,10 @@ impl State {
         gauge("state_cache_bytes", "Memory in the state store's block cache.", |state| {
             state.property("rocksdb.block-cache-usage")
         });
-        gauge("state_lookups_total", "Keys looked up beyond the write buffer.", |state| {
+        gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
+            state.0.sieve.bytes() as u64
+        });
+        gauge("state_lookups_total", "Keys looked up in RocksDB.", |state| {
             state.0.lookups.all.get()
         });
         let help = "Lookups that sent a waiting request to the apply pool, to read the disk.";

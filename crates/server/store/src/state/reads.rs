@@ -100,8 +100,11 @@ impl State {
         {
             return Ok(append(Some(itoa::Buffer::new().format(number).as_bytes()), out));
         }
-        self.0.lookups.all.add(1);
-        files(out)
+        let counted = || {
+            self.0.lookups.all.add(1);
+            files(out)
+        };
+        self.0.sieve.look_up(key, counted).unwrap_or(Ok(false))
     }
 
     /// Shows `visit` the keys in `range`, as amended by `changes`. Returns whether it saw them all.
