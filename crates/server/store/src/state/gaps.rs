@@ -7,7 +7,8 @@ use super::{
     keys::Table,
     merge::{Direction, Visit, deletions_passed},
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use quillmark_model::PackedChanges;
 use std::{
     collections::BTreeMap,
     ops::{
@@ -36,7 +37,7 @@ pub(super) struct Gaps {
 
 /// By their starts, which are encoded keys. They do not overlap.
 #[derive(Default)]
-struct Shard {
+pub(super) struct Shard {
     gaps: BTreeMap<Vec<u8>, Gap>,
     bytes: usize,
 }
@@ -49,17 +50,22 @@ struct Gap {
 }
 
 impl Gaps {
-    /// Must be told of every value that is put into the copy of this `number`, by its key within the copy.
-    pub(super) fn note_puts<'a>(&self, number: u64, keys: impl Iterator<Item = &'a [u8]>) {
+    /// Must be told of all changes to the copy of this `number`. Returns false if `lock` gives up.
+    pub(super) fn note_puts(
+        &self,
+        number: u64,
+        changes: PackedChanges<'_>,
+        lock: fn(&Mutex<Shard>) -> Option<MutexGuard<'_, Shard>>,
+    ) -> bool {
         let (has_any, shard) = &self.shards[number as usize % SHARDS];
         if has_any.load(SeqCst) {
-            let (mut shard, mut encoded) = (shard.lock(), Vec::new());
-            for key in keys {
-                Table::of(key).write_key(number, key, &mut encoded);
-                shard.split_at(&encoded);
+            let Some(mut shard) = lock(shard) else { return false };
+            for (key, _) in changes.filter(|(_, value)| value.is_some()) {
+                shard.split_at(&Table::of(key).small_key(number, key));
             }
             has_any.store(!shard.gaps.is_empty(), SeqCst);
         }
+        true
     }
 
     /// Follows a put that may have overlapped a scan.
