@@ -24,7 +24,7 @@ const MAX_SMALL_INDEX_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub struct Applier {
     /// The stored head. It is read from the store when first needed.
-    stored: Option<Box<Applied>>,
+    stored: Option<Applied>,
     /// Of the entries that follow it.
     drafts: Vec<Draft>,
     /// As of the last draft.
@@ -64,7 +64,7 @@ impl Applier {
 
     /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.
     pub fn opinion(&self, replica: ReplicaId) -> Option<Opinion> {
-        let head = self.drafts.last().map(|draft| &draft.applied).or(self.stored.as_deref());
+        let head = self.drafts.last().map(|draft| &draft.applied).or(self.stored.as_ref());
         let head = head.filter(|head| head.replica == replica && !self.is_condemned)?;
         Some(Opinion { receipt: receipt_of(head).ok()??, is_agreed: self.drafts.is_empty() })
     }
@@ -72,10 +72,10 @@ impl Applier {
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
-            Task::Load(applied) => self.stored = Some(applied.clone()),
+            Task::Load(applied) => self.stored = Some(Applied::clone(applied)),
             Task::Install(applied) => {
                 data.install(group, applied);
-                *self = Applier { stored: Some(applied.clone()), ..Applier::default() };
+                *self = Applier { stored: Some(Applied::clone(applied)), ..Applier::default() };
             }
             Task::Destroy => {
                 data.destroy(group);
@@ -151,7 +151,7 @@ impl Applier {
     /// Loads the head if need be, and tells the replica when its copy is first found to be condemned.
     fn is_in_service(&mut self, context: Context<'_>, emit: &mut dyn FnMut(Outcome)) -> bool {
         let Context { group, data, .. } = context;
-        let load = || Box::new(data.applied(group).expect("a copy is installed before it is used"));
+        let load = || data.applied(group).expect("a copy is installed before it is used");
         let stored = self.stored.get_or_insert_with(load);
         if !self.is_condemned && data.is_condemned(group, stored.copy) {
             self.is_condemned = true;
@@ -163,7 +163,7 @@ impl Applier {
     /// Stores the drafts that are agreed on, and passes on the orders that waited for them.
     fn store(&mut self, context: Context<'_>, emit: &mut dyn FnMut(Outcome)) {
         while self.is_in_service(context, emit) {
-            let stored = self.stored.as_deref_mut().expect("it has just been loaded");
+            let stored = self.stored.as_mut().expect("it has just been loaded");
             let Some(next) = self.drafts.first().filter(|it| index_of(it) <= self.agreed) else {
                 let is_named = |to| stored.membership.members().any(|member| member == to);
                 let due = self.early_orders.extract_if(.., |order| is_named(order.to));
@@ -208,9 +208,9 @@ fn index_of(draft: &Draft) -> u64 {
 
 fn stack<'a>(
     Context { group, data, .. }: Context<'a>,
-    stored: &'a Option<Box<Applied>>,
+    stored: &'a Option<Applied>,
     drafts: &'a [Draft],
 ) -> Stack<'a> {
-    let stored = stored.as_deref().expect("the head has been loaded");
+    let stored = stored.as_ref().expect("the head has been loaded");
     Stack { data, group, stored, drafts, is_careful: false }
 }

@@ -49,7 +49,7 @@ impl Applier {
             if !is_written || !self.is_ready(context) {
                 return false;
             }
-            **self.stored.as_mut().expect("it is ready") = self.drafts.remove(0).applied;
+            self.stored = Some(self.drafts.remove(0).applied);
         }
         if self.drafts.is_empty() {
             self.drafts = Vec::new();

@@ -69,6 +69,7 @@ pub(crate) struct Group {
     pub(crate) read_micros: u64,
     /// The nodes that have been asked to prove their copies.
     pub(crate) proofs: Vec<NodeId>,
+    pub(crate) rebuilds: u64,
     pub(crate) now: Moment,
     /// A step ahead of all clocks that is still on probation.
     pub(crate) step_micros: u64,
@@ -178,6 +179,7 @@ impl Group {
             full: None,
             read_micros: 0,
             proofs: Vec::new(),
+            rebuilds: 0,
             now: Moment(0),
             step_micros: 0,
             in_flight: VecDeque::new(),
@@ -352,6 +354,7 @@ impl Group {
         own.unsynced.extend(effects.writes);
         self.in_flight.extend(effects.messages.into_iter().map(|(envelope, _)| envelope));
         self.replies.extend(effects.replies.into_iter().map(|((), reply)| reply));
+        self.rebuilds += effects.rebuilds;
         self.sealed.extend(effects.sealed);
         self.proofs.extend(effects.contradicted.iter().map(|_| node));
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);

@@ -12,6 +12,7 @@ mod reinstatement;
 mod rejoining;
 mod room;
 mod scrubbing;
+mod steady;
 mod traps;
 mod wire;
 mod withdrawal;
