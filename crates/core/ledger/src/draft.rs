@@ -1,15 +1,17 @@
 //! Works out what an entry would make of a copy, without storing it.
 
 use crate::{
-    Batch, Cache, Command, Decoded, Ledger, Oversized,
-    filter::Filter,
+    Cache, Command, EncodedReply, Ledger, Oversized, Write,
+    entry::{Body, Opened, Writes},
     format,
     head::{self, BadHead},
-    overlay::Overlay,
+    ledger::{ENTRY, Respond},
+    overlay::{Overlay, Run},
 };
+use bytes::Bytes;
 use prost::Message;
-use quillmark_model::{Applied, Change, Data, GroupId, Position, Receipt};
-use quillmark_proto::{Reply, Request};
+use quillmark_model::{Applied, Data, Entry, GroupId, PackedChanges, Position, Receipt, ReplicaId};
+use quillmark_proto::Request;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,20 +19,32 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Draft {
     /// The head after it.
     pub applied: Applied,
-    /// Ascending by key.
-    pub changes: Vec<Change>,
-    pub(crate) filter: Filter,
+    pub(crate) run: Run,
+}
+
+impl Draft {
+    /// What must be stored with that head.
+    pub fn changes(&self) -> PackedChanges<'_> {
+        self.run.packed()
+    }
 }
 
 /// What else comes of an entry.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Default, Clone, Copy)]
 pub struct Findings {
     /// `None` while the group has had only entries of older formats, which no two copies compare.
     pub receipt: Option<Receipt>,
-    /// See [`Ledger::sweep_after`].
+    /// If it left records of outcomes, the time after which a sweep should forget them.
     pub sweep_after: Option<u64>,
-    /// See [`Ledger::backdate`].
+    /// The time for a sweep that should be proposed now, if any.
+    ///
+    /// The group keeps outcomes from a jump of the clocks that its entries' times have not shown. Each
+    /// such jump will leave a gap, and only an entry whose time goes back makes room for many.
     pub backdate: Option<u64>,
+    /// Whether it is without requests, and so ends any plan for a sweep.
+    pub is_sweep: bool,
+    /// See [`Adoption::trusted`](crate::Adoption::trusted).
+    pub trusted: Option<ReplicaId>,
     /// The group's ledger time after it.
     pub time: u64,
     /// Present if it held a step of a transaction, or begins a term with some left over.
@@ -69,7 +83,7 @@ impl<'a> Stack<'a> {
     /// met later, a bad head marks the copy as unreadable.
     pub fn open(self, cache: &'a mut Cache) -> Desk<'a> {
         let (head, Stack { data, group, drafts, is_careful, .. }) = (self.head(), self);
-        let overlay = Overlay::new(data, group, head.copy).over(drafts, is_careful);
+        let overlay = Overlay::new(data, (group, head.copy), drafts, is_careful);
         let receipt = head::receipt_of(head).unwrap_or_else(|BadHead| {
             data.note_malformed(group, "its head");
             None
@@ -79,117 +93,115 @@ impl<'a> Stack<'a> {
 }
 
 impl Desk<'_> {
-    /// See [`Ledger::prefetch`].
-    pub fn prefetch(&self, requests: &[Request]) -> bool {
-        self.ledger.prefetch(requests)
+    /// From now on it gives up, with no effect, where it would have waited for the store or taken long.
+    pub fn stay_in_memory(&mut self) {
+        self.ledger.overlay.stay_in_memory();
     }
 
     /// Answers a request that does not write, with a checksum of that answer and of all that it rests on.
-    pub fn read(&self, request: &Request) -> (Reply, u64) {
-        let reply = self.ledger.read(request);
+    /// `None` if it gives up.
+    pub fn read(&mut self, request: &Request) -> Option<(EncodedReply<'_>, u64)> {
+        self.ledger.read_encoded(request);
+        let reply =
+            (!self.ledger.overlay.has_missed()).then(|| EncodedReply(&self.ledger.encoded))?;
         // A request that was damaged on its way to another copy may find there what a bad filter finds here.
         let mut encoded = SmallVec::<[u8; 128]>::from_elem(0, request.encoded_len());
         request.encode_raw(&mut &mut encoded[..]);
         let asked = xxh3_64_with_seed(&encoded, self.receipt.map_or(0, |it| it.hash));
-        let checksum = chain(asked, Ok(&reply));
-        (reply, checksum)
+        Some((reply, chain(asked, Ok(reply))))
     }
 
-    /// Works out the next entry, and passes each of its requests' results to `answer`, in order.
+    /// Works out the next entry, which has this `index`, and passes each of its requests to `answer`
+    /// in order, with its result.
+    ///
+    /// `None` if it gives up, and those results are then void. Also if the entry is damaged, which marks
+    /// the copy as unreadable: it cannot go on without that entry, and a snapshot takes the place of both.
+    #[inline]
     pub fn draft(
-        self,
-        position: Position,
-        decoded: &Decoded,
-        answer: impl FnMut(&Request, Result<Reply, Oversized>),
-    ) -> (Draft, Findings) {
-        self.try_draft(position, decoded, answer).expect("it waits for whatever it reads")
+        mut self,
+        index: u64,
+        entry: &Entry,
+        mut answer: impl FnMut(&Write<'_>, Result<EncodedReply<'_>, Oversized>),
+    ) -> Option<(Draft, Findings)> {
+        self.draft_in_place(Position { index, term: entry.term }, entry, &mut answer)
     }
 
-    /// The same without waiting. If that cannot be done it has no effect, and its results are void.
-    pub fn draft_in_memory(
-        self,
+    fn draft_in_place(
+        &mut self,
         position: Position,
-        decoded: &Decoded,
-        answer: impl FnMut(&Request, Result<Reply, Oversized>),
+        entry: &Entry,
+        answer: Respond<'_>,
     ) -> Option<(Draft, Findings)> {
-        if self.ledger.summary.outcomes.has_records() {
-            return None;
-        }
-        self.ledger.overlay.stay_in_memory();
-        self.try_draft(position, decoded, answer)
-    }
-
-    fn try_draft(
-        self,
-        position: Position,
-        Decoded { command, checksum, heading }: &Decoded,
-        mut answer: impl FnMut(&Request, Result<Reply, Oversized>),
-    ) -> Option<(Draft, Findings)> {
-        let Desk { mut ledger, head, receipt } = self;
-        ledger.entry_time = heading.time;
+        let (ledger, head, receipt) = (&mut self.ledger, self.head, self.receipt);
         assert_eq!(position.index, head.position.index + 1, "a copy skipped an entry");
+        let Opened { body, checksum, heading } = ledger.overlay.demand(ENTRY, Opened::of(entry))?;
+        ledger.heading = heading;
         if checksum.is_some() {
             ledger.format = format::SIGNED_VERSION;
-        } else if receipt.is_some() && *command != Command::BeginTerm {
-            ledger.overlay.demand("an entry of its log", None::<()>);
+        } else if receipt.is_some() && !entry.data.is_empty() {
+            ledger.overlay.demand(ENTRY, None::<()>);
         }
-        let mut applied = Applied { position, ..head.clone() };
-        let mut link = xxh3_64_with_seed(
-            &checksum.unwrap_or(0).to_le_bytes(),
-            receipt.map_or(0, |it| it.hash),
-        );
-        match command {
-            Command::BeginTerm => {
-                ledger.apply(&Batch::default(), drop);
-                // A copy can be measured for its adoption only once its head is signed.
-                if receipt.is_none() && ledger.summary.adoptions == 0 {
-                    ledger.sweep_after = Some(0);
+        let previous = receipt.map_or(0, |it| it.hash);
+        let mut link = xxh3_64_with_seed(&checksum.unwrap_or(0).to_le_bytes(), previous);
+        let (mut findings, mut membership) = (Findings::default(), &head.membership);
+        let (mut format, mut converted) = (format::SIGNED_VERSION, Vec::new());
+        let writes = match &body {
+            Body::Writes(writes) => Some(*writes),
+            Body::Decoded(command) => match &**command {
+                Command::BeginTerm => Some(Writes::none(0)),
+                Command::Sweep(time) => Some(Writes::none(*time)),
+                Command::Writes(batch) => {
+                    format = entry.data[0];
+                    Some(batch.encode(&mut converted))
                 }
-            }
-            Command::Writes(batch) => {
-                let mut requests = batch.requests.iter();
-                ledger.apply(batch, |result| {
-                    link = chain(link, result.as_ref());
-                    answer(requests.next().expect("each result is of a request"), result);
-                });
-            }
-            Command::Sweep(time) => ledger.apply(&Batch::new(*time, Vec::new()), drop),
-            Command::Configure(membership) => applied.membership = membership.clone(),
-            Command::Adopt(adoption) => ledger.adopt(adoption),
+                Command::Configure(new) => {
+                    membership = new;
+                    None
+                }
+                Command::Adopt(adoption) => {
+                    ledger.adopt(adoption);
+                    findings.trusted = adoption.trusted;
+                    None
+                }
+            },
+        };
+        if let Some(writes) = writes {
+            findings.is_sweep = writes.is_empty();
+            ledger.run_entry(writes, format, &mut |write, result| {
+                link = chain(link, result);
+                answer(write, result);
+            });
         }
         if ledger.overlay.has_missed() {
-            *ledger.index = None;
             return None;
         }
-        let time = ledger.summary.time.max(heading.time);
-        ledger.summary.time = time;
-        let (sweep_after, backdate) = (ledger.sweep_after(), ledger.backdate());
-        let is_signed = ledger.format == format::SIGNED_VERSION;
-        let (mut summary, changes) = ledger.finish();
-        let receipt =
-            is_signed.then(|| head::sign(position, &applied.membership, &mut summary, link));
-        // An empty summary is left so, since nothing in it can then be damaged before it is signed.
-        if is_signed || !head.summary.is_empty() || matches!(command, Command::Writes(_)) {
-            applied.summary = summary.into();
+        // A copy can be measured for its adoption only once its head is signed.
+        if entry.data.is_empty() && receipt.is_none() && ledger.summary.adoptions == 0 {
+            ledger.sweep_after = Some(0);
         }
-        Some((
-            Draft { applied, filter: Filter::of(&changes), changes },
-            Findings { receipt, sweep_after, backdate, time, unfinished: None },
-        ))
+        ledger.summary.time = ledger.summary.time.max(heading.time);
+        (findings.sweep_after, findings.backdate) = (ledger.sweep_after, ledger.backdate);
+        findings.time = ledger.summary.time;
+        let run = ledger.finish();
+        if ledger.format == format::SIGNED_VERSION {
+            findings.receipt = Some(head::sign(position, membership, &mut ledger.encoded, link));
+        } else if head.summary.is_empty() && converted.is_empty() {
+            // An empty summary is left so, since nothing in it can then be damaged before it is signed.
+            ledger.encoded.clear();
+        }
+        let (membership, summary) = (membership.clone(), Bytes::copy_from_slice(&ledger.encoded));
+        Some((Draft { applied: Applied { position, membership, summary, ..*head }, run }, findings))
     }
 }
 
 /// Extends a hash by all that a client would be told.
-fn chain(hash: u64, result: Result<&Reply, &Oversized>) -> u64 {
-    let mut encoded = SmallVec::<[u8; 128]>::new();
-    match result.map(|reply| (reply, reply.refusal())) {
-        Err(oversized) => encoded.extend((oversized.reply_bytes as u64).to_be_bytes()),
+fn chain(hash: u64, result: Result<EncodedReply<'_>, Oversized>) -> u64 {
+    match result {
+        Err(oversized) => xxh3_64_with_seed(&(oversized.reply_bytes as u64).to_be_bytes(), hash),
         // Another build may word it differently.
-        Ok((_, Some(refusal))) => encoded.extend([0, refusal.reason as u8]),
-        Ok((reply, None)) => {
-            encoded.resize(reply.encoded_len(), 0);
-            reply.encode_raw(&mut &mut encoded[..]);
+        Ok(reply) if reply.is_refusal() => {
+            xxh3_64_with_seed(&[0, reply.decode().refusal().map_or(0, |it| it.reason as u8)], hash)
         }
+        Ok(reply) => xxh3_64_with_seed(reply.0, hash),
     }
-    xxh3_64_with_seed(&encoded, hash)
 }

@@ -4,10 +4,9 @@
 //! the last entry and its replies, and then with the receipt: a hash of the whole head. The link's
 //! last two bytes check the head's *place* alone, which is its position and its membership.
 
-use crate::{Sums, format, summary::Summary};
+use crate::{Sums, encoding::Writer, format, summary::Summary};
 use quillmark_model::{Applied, Membership, Position, Receipt, ReplicaId};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The link and the receipt.
@@ -116,26 +115,33 @@ pub fn salvage_receipt(applied: &Applied) -> Option<[Receipt; 2]> {
     Some(hashes.map(|hash| Receipt { position: *position, hash }))
 }
 
-/// Fills in the end of an encoded summary.
+/// Appends the signature to an encoded summary.
 pub(crate) fn sign(
     position: Position,
     membership: &Membership,
-    summary: &mut [u8],
+    summary: &mut Vec<u8>,
     link: u64,
 ) -> Receipt {
-    let start = summary.len() - SIGNATURE_BYTES;
-    summary[start..][..8].copy_from_slice(&link.to_le_bytes());
-    let (signed, end) = summary.split_at_mut(start + 8);
-    let place = hash_place(position, membership);
-    signed[start + 8 - PLACE_CHECK_BYTES..].copy_from_slice(&check_of(place));
-    let hash = hash(place, signed);
-    end.copy_from_slice(&hash.to_le_bytes());
+    let (place, mut link) = (hash_place(position, membership), link.to_le_bytes());
+    link[8 - PLACE_CHECK_BYTES..].copy_from_slice(&check_of(place));
+    summary.extend_from_slice(&link);
+    let hash = hash(place, summary);
+    summary.word(hash);
     Receipt { position, hash }
 }
 
 fn hash_place(position: Position, membership: &Membership) -> u64 {
-    let place = postcard::to_extend(&(position, membership), SmallVec::<[u8; 128]>::new());
-    xxh3_64(&place.expect("plain data always encodes"))
+    let &Membership { ref voters, ref outgoing, ref learners, epoch, sealed, newest_voter } =
+        membership;
+    let shape = voters.len() << 41 | outgoing.len() << 21 | learners.len() << 1 | sealed as usize;
+    let voter = |place: usize| voters.get(place).map_or(0, |it| it.0);
+    let Position { index, term } = position;
+    let usual = [index, term, epoch, newest_voter, shape as u64, voter(0), voter(1), voter(2)];
+    let mut hash = xxh3_64(usual.map(u64::to_le_bytes).as_flattened());
+    for others in [voters.get(3..).unwrap_or_default(), outgoing, learners] {
+        hash = others.iter().fold(hash, |hash, it| xxh3_64_with_seed(&it.0.to_le_bytes(), hash));
+    }
+    hash
 }
 
 fn check_of(place: u64) -> [u8; PLACE_CHECK_BYTES] {
@@ -143,5 +149,5 @@ fn check_of(place: u64) -> [u8; PLACE_CHECK_BYTES] {
 }
 
 fn hash(place: u64, summary: &[u8]) -> u64 {
-    xxh3_64_with_seed(summary, place)
+    xxh3_64_with_seed(&xxh3_64(summary).to_le_bytes(), place)
 }

@@ -2,7 +2,9 @@
 
 use quillmark_model::section::{ENTRIES, NUMBERS, OUTCOMES};
 use quillmark_proto::account_hash;
-use smallvec::SmallVec;
+
+/// The section, the hash, and the length of the name.
+const FRONT_BYTES: usize = 1 + 8 + 2;
 
 /// The end of the keys that hold outcomes.
 pub(crate) const OUTCOMES_END: &[u8] = &[OUTCOMES + 1];
@@ -11,41 +13,52 @@ pub(crate) const OUTCOMES_END: &[u8] = &[OUTCOMES + 1];
 pub(crate) type Record = (u64, u32);
 
 /// The keys of one account. They start with its hash, so that a group can be split by hash range.
-pub(crate) struct Account {
-    prefix: SmallVec<[u8; 64]>,
+#[derive(Clone, Copy)]
+pub(crate) struct Account<'a> {
+    pub(crate) name: &'a [u8],
+    pub(crate) hash: u64,
 }
 
-impl Account {
-    pub(crate) fn new(name: &[u8]) -> Account {
-        let hash = account_hash(name).to_be_bytes();
-        let length = (name.len() as u16).to_be_bytes();
-        let mut prefix = SmallVec::new();
-        // The final zero leaves room for a bound just above every key.
-        for part in [&[ENTRIES][..], &hash, &length, name, &[0]] {
-            prefix.extend_from_slice(part);
-        }
-        Account { prefix }
+impl<'a> Account<'a> {
+    #[inline]
+    pub(crate) fn new(name: &'a [u8]) -> Account<'a> {
+        Account { name, hash: account_hash(name) }
     }
 
+    /// Appends where `key` is kept in a section.
+    #[inline]
+    pub(crate) fn write_key(&self, section: u8, key: &[u8], out: &mut Vec<u8>) {
+        let mut front = [section; FRONT_BYTES];
+        front[1..9].copy_from_slice(&self.hash.to_be_bytes());
+        front[9..].copy_from_slice(&(self.name.len() as u16).to_be_bytes());
+        out.extend_from_slice(&front);
+        out.extend_from_slice(self.name);
+        // It leaves room for a bound just above every key.
+        out.push(0);
+        out.extend_from_slice(key);
+    }
+
+    /// Where the entry that has `key` is kept.
     pub(crate) fn key(&self, key: &[u8]) -> Vec<u8> {
-        [&self.prefix[..], key].concat()
+        let mut stored = Vec::with_capacity(self.prefix_bytes() + key.len());
+        self.write_key(ENTRIES, key, &mut stored);
+        stored
     }
 
-    /// Where a number is kept in place of the entry that has `key`.
-    pub(crate) fn number_key(&self, key: &[u8]) -> Vec<u8> {
-        let mut number = self.key(key);
-        number[0] = NUMBERS;
-        number
-    }
-
-    /// Above all the account's keys, and below those of any other.
+    /// Above all the account's entries, and below those of any other.
     pub(crate) fn end(&self) -> Vec<u8> {
-        [&self.prefix[..self.prefix.len() - 1], &[1]].concat()
+        let mut end = self.key(&[]);
+        end[self.prefix_bytes() - 1] = 1;
+        end
     }
 
-    /// The reverse of [`Account::key`].
-    pub(crate) fn strip<'a>(&self, stored: &'a [u8]) -> &'a [u8] {
-        &stored[self.prefix.len()..]
+    /// The reverse of [`Account::write_key`].
+    pub(crate) fn strip<'b>(&self, stored: &'b [u8]) -> &'b [u8] {
+        &stored[self.prefix_bytes()..]
+    }
+
+    fn prefix_bytes(&self) -> usize {
+        FRONT_BYTES + self.name.len() + 1
     }
 }
 
@@ -87,8 +100,11 @@ pub(crate) fn as_entry(key: &[u8]) -> Vec<u8> {
 }
 
 /// Records of outcomes sort by deadline, which is the order they are forgotten in.
-pub(crate) fn outcomes((latest, serial): Record) -> Vec<u8> {
-    [&[OUTCOMES][..], &latest.to_be_bytes(), &serial.to_be_bytes()].concat()
+pub(crate) fn outcomes((latest, serial): Record) -> [u8; 13] {
+    let mut key = [OUTCOMES; 13];
+    key[1..9].copy_from_slice(&latest.to_be_bytes());
+    key[9..].copy_from_slice(&serial.to_be_bytes());
+    key
 }
 
 /// The reverse, unless `key` is malformed.

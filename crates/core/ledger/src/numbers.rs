@@ -4,13 +4,12 @@
 //! Balances then share no block of the store with cold entries, and all of them fit in memory. So
 //! that most keys need be looked for in one place only, a group remembers the names of its numbers.
 
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A Bloom filter of the keys that have been added to, in any account. Applications use few such
 /// names. One that uses hundreds fills it, and then pays a second lookup for each key.
-#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct NumberNames(u64);
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct NumberNames(pub(crate) u64);
 
 impl NumberNames {
     pub(crate) fn insert(&mut self, name: &[u8]) {
@@ -24,6 +23,12 @@ impl NumberNames {
     pub(crate) fn is_empty(self) -> bool {
         self.0 == 0
     }
+}
+
+/// The number that a key holds, unless it holds something else. A missing key counts as 0.
+#[inline]
+pub(crate) fn parse(value: Option<&[u8]>) -> Option<i64> {
+    value.map_or(Some(0), |text| str::from_utf8(text).ok()?.parse().ok())
 }
 
 fn bits(name: &[u8]) -> u64 {

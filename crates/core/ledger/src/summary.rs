@@ -1,10 +1,16 @@
 //! What a group keeps beside its accounts.
 
-use crate::{Sums, format, head::SIGNATURE_BYTES, numbers::NumberNames, outcomes::Outcomes};
-use serde::{Deserialize, Serialize};
+use crate::{
+    Sums,
+    encoding::{Reader, Writer},
+    format::{self, Style},
+    head::SIGNATURE_BYTES,
+    numbers::NumberNames,
+    outcomes::Outcomes,
+};
 
-/// The fields that serde skips follow the others, in a way that depends on the format's version.
-#[derive(Default, Serialize, Deserialize)]
+/// It is stored as its format's version, and then its fields in this order.
+#[derive(Default)]
 pub(crate) struct Summary {
     pub(crate) version: u64,
     /// The time of the entry that made this version.
@@ -13,57 +19,69 @@ pub(crate) struct Summary {
     pub(crate) resendable_until_unix_micros: u64,
     pub(crate) numbers: NumberNames,
     pub(crate) outcomes: Outcomes,
-    /// The greatest that any write has had.
-    #[serde(skip)]
+    /// The greatest that any write has had. The first format ends before it, and the second after it,
+    /// or before it if it is 0.
     pub(crate) restore_epoch: u64,
     /// Of all that has changed since the summary was first signed, and all that has been adopted.
-    #[serde(skip)]
     pub(crate) sums: Sums,
     /// A group that held nothing when its sums began counts as adopted once.
-    #[serde(skip)]
     pub(crate) adoptions: u32,
     /// The greatest ledger time of any entry or write.
-    #[serde(skip)]
     pub(crate) time: u64,
 }
 
 impl Summary {
     /// `None` if it is malformed. A group that was never written has an empty one.
     pub(crate) fn decode(bytes: &[u8]) -> Option<Summary> {
-        let summary = match bytes.first() {
-            None => Summary { adoptions: 1, ..Summary::default() },
-            Some(&format::SIGNED_VERSION) => {
-                let body = &bytes[..bytes.len().checked_sub(SIGNATURE_BYTES)?];
-                let (summary, restore_epoch, sums, adoptions, time) = format::decode(body)?;
-                Summary { restore_epoch, sums, adoptions, time, ..summary }
-            }
-            Some(&version) => {
-                let (summary, rest): (Summary, _) = format::decode_front(bytes)?;
-                let restore_epoch = match rest.try_into() {
-                    Ok(epoch) if version != format::FIRST_VERSION => u64::from_le_bytes(epoch),
-                    _ if rest.is_empty() => 0,
-                    _ => return None,
-                };
-                let is_empty = summary.version == 0 && !summary.outcomes.has_records();
-                Summary { restore_epoch, adoptions: is_empty.into(), ..summary }
-            }
-        };
-        (summary.version < format::LARGEST_COUNT && summary.outcomes.is_well_formed())
-            .then_some(summary)
+        let mut summary = Summary::default();
+        summary.fill(bytes).map(|()| summary)
     }
 
-    /// One of the signed version ends with room for its signature.
-    pub(crate) fn encode(&self, version: u8) -> Vec<u8> {
-        match (version, self.restore_epoch) {
-            (format::SIGNED_VERSION, epoch) => {
-                let signature = [0u8; SIGNATURE_BYTES];
-                format::encode(
-                    version,
-                    &(self, epoch, self.sums, self.adoptions, self.time, signature),
-                )
+    /// The same in place, into a new one.
+    pub(crate) fn fill(&mut self, bytes: &[u8]) -> Option<()> {
+        let from = &mut Reader(bytes);
+        let Some(format) = from.byte() else {
+            self.adoptions = 1;
+            return Some(());
+        };
+        let style = Style::of(format);
+        self.version = from.varint().filter(|&it| it < format::LARGEST_COUNT)?;
+        self.changed_unix_micros = style.read(from)?;
+        self.resendable_until_unix_micros = style.read(from)?;
+        self.numbers = NumberNames(style.read(from)?);
+        self.outcomes.decode(from, style)?;
+        self.adoptions = (self.version == 0 && !self.outcomes.has_records()).into();
+        match format {
+            format::FIRST_VERSION => {}
+            format::VERSION => self.restore_epoch = from.word().unwrap_or(0),
+            format::SIGNED_VERSION => {
+                self.restore_epoch = from.varint()?;
+                self.sums = Sums::decode(from)?;
+                self.adoptions = from.varint32()?;
+                self.time = from.word()?;
+                from.array::<SIGNATURE_BYTES>()?;
             }
-            (_, 0) => format::encode(version, self),
-            (_, epoch) => format::encode(version, &(self, epoch.to_le_bytes())),
+            _ => return None,
+        }
+        from.0.is_empty().then_some(())
+    }
+
+    /// One of the signed format has yet to be signed.
+    pub(crate) fn encode(&self, format: u8, out: &mut Vec<u8>) {
+        let style = Style::of(format);
+        out.push(format);
+        out.varint(self.version);
+        style.write(out, self.changed_unix_micros);
+        style.write(out, self.resendable_until_unix_micros);
+        style.write(out, self.numbers.0);
+        self.outcomes.encode(out, style);
+        if format == format::SIGNED_VERSION {
+            out.varint(self.restore_epoch);
+            self.sums.encode(out);
+            out.varint(self.adoptions.into());
+            out.word(self.time);
+        } else if self.restore_epoch != 0 {
+            out.word(self.restore_epoch);
         }
     }
 }

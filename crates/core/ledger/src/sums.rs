@@ -3,7 +3,7 @@
 //! A write takes away the record that it finds, and adds the new one. So a copy in which a record has
 //! been changed, lost or added never adds up again, even once that record has been written over.
 
-use crate::keys::Account;
+use crate::{encoding::Reader, keys::Account};
 use quillmark_model::section::{NUMBERS, OUTCOMES};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -23,11 +23,7 @@ impl Sums {
         self.0[0].wrapping_add(self.0[1])
     }
 
-    pub(crate) fn replace(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
-        let weigh = |value: Option<&[u8]>| value.map_or(0, |value| weight(key, value));
-        self.add_weight(key, weigh(new).wrapping_sub(weigh(old)));
-    }
-
+    #[inline]
     pub(crate) fn add_weight(&mut self, key: &[u8], weight: u64) {
         let sum = match key.first() {
             Some(&NUMBERS) => &mut self.0[1],
@@ -35,6 +31,14 @@ impl Sums {
             _ => &mut self.0[0],
         };
         *sum = sum.wrapping_add(weight);
+    }
+
+    pub(crate) fn decode(from: &mut Reader<'_>) -> Option<Sums> {
+        Some(Sums([from.word()?, from.word()?, from.word()?]))
+    }
+
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
     }
 
     pub(crate) fn plus(self, other: Sums) -> Sums {
@@ -54,5 +58,15 @@ pub fn weight_of(account: &[u8], key: &[u8], value: &[u8]) -> u64 {
 
 /// It leaves out the key's section, which a backup does not record.
 pub(crate) fn weight(key: &[u8], value: &[u8]) -> u64 {
-    xxh3_64_with_seed(value, xxh3_64(key.get(1..).unwrap_or_default()))
+    weigh(hash_key(key), value)
+}
+
+#[inline]
+pub(crate) fn hash_key(key: &[u8]) -> u64 {
+    xxh3_64(key.get(1..).unwrap_or_default())
+}
+
+#[inline]
+pub(crate) fn weigh(key_hash: u64, value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, key_hash)
 }

@@ -1,9 +1,10 @@
 mod damage;
 mod drafts;
+mod encodings;
 mod outcomes;
 mod scans;
 
-use crate::{Batch, Cache, Command, Cursor, Ledger, MemoryData, Oversized};
+use crate::{Batch, Cache, Command, Cursor, EncodedReply, Ledger, MemoryData, Oversized, Stack};
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Entry, EntryKind, Membership, Position, ReplicaId};
 use quillmark_proto::{
@@ -15,33 +16,39 @@ struct Group {
     data: MemoryData,
     summary: Bytes,
     cache: Cache,
+    /// Whether it gets entries of the second format, and so has a head with no signature.
+    is_old: bool,
 }
 
 impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
+        let encode = if self.is_old { second_format } else { encode };
         let entry = encode(Batch::new(unix_micros, requests));
         self.apply_entry(entry).into_iter().map(Result::unwrap).collect()
     }
 
     fn apply_entry(&mut self, entry: Bytes) -> Vec<Result<Reply, Oversized>> {
-        let mut ledger =
-            Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache);
-        let mut replies = Vec::new();
-        ledger.apply(&decode(entry).unwrap(), |reply| replies.push(reply));
-        let (summary, changes) = ledger.close();
-        if self.data.is_unreadable(0) {
-            return replies;
+        let (data, stored, mut replies) = (&self.data, &self.head(), Vec::new());
+        let stack = Stack { data, group: 0, stored, drafts: &[], is_careful: false };
+        let (index, entry) = (stored.position.index + 1, with_data(entry));
+        let drafted = stack.open(&mut self.cache).draft(index, &entry, |_, result| {
+            replies.push(result.map(EncodedReply::decode));
+        });
+        if let Some((draft, _)) = drafted.filter(|_| !data.is_unreadable(0)) {
+            data.write_packed(0, &draft.applied, draft.changes());
+            self.summary = draft.applied.summary;
         }
-        let applied = Applied {
+        replies
+    }
+
+    fn head(&self) -> Applied {
+        Applied {
             replica: ReplicaId::new(1, 1),
             copy: CopyId::BOOTSTRAP,
-            position: Position::BOOTSTRAP,
+            position: self.data.applied(0).map_or(Position::BOOTSTRAP, |it| it.position),
             membership: Membership::bootstrap(Default::default()),
-            summary: summary.clone(),
-        };
-        self.data.write(0, &applied, &changes);
-        self.summary = summary;
-        replies
+            summary: self.summary.clone(),
+        }
     }
 
     fn run(&mut self, ops: impl Into<Vec<Op>>) -> Reply {
@@ -51,6 +58,15 @@ impl Group {
 
 fn encode(batch: Batch) -> Bytes {
     Command::Writes(batch).to_entry(1, Default::default()).data
+}
+
+fn second_format(batch: Batch) -> Bytes {
+    let mut bytes = vec![2, 0, 0, 0, 0];
+    let allowances: Vec<_> = batch.requests.iter().map(Batch::usual_allowance).collect();
+    prost::encoding::fixed64::encode(1, &batch.unix_micros, &mut bytes);
+    prost::encoding::message::encode_repeated(2, &batch.requests, &mut bytes);
+    prost::encoding::uint32::encode_packed(3, &allowances, &mut bytes);
+    bytes.into()
 }
 
 fn with_data(data: Bytes) -> Entry {
@@ -200,9 +216,6 @@ fn a_different_write_under_a_used_id_is_invalid() {
 #[test]
 fn an_entry_that_cannot_be_decoded_is_no_batch() {
     // The second format has no checksum, so its decoder must find each of these by itself.
-    let second_format = |batch: Batch| {
-        [&[2, 0, 0, 0, 0][..], &prost::Message::encode_to_vec(&batch)].concat().into()
-    };
     for encode in [encode, second_format] {
         let encode = |request| encode(Batch::new(1, vec![request]));
         let good = encode(deposit(1, 100));
@@ -269,21 +282,21 @@ fn an_entry_that_straddles_a_jump_blocks_no_deadline_between() {
 }
 
 #[test]
-fn a_prefetch_succeeds_only_if_nothing_would_wait_and_changes_nothing() {
+fn a_read_in_memory_succeeds_only_if_nothing_would_wait() {
     let mut group = Group::default();
     group.run([Op::put("large", vec![0; 10 << 10]), Op::add("balance", 1, None)]);
-    let prefetch = |group: &mut Group, ops: Vec<Op>| {
-        let Group { data, summary, cache } = group;
-        let ledger = Ledger::open(data, 0, CopyId::BOOTSTRAP, summary, cache);
-        let is_cached = ledger.prefetch(&[request(ops)]);
-        assert_eq!(ledger.close(), (summary.clone(), Vec::new()));
-        is_cached
+    let succeeds = |group: &mut Group, ops: Vec<Op>| {
+        let (data, stored) = (&group.data, &group.head());
+        let stack = Stack { data, group: 0, stored, drafts: &[], is_careful: false };
+        let mut desk = stack.open(&mut group.cache);
+        desk.stay_in_memory();
+        desk.read(&request(ops)).is_some()
     };
-    assert!(prefetch(&mut group, vec![Op::get("balance"), Op::get("other")]));
-    assert!(!prefetch(&mut group, vec![Op::scan("", "", 1)]));
-    assert!(!prefetch(&mut group, vec![Op::get("large"), Op::get("other")]));
+    assert!(succeeds(&mut group, vec![Op::get("balance"), Op::get("other")]));
+    assert!(!succeeds(&mut group, vec![Op::scan("", "", 1)]));
+    assert!(!succeeds(&mut group, vec![Op::get("large"), Op::get("other")]));
     group.data.set_cached(false);
-    assert!(!prefetch(&mut group, vec![Op::get("balance")]));
+    assert!(!succeeds(&mut group, vec![Op::get("balance")]));
 }
 
 #[test]

@@ -172,7 +172,7 @@ impl Applier {
             };
             // One that was written just as the copy was condemned is met again when it resumes.
             if index_of(next) > stored.position.index {
-                context.data.write(context.group, &next.applied, &next.changes);
+                context.data.write_packed(context.group, &next.applied, next.changes());
                 if context.data.is_condemned(context.group, stored.copy) {
                     continue;
                 }

@@ -1,14 +1,17 @@
 //! Finds the stored record that may hold an outcome.
 
-use super::{Kept, NEAR_MICROS, RequestId, deadlines};
-use crate::{
+use super::{
+    NEAR_MICROS,
     distant::{Distant, Outline},
-    keys::Record,
+    list::List,
 };
+use crate::keys::Record;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64;
+
+/// A table of this many grows in about 50 µs.
+const MAX_LIGHT_OUTCOMES: usize = 4 << 10;
 
 /// Follows from the stored records, and is rebuilt from them when first needed.
 #[derive(Default)]
@@ -28,30 +31,39 @@ pub(super) struct Contents {
 }
 
 impl Index {
-    pub(super) fn add(
-        &mut self,
-        record @ (latest, serial): Record,
-        outcomes: &[Kept],
-        weight: u64,
-    ) {
+    pub(super) fn add(&mut self, record: Record, outcomes: &List, weight: u64) {
         let contents = Contents {
             weight,
-            earliest_deadline: deadlines(outcomes).fold(latest, u64::min),
-            fingerprints: outcomes.iter().map(|kept| fingerprint(&kept.write.id)).collect(),
+            earliest_deadline: outcomes.deadlines().fold(record.0, u64::min),
+            fingerprints: SmallVec::from_slice(outcomes.fingerprints()),
         };
+        self.insert(record, contents);
+    }
+
+    pub(super) fn insert(&mut self, record @ (latest, serial): Record, contents: Contents) {
         for &print in &contents.fingerprints {
             self.outcomes.insert_unique(spread(print), (print, serial, latest), |it| spread(it.0));
         }
         self.records.insert(record, contents);
     }
 
-    /// Removes a record whose deadlines have all passed, if there is one.
-    pub(super) fn pop_before(&mut self, unix_micros: u64) -> Option<Outline> {
+    /// Removes a record whose deadlines have all passed, if there is one. Unless it was distant,
+    /// `removed` gets what it takes to insert it again.
+    pub(super) fn pop_before(
+        &mut self,
+        unix_micros: u64,
+        removed: &mut Vec<(Record, Contents)>,
+    ) -> Option<Outline> {
         let first = self.first().filter(|first| first.0 < unix_micros)?;
-        match self.records.remove(&first) {
-            Some(contents) => Some(self.unhash(first, &contents)),
-            None => self.distant.pop_first(),
-        }
+        let Some(contents) = self.records.remove(&first) else { return self.distant.pop_first() };
+        let outline = self.unhash(first, &contents);
+        removed.push((first, contents));
+        Some(outline)
+    }
+
+    /// Whether no change to it takes long, and each can be undone.
+    pub(super) fn is_light(&self) -> bool {
+        self.outcomes.len() <= MAX_LIGHT_OUTCOMES && self.distant.len() == 0
     }
 
     /// Shrinks what a jump of the clocks has left, or is leaving, given an entry's time.
@@ -81,9 +93,8 @@ impl Index {
         )
     }
 
-    /// The records that may hold the outcome for `id`.
-    pub(super) fn candidates(&self, id: &RequestId) -> impl Iterator<Item = Record> {
-        let print = fingerprint(id);
+    /// The records that may hold the outcome with this fingerprint.
+    pub(super) fn candidates(&self, print: u32) -> impl Iterator<Item = Record> {
         let alike = self.outcomes.iter_hash(spread(print)).filter(move |it| it.0 == print);
         alike.map(|&(_, serial, latest)| (latest, serial)).chain(self.distant.candidates(print))
     }
@@ -108,10 +119,6 @@ impl Index {
     pub(crate) fn is_empty(&self) -> bool {
         self.first().is_none()
     }
-}
-
-fn fingerprint(id: &RequestId) -> u32 {
-    xxh3_64(id) as u32
 }
 
 /// A hash table looks at both the highest bits and the lowest.

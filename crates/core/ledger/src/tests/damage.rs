@@ -15,7 +15,8 @@ fn deposits() -> Vec<Request> {
 
 /// Four outcomes are in its summary, and four in a record. It has forgotten others, with gaps between.
 fn restarted_group() -> Group {
-    let mut group = Group::default();
+    // With no signature, the decoder must find each fault by itself.
+    let mut group = Group { is_old: true, ..Group::default() };
     for time in [NOW - 300 * SECOND, NOW - 200 * SECOND] {
         group.apply(time, vec![deposit(time.into(), time + SECOND)]);
     }
@@ -88,7 +89,7 @@ fn no_damage_to_a_record_of_outcomes_stops_a_node_and_a_malformed_one_is_found()
 #[test]
 fn a_record_that_would_be_forgotten_too_soon_is_malformed() {
     let mut group = restarted_group();
-    let key = crate::keys::outcomes((NOW - 1, 0));
+    let key = crate::keys::outcomes((NOW - 1, 0)).to_vec();
     replace_record(&group, Some((key, record_of(&group).1)));
     assert!(resend(&mut group));
 }

@@ -1,7 +1,7 @@
 //! Drafts, sums, receipts and proofs.
 
 use super::*;
-use crate::{Adoption, Draft, Head, Proof, Stack, Sums, prove, weight_of};
+use crate::{Adoption, Draft, Head, Proof, Sums, prove, weight_of};
 use proptest::{collection::vec, prelude::*};
 use quillmark_model::{Entry, Receipt};
 
@@ -25,19 +25,31 @@ impl Copy {
     }
 
     fn draft(&mut self, command: Command) -> (Option<Receipt>, Vec<Reply>) {
+        self.try_draft(&command, true).unwrap()
+    }
+
+    fn try_draft(
+        &mut self,
+        command: &Command,
+        may_wait: bool,
+    ) -> Option<(Option<Receipt>, Vec<Reply>)> {
         let (stored, mut replies) = (self.data.applied(0).unwrap(), Vec::new());
         let (data, drafts) = (&self.data, &self.drafts[..]);
         let stack = Stack { data, group: 0, stored: &stored, drafts, is_careful: false };
-        let position = Position { index: stack.head().position.index + 1, term: 1 };
-        let decoded = Command::decode(&command.to_entry(1, Default::default())).unwrap();
-        let desk = stack.open(&mut self.cache);
-        let (draft, findings) = desk.draft(position, &decoded, |_, it| replies.extend(it));
+        let (index, entry) =
+            (stack.head().position.index + 1, command.to_entry(1, Default::default()));
+        let mut desk = stack.open(&mut self.cache);
+        if !may_wait {
+            desk.stay_in_memory();
+        }
+        let (draft, findings) =
+            desk.draft(index, &entry, |_, it| replies.extend(it.map(EncodedReply::decode)))?;
         self.drafts.push(draft);
-        (findings.receipt, replies)
+        Some((findings.receipt, replies))
     }
 
     fn store(&mut self) {
-        self.drafts.drain(..).for_each(|it| self.data.write(0, &it.applied, &it.changes));
+        self.drafts.drain(..).for_each(|it| self.data.write_packed(0, &it.applied, it.changes()));
     }
 
     fn write(&mut self, ops: impl Into<Vec<Op>>) -> Option<Receipt> {
@@ -93,6 +105,24 @@ proptest! {
         late.store();
         prop_assert_eq!(late.prove(), Proof::Sound);
     }
+
+    #[test]
+    fn a_draft_that_may_not_wait_works_out_the_same_or_has_no_effect(
+        entries in vec((vec((0..60u128, vec(op(), 1..3)), 0..8), any::<(bool, bool)>()), 1..25),
+    ) {
+        let (mut patient, mut hasty) = (Copy::new(), Copy::new());
+        for (time, (writes, (is_stored, is_cached))) in (1..).zip(entries) {
+            let ahead = |id| if id % 20 == 0 { 100_000_000 } else { id as u64 % 5 };
+            let write = |(id, ops)| Request { ops, ..deposit(id, time + ahead(id)) };
+            let command = Command::Writes(Batch::new(time, writes.into_iter().map(write).collect()));
+            hasty.data.set_cached(is_cached);
+            let result = hasty.try_draft(&command, false).or_else(|| hasty.try_draft(&command, true));
+            prop_assert_eq!(result, patient.try_draft(&command, true));
+            if is_stored {
+                hasty.store();
+            }
+        }
+    }
 }
 
 #[test]
@@ -109,6 +139,22 @@ fn a_record_that_is_changed_lost_or_added_shows_even_once_it_is_written_over() {
         assert_eq!(sound.write([Op::put("far", "1")]), damaged.write([Op::put("far", "1")]));
         assert_ne!(sound.write([Op::put(key, "1")]), damaged.write([Op::put(key, "1")]));
         assert_eq!((sound.prove(), damaged.prove()), (Proof::Sound, proof));
+    }
+}
+
+#[test]
+fn a_miss_costs_a_busy_group_no_index() {
+    let mut copy = Copy::new();
+    let deposits = |time: u64| {
+        let ids = (0..9).map(|it| u128::from(time * 10 + it));
+        Command::Writes(Batch::new(time, ids.map(|id| deposit(id, time + 1)).collect()))
+    };
+    for time in 1..5 {
+        assert!(copy.try_draft(&deposits(time), false).is_some());
+        copy.store();
+        copy.data.set_cached(false);
+        assert!(copy.try_draft(&deposits(time + 1), false).is_none());
+        copy.data.set_cached(true);
     }
 }
 
@@ -165,7 +211,7 @@ fn no_changed_bit_of_an_entry_passes() {
 
 #[test]
 fn an_older_copy_has_one_surplus_at_every_index_and_adds_up_once_that_is_adopted() {
-    let mut old = Group::default();
+    let mut old = Group { is_old: true, ..Group::default() };
     old.run([Op::put("key", "value"), Op::add("balance", 5, None)]);
     old.apply(1, (0..20).map(|id| deposit(id, 100)).collect());
     let mut copy = Copy::of(old);
@@ -189,9 +235,11 @@ fn two_reads_that_find_the_same_for_different_keys_have_different_checksums() {
     let mut copy = Copy::new();
     copy.write([Op::put("key", "value")]);
     let (data, stored) = (&copy.data, &copy.data.applied(0).unwrap());
-    let desk =
+    let mut desk =
         Stack { data, group: 0, stored, drafts: &[], is_careful: false }.open(&mut copy.cache);
-    let [one, other] = ["missing", "mossing"].map(|key| desk.read(&request([Op::get(key)])));
+    let [one, other] = ["missing", "mossing"].map(|key| {
+        desk.read(&request([Op::get(key)])).map(|(it, sum)| (it.decode(), sum)).unwrap()
+    });
     assert!(one.0 == other.0 && one.1 != other.1);
 }
 

@@ -28,12 +28,16 @@ fn first_format(unix_micros: u64, requests: &[Request]) -> Bytes {
 fn a_write_beyond_its_allowance_has_no_effect_until_it_is_given_more() {
     let mut group = Group::default();
     group.run([Op::put("large", vec![7; 64 << 10])]);
-    let before = (group.summary.clone(), group.data.contents(0, CopyId::BOOTSTRAP));
+    let state = |group: &Group| {
+        let unsigned = group.summary.slice(..group.summary.len() - crate::head::SIGNATURE_BYTES);
+        (unsigned, group.data.contents(0, CopyId::BOOTSTRAP))
+    };
+    let before = state(&group);
     let aborting = Request { ops: vec![Op::add("large", 1, None)], ..deposit(2, 100) };
     for write in [take(1), aborting] {
         let oversized = group.apply_entry(encode(Batch::new(1, vec![write]))).remove(0);
         assert!(oversized.unwrap_err().reply_bytes > 64 << 10);
-        assert!(before == (group.summary.clone(), group.data.contents(0, CopyId::BOOTSTRAP)));
+        assert!(before == state(&group));
     }
     let allowed = entry(take(1), 65 << 10);
     assert!(Command::growth_of(&with_data(allowed.clone())) >= 65 << 10);

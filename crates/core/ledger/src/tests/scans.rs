@@ -60,7 +60,7 @@ fn the_scans_of_a_turn_step_over_each_deleted_key_only_once() {
     let puts = (0..1_000).map(|it| Op::put(key(it), if it % 333 == 0 { "live" } else { "" }));
     group.run(puts.collect::<Vec<_>>());
     let store = Uncompacted(group.data, Cell::new(0));
-    let ledger = Ledger::open(&store, 0, CopyId::BOOTSTRAP, &group.summary, &mut group.cache);
+    let mut ledger = Ledger::open(&store, 0, CopyId::BOOTSTRAP, &group.summary, &mut group.cache);
     for first in (1..250).rev() {
         let scans = [Op::scan(key(first), "", 1), Op::scan_reverse("", key(999 - first), 2)];
         let entries = last_result(ledger.read(&request(scans))).entries;

@@ -1,8 +1,7 @@
 //! Replies that wait until a second copy has worked out the same.
 
 use crate::budget::{Budget, HeldBytes, Holder};
-use prost::Message;
-use quillmark_ledger::Oversized;
+use quillmark_ledger::{EncodedReply, Oversized, Write};
 use quillmark_proto::{Reply, Request};
 
 /// Replies up to this size were paid for on the way in.
@@ -32,31 +31,31 @@ pub(crate) enum Answer {
 }
 
 impl Answers {
-    /// Adds the next request's result.
-    pub(super) fn push(
+    /// Adds the next write's result.
+    pub(super) fn push_write(
         &mut self,
-        request: &Request,
-        result: Result<Reply, Oversized>,
+        write: &Write<'_>,
+        result: Result<EncodedReply<'_>, Oversized>,
         budget: &Budget,
     ) {
-        let holder = if request.writes() { Holder::Write } else { Holder::Read };
-        let (bytes, answer) = match result {
-            Err(by) => (by.reply_bytes, Answer::Oversized(Box::new(request.clone()), by)),
-            Ok(reply) if reply.is_held() && request.writes() => {
-                (0, Answer::Held(Box::new((request.clone(), reply))))
+        match result {
+            Ok(reply) if reply.is_refusal() && reply.decode().is_held() => {
+                self.each.push(Answer::Held(Box::new((write.to_request(), reply.decode()))));
             }
-            Ok(reply) => match reply.encoded_len() {
-                bytes @ ..=PREPAID_REPLY_BYTES => (bytes, Answer::Reply(reply)),
-                bytes => match budget.hold_reply(holder, bytes) {
-                    Some(held) => {
-                        self.large_replies.push(held);
-                        (bytes, Answer::Reply(reply))
-                    }
-                    None => (bytes, Answer::Dropped),
-                },
-            },
-        };
-        self.each.push(answer);
+            Ok(reply) => self.push(reply, Holder::Write, budget),
+            Err(by) => {
+                self.each.push(Answer::Oversized(Box::new(write.to_request()), by));
+                self.bytes += by.reply_bytes;
+            }
+        }
+    }
+
+    /// Adds the next request's reply.
+    pub(super) fn push(&mut self, reply: EncodedReply<'_>, holder: Holder, budget: &Budget) {
+        let bytes = reply.bytes();
+        let has_room = bytes <= PREPAID_REPLY_BYTES
+            || budget.hold_reply(holder, bytes).map(|held| self.large_replies.push(held)).is_some();
+        self.each.push(if has_room { Answer::Reply(reply.decode()) } else { Answer::Dropped });
         self.bytes += bytes;
     }
 }

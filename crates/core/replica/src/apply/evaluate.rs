@@ -1,10 +1,9 @@
 //! Works out an entry, or some reads, on a copy and its drafts.
 
 use super::{Answer, Answers, DraftOrder, Drafted, Reading, Readout};
-use crate::Budget;
+use crate::{Budget, budget::Holder};
 use prost::Message;
-use quillmark_ledger::{Cache, Command, Draft, Stack};
-use quillmark_model::Position;
+use quillmark_ledger::{Cache, Draft, Stack};
 use quillmark_proto::RequestBatch;
 
 /// A reading ends once its replies pass this, and the leader asks for the rest when it has told those.
@@ -27,33 +26,18 @@ pub(super) fn draft(
     budget: &Budget,
 ) -> Option<(Draft, Drafted)> {
     let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
-    let Some(decoded) = Command::decode(entry) else {
-        // The copy cannot go on without it, and a snapshot takes the place of both.
-        stack.data.note_malformed(stack.group, "an entry of its log");
-        return None;
-    };
-    let desk = Stack { is_careful, ..stack }.open(cache);
-    let (position, mut answers) = (Position { index, term: entry.term }, Answers::default());
-    let answer = |request: &_, result| {
+    let mut desk = Stack { is_careful, ..stack }.open(cache);
+    if reach == Reach::Memory {
+        desk.stay_in_memory();
+    }
+    let mut answers = Answers::default();
+    let (draft, findings) = desk.draft(index, entry, |write, result| {
         if is_awaited {
-            answers.push(request, result, budget);
+            answers.push_write(write, result, budget);
         }
-    };
-    let (draft, findings) = match reach {
-        Reach::Memory => desk.draft_in_memory(position, &decoded, answer)?,
-        Reach::Disk => desk.draft(position, &decoded, answer),
-    };
-    let (is_sweep, trusted) = match &decoded.command {
-        Command::BeginTerm | Command::Sweep(_) => (true, None),
-        Command::Writes(batch) => (batch.requests.is_empty(), None),
-        Command::Configure(_) => (false, None),
-        Command::Adopt(adoption) => (false, adoption.trusted),
-    };
+    })?;
     let replica = draft.applied.replica;
-    Some((
-        draft,
-        Drafted { replica, index, generation, beside, findings, is_sweep, trusted, answers },
-    ))
+    Some((draft, Drafted { replica, index, generation, beside, findings, answers }))
 }
 
 /// On the leader, each read's deadline is judged by `unix_micros` just before it would run. A follower
@@ -76,9 +60,9 @@ pub(super) fn read(
         return Some(readout);
     }
     let mut cache = Cache::default();
-    let desk = stack.open(&mut cache);
-    if reach == Reach::Memory && !desk.prefetch(&requests) {
-        return None;
+    let mut desk = stack.open(&mut cache);
+    if reach == Reach::Memory {
+        desk.stay_in_memory();
     }
     let is_own = question.leader == stack.stored.replica;
     for request in &requests {
@@ -98,11 +82,11 @@ pub(super) fn read(
             answers.each.push(answer);
             continue;
         }
-        let (reply, checksum) = desk.read(request);
+        let (reply, checksum) = desk.read(request)?;
         checksums.push(Some(checksum));
         match is_own {
-            true => answers.push(request, Ok(reply), budget),
-            false => answers.bytes += reply.encoded_len(),
+            true => answers.push(reply, Holder::Read, budget),
+            false => answers.bytes += reply.bytes(),
         }
     }
     Some(readout)

@@ -6,7 +6,6 @@ use super::{
     Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, Reading, Readout,
     evaluate, index_of, stack,
 };
-use quillmark_model::PackedChanges;
 
 impl Applier {
     /// Works `reading` out, if that takes no waiting and the copy is in service.
@@ -40,12 +39,7 @@ impl Applier {
         }
         self.agreed = index;
         while let Some(next) = self.drafts.first().filter(|it| index_of(it) <= index) {
-            let mut packed = Vec::new();
-            for (key, value) in &next.changes {
-                PackedChanges::push(&mut packed, key, value.as_deref());
-            }
-            let is_written =
-                context.data.try_write(context.group, &next.applied, PackedChanges::new(&packed));
+            let is_written = context.data.try_write(context.group, &next.applied, next.changes());
             if !is_written || !self.is_ready(context) {
                 return false;
             }

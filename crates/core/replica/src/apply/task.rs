@@ -109,10 +109,6 @@ pub struct Drafted {
     /// As it was ordered.
     pub beside: Beside,
     pub(crate) findings: Findings,
-    /// Whether it is without requests, and so ends any plan for a sweep.
-    pub(crate) is_sweep: bool,
-    /// See [`Adoption::trusted`](quillmark_ledger::Adoption::trusted).
-    pub(crate) trusted: Option<ReplicaId>,
     pub(crate) answers: Answers,
 }
 

@@ -98,7 +98,9 @@ impl Agreement {
     /// The last entry up to `committed` by which an operator has trusted `replica`.
     pub(super) fn trusted_through(&self, replica: ReplicaId, committed: u64) -> Option<u64> {
         let mut drafts = self.returned().iter().rev().filter_map(|slot| slot.drafted.as_ref());
-        drafts.find(|it| it.trusted == Some(replica) && it.index <= committed).map(|it| it.index)
+        drafts
+            .find(|it| it.findings.trusted == Some(replica) && it.index <= committed)
+            .map(|it| it.index)
     }
 
     /// Whether two other copies are known to have agreed on the entry at `index`.

@@ -178,7 +178,7 @@ impl<T> Member<T> {
         for slot in agreement.take_through(index) {
             let drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
-            self.plan_sweep(drafted.is_sweep, drafted.findings, turn);
+            self.plan_sweep(drafted.findings, turn);
             if let Some(left) = drafted.findings.unfinished.filter(|_| self.consensus.is_leader()) {
                 turn.effects.unfinished.push((turn.group, left, drafted.findings.time));
             }

@@ -181,7 +181,7 @@ impl<T> Requests<T> {
         (unix_micros, time): (u64, u64),
     ) {
         let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
-        let mut batch = Batch::new(unix_micros, Vec::with_capacity(writes.len()));
+        let mut batch = Batch::with_capacity(unix_micros, writes.len());
         let mut tickets = Vec::with_capacity(writes.len());
         for Waiting { request, allowance, ticket, .. } in writes {
             batch.push(request, allowance);

@@ -49,9 +49,9 @@ impl<T> Member<T> {
     }
 
     /// Takes in what an entry that is now stored means for the next sweep.
-    pub(super) fn plan_sweep(&mut self, is_sweep: bool, findings: Findings, turn: &Turn<'_, T>) {
+    pub(super) fn plan_sweep(&mut self, findings: Findings, turn: &Turn<'_, T>) {
         self.backdate = findings.backdate.or(self.backdate);
-        self.lasting.is_sweep_planned &= !is_sweep;
+        self.lasting.is_sweep_planned &= !findings.is_sweep;
         let Some(after_unix_micros) = findings.sweep_after else { return };
         if mem::replace(&mut self.lasting.is_sweep_planned, true) {
             return;

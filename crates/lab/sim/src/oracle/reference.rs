@@ -1,9 +1,10 @@
 //! A group's committed log, run on a copy that is never damaged.
 
 use super::Heritage;
-use quillmark_ledger::{Cache, Command, Ledger, MemoryData, Stack};
+use quillmark_ledger::{Cache, Ledger, MemoryData, Stack};
 use quillmark_model::{
-    Applied, Change, CopyId, Data, Entry, GroupId, METADATA_GROUP, Membership, Position, ReplicaId,
+    Applied, CopyId, Data, Entry, GroupId, METADATA_GROUP, Membership, PackedChanges, Position,
+    ReplicaId,
 };
 use quillmark_proto::{Reply, Request};
 use rustc_hash::FxHasher;
@@ -34,26 +35,25 @@ impl Reference {
         let (data, cache, states, past, replies) = Default::default();
         let mut reference = Reference { group, data, applied, cache, states, past, replies };
         reference.data.stage(group, copy, contents);
-        reference.store(&[]);
+        reference.store(PackedChanges::default());
         reference
     }
 
     pub(super) fn apply(&mut self, entry: &Entry) {
         let (data, group, stored) = (&self.data, self.group, &self.applied);
-        let position = Position { index: stored.position.index + 1, term: entry.term };
-        let command = Command::decode(entry).expect("a committed entry decodes");
         let desk =
             Stack { data, group, stored, drafts: &[], is_careful: false }.open(&mut self.cache);
-        let (draft, _) = desk.draft(position, &command, |request, reply| {
+        let drafted = desk.draft(stored.position.index + 1, entry, |write, reply| {
             let kept = reply.ok().filter(|_| group == METADATA_GROUP);
-            self.replies.extend(kept.map(|reply| (request.clone(), reply)));
+            self.replies.extend(kept.map(|reply| (write.to_request(), reply.decode())));
         });
-        self.applied = draft.applied;
-        self.store(&draft.changes);
+        let (draft, _) = drafted.expect("a committed entry decodes");
+        self.applied = draft.applied.clone();
+        self.store(draft.changes());
     }
 
-    fn store(&mut self, changes: &[Change]) {
-        self.data.write(self.group, &self.applied, changes);
+    fn store(&mut self, changes: PackedChanges<'_>) {
+        self.data.write_packed(self.group, &self.applied, changes);
         self.states.push((self.applied.clone(), digest(self.group, &self.applied, &self.data)));
         self.past.extend((self.group == METADATA_GROUP).then(|| self.data.clone()));
     }

@@ -10,11 +10,11 @@
 //! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
 //! | | The command |
 
-use crate::{Adoption, Batch, format};
+use super::{Batch, Writes};
+use crate::{Adoption, format};
 use bytes::Bytes;
-use prost::Message;
 use quillmark_model::{Entry, EntryKind, Horizon, Membership, Position, Receipt};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MARK: u8 = 0xf3;
 /// An older membership begins with its number of voters. No one bit turns the mark into that.
@@ -69,6 +69,45 @@ pub struct Decoded {
     pub heading: Heading,
 }
 
+/// The same, but that its writes are left where they lie, and may yet prove to be malformed.
+pub(crate) struct Opened<'a> {
+    pub(crate) body: Body<'a>,
+    pub(crate) checksum: Option<u64>,
+    pub(crate) heading: Heading,
+}
+
+pub(crate) enum Body<'a> {
+    Writes(Writes<'a>),
+    /// Any other command, or any of an older format.
+    Decoded(Box<Command>),
+}
+
+impl<'a> Opened<'a> {
+    pub(crate) fn of(entry: &'a Entry) -> Option<Opened<'a>> {
+        let (data, decoded) = (&entry.data, |command| Body::Decoded(Box::new(command)));
+        if data.first() != Some(&MARK) {
+            let body = decoded(match entry.kind {
+                // It is of the present format, and only its mark is damaged.
+                _ if verified_checksum(entry).is_some() => return None,
+                EntryKind::Membership if *data.first()? > MAX_VOTERS => return None,
+                EntryKind::Membership => Command::Configure(postcard::from_bytes(data).ok()?),
+                EntryKind::Requests if data.is_empty() => Command::BeginTerm,
+                EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
+            });
+            return Some(Opened { body, checksum: None, heading: Heading::default() });
+        }
+        let (checksum, (heading, body)) = (verified_checksum(entry)?, split(data)?);
+        let body = match kind_of(data)? {
+            WRITES => Body::Writes(Writes::read(body)?),
+            SWEEP => decoded(Command::Sweep(postcard::from_bytes(body).ok()?)),
+            CONFIGURE => decoded(Command::Configure(postcard::from_bytes(body).ok()?)),
+            ADOPT => decoded(Command::Adopt(postcard::from_bytes(body).ok()?)),
+            _ => return None,
+        };
+        Some(Opened { body, checksum: Some(checksum), heading })
+    }
+}
+
 impl Command {
     /// The entry for it.
     pub fn to_entry(&self, term: u64, heading: Heading) -> Entry {
@@ -76,7 +115,7 @@ impl Command {
             Command::BeginTerm => {
                 return Entry { term, kind: EntryKind::Requests, data: Bytes::new() };
             }
-            Command::Writes(batch) => (WRITES, batch.total_growth(), batch.encoded_len()),
+            Command::Writes(batch) => (WRITES, batch.total_growth(), batch.usual_bytes()),
             Command::Sweep(_) => (SWEEP, 0, 0),
             Command::Configure(_) => (CONFIGURE, 0, 0),
             Command::Adopt(_) => (ADOPT, 0, 0),
@@ -92,7 +131,7 @@ impl Command {
         let encoded = match self {
             Command::BeginTerm => Ok(data),
             Command::Writes(batch) => {
-                batch.encode_raw(&mut data);
+                batch.encode(&mut data);
                 Ok(data)
             }
             Command::Sweep(time) => postcard::to_extend(time, data),
@@ -108,27 +147,12 @@ impl Command {
 
     /// The reverse. `None` if it is damaged, or anything that this version does not fully understand.
     pub fn decode(entry: &Entry) -> Option<Decoded> {
-        let data = &entry.data;
-        if data.first() != Some(&MARK) {
-            let command = match entry.kind {
-                // It is of the present format, and only its mark is damaged.
-                _ if verified_checksum(entry).is_some() => return None,
-                EntryKind::Membership if *data.first()? > MAX_VOTERS => return None,
-                EntryKind::Membership => Command::Configure(postcard::from_bytes(data).ok()?),
-                EntryKind::Requests if data.is_empty() => Command::BeginTerm,
-                EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
-            };
-            return Some(Decoded { command, checksum: None, heading: Heading::default() });
-        }
-        let (checksum, (heading, body)) = (verified_checksum(entry)?, split(data)?);
-        let command = match kind_of(data)? {
-            WRITES => Command::Writes(Batch::from_body(data.slice_ref(body), false)?),
-            SWEEP => Command::Sweep(postcard::from_bytes(body).ok()?),
-            CONFIGURE => Command::Configure(postcard::from_bytes(body).ok()?),
-            ADOPT => Command::Adopt(postcard::from_bytes(body).ok()?),
-            _ => return None,
+        let Opened { body, checksum, heading } = Opened::of(entry)?;
+        let command = match body {
+            Body::Writes(writes) => Command::Writes(Batch::from_writes(writes)?),
+            Body::Decoded(command) => *command,
         };
-        Some(Decoded { command, checksum: Some(checksum), heading })
+        Some(Decoded { command, checksum, heading })
     }
 
     /// Whether an entry matches its checksum. An older one has none, so only a membership can fail.
@@ -201,8 +225,7 @@ fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {
     (is_of_its_kind && checksum(data) == stored).then_some(stored)
 }
 
+/// A seed would make the hash of a long string half as dear again.
 fn checksum(data: &[u8]) -> u64 {
-    let mut front = [MARK, 0, 0, 0, 0, 0, 0, 0];
-    front[1..CHECKSUM_AT].copy_from_slice(&data[1..CHECKSUM_AT]);
-    xxh3_64_with_seed(&data[HEADING_AT..], u64::from_le_bytes(front))
+    xxh3_64_with_seed(&data[1..CHECKSUM_AT], xxh3_64(&data[HEADING_AT..]))
 }

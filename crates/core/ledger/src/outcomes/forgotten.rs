@@ -4,7 +4,11 @@
 //! But refusing everything up to the latest would let a clock that jumps a day ahead, and comes
 //! back, block the group for a day. So a few gaps, in which nothing was forgotten, are kept open.
 
-use serde::{Deserialize, Serialize};
+use crate::{
+    encoding::{Reader, Writer},
+    format::Style,
+};
+use smallvec::SmallVec;
 use std::ops::{Range, RangeInclusive};
 
 const USUAL_GAPS: usize = 6;
@@ -13,13 +17,15 @@ const MAX_EXTRA_GAPS: usize = 42;
 /// A shorter gap is not worth its place in the summary. A busy group therefore has next to none.
 const MIN_GAP_SECONDS: u64 = 10;
 const MICROS_PER_SECOND: u64 = 1_000_000;
+/// Enough for any time in seconds.
+const SECOND_BITS: u32 = 45;
 
 /// Every deadline up to `latest`, except those in `gaps`.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Forgotten {
     latest: u64,
     /// In whole seconds, which take less room.
-    gaps: Vec<Range<u64>>,
+    gaps: SmallVec<[Range<u64>; USUAL_GAPS + 2]>,
     /// The last second at which the clock was behind `latest`, as it is once a jump is over.
     /// That may still be the true time, should the clock jump again.
     returned: u64,
@@ -28,12 +34,47 @@ pub(crate) struct Forgotten {
 }
 
 impl Forgotten {
+    /// Fills in a new one.
+    pub(crate) fn decode(&mut self, from: &mut Reader<'_>, style: Style) -> Option<()> {
+        self.latest = style.read(from)?;
+        for _ in 0..from.varint()? {
+            self.gaps.push(match style {
+                Style::Varints => from.varint()?..from.varint()?,
+                Style::Words => {
+                    let word = from.word()?;
+                    let start = word & ((1 << SECOND_BITS) - 1);
+                    match word >> SECOND_BITS {
+                        0 => start..from.varint()?,
+                        length => start..start + length,
+                    }
+                }
+            });
+        }
+        (self.returned, self.extra_gaps) = (from.varint()?, from.varint32()? as usize);
+        self.is_well_formed().then_some(())
+    }
+
+    /// A gap's word has its length above its start. If that does not fit, its end follows.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>, style: Style) {
+        style.write(out, self.latest);
+        out.varint(self.gaps.len() as u64);
+        for &Range { start, end } in &self.gaps {
+            if style == Style::Words && (1..1 << (64 - SECOND_BITS)).contains(&(end - start)) {
+                out.word((end - start) << SECOND_BITS | start);
+            } else {
+                style.write(out, start);
+                out.varint(end);
+            }
+        }
+        out.varint(self.returned);
+        out.varint(self.extra_gaps as u64);
+    }
+
     /// Whether it can be worked with, which a stored one that is damaged may not be.
-    pub(crate) fn is_well_formed(&self) -> bool {
+    fn is_well_formed(&self) -> bool {
         let is_second = |it: u64| it <= u64::MAX / MICROS_PER_SECOND;
         self.gaps.iter().all(|gap| gap.start <= gap.end && is_second(gap.end))
             && is_second(self.returned)
-            && u32::try_from(self.extra_gaps).is_ok()
     }
 
     pub(crate) fn contains(&self, deadline: u64) -> bool {
@@ -68,15 +109,17 @@ impl Forgotten {
         while self.gaps.len() > USUAL_GAPS + self.extra_gaps {
             let returned = self.returned;
             let worth = |gap: &Range<u64>| worth(gap, now).max(worth(gap, returned));
-            let least = self.gaps.iter().map(worth).min();
-            self.take_gap(|gap| Some(worth(gap)) == least);
+            let least = self.gaps.iter().map(worth).enumerate().min_by_key(|&(_, worth)| worth);
+            self.gaps.remove(least.expect("there are gaps").0);
         }
     }
 
     /// Returns whether the gap was long enough to keep.
     fn open(&mut self, gap: Range<u64>) -> bool {
         let is_kept = gap.start + MIN_GAP_SECONDS <= gap.end;
-        self.gaps.extend(is_kept.then_some(gap));
+        if is_kept {
+            self.gaps.push(gap);
+        }
         is_kept
     }
 
@@ -111,6 +154,20 @@ mod tests {
                 deadlines.extend([first, first + length / 2, first + length]);
                 prop_assert!(deadlines.iter().all(|&deadline| forgotten.contains(deadline)));
                 prop_assert!(forgotten.gaps.len() <= USUAL_GAPS + MAX_EXTRA_GAPS);
+            }
+        }
+
+        #[test]
+        fn gaps_of_any_length_are_stored_as_they_are(deadlines in vec((any::<u64>(), 0..40u32), 0..9)) {
+            let mut forgotten = Forgotten::default();
+            for deadline in deadlines.into_iter().map(|(bits, shift)| bits >> shift) {
+                forgotten.insert(deadline..=deadline, deadline);
+            }
+            for style in [Style::Varints, Style::Words] {
+                let (mut bytes, mut read) = (Vec::new(), Forgotten::default());
+                forgotten.encode(&mut bytes, style);
+                prop_assert_eq!(read.decode(&mut Reader(&bytes), style), Some(()));
+                prop_assert_eq!((read.latest, &read.gaps), (forgotten.latest, &forgotten.gaps));
             }
         }
     }

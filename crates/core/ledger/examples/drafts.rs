@@ -1,0 +1,86 @@
+//! Times the drafts of postings to one account, on one thread, over a store that costs next to nothing.
+//!
+//! `cargo run --profile quick -p quillmark-ledger --example drafts -- POSTINGS IN_AN_ENTRY [history]`
+//!
+//! Entries of one posting come every 12 s, as in a quiet group, and others at 250,000 postings a second.
+
+use bytes::Bytes;
+use quillmark_ledger::{Batch, Cache, Command, Draft, Heading, MemoryData, Stack};
+use quillmark_model::{
+    Applied, CopyId, Data, Membership, PackedChanges, Position, ReplicaId, section::NUMBERS,
+};
+use quillmark_proto::{Op, Request};
+use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_128;
+
+const START_MICROS: u64 = 1_800_000_000_000_000;
+const DEADLINE_MICROS: u64 = 5_000_000;
+
+fn main() {
+    let argument = |place| std::env::args().nth(place).and_then(|it| it.parse::<u64>().ok());
+    let (postings, in_entry) = (argument(1).unwrap_or(3_000_000), argument(2).unwrap_or(150));
+    let keeps_history = std::env::args().any(|it| it == "history");
+    let (pause, unstored) = if in_entry == 1 { (12_000_000, 0) } else { (4 * in_entry, 8) };
+    let mut stored = Applied {
+        replica: ReplicaId::new(1, 1),
+        copy: CopyId::BOOTSTRAP,
+        position: Position::BOOTSTRAP,
+        membership: Membership::bootstrap([1, 2, 3].map(|it| ReplicaId::new(it, 1)).into()),
+        summary: Bytes::new(),
+    };
+    let (data, mut cache, mut drafts) = (MemoryData::default(), Cache::default(), Vec::new());
+    let ([mut building, mut drafting, mut longest], mut bytes) = ([Duration::ZERO; 3], 0);
+    for number in 0..postings / in_entry {
+        let now = START_MICROS + number * pause;
+        let requests = (0..in_entry).map(|it| posting(number * in_entry + it, now)).collect();
+        let command = Command::Writes(Batch::new(now, requests));
+        let start = Instant::now();
+        let entry = command.to_entry(1, Heading { agreed: None, time: now * 1000, keeps_history });
+        let built = Instant::now();
+        let stack =
+            Stack { data: &data, group: 0, stored: &stored, drafts: &drafts, is_careful: false };
+        let index = stack.head().position.index + 1;
+        let (draft, _) =
+            stack.open(&mut cache).draft(index, &entry, |_, _| {}).expect("it is whole");
+        let taken = built.elapsed();
+        (building, drafting, longest) =
+            (building + (built - start), drafting + taken, longest.max(taken));
+        bytes += draft.changes().as_bytes().len() + draft.applied.summary.len();
+        drafts.push(draft);
+        if drafts.len() > unstored {
+            stored = store_numbers(drafts.remove(0), &data);
+        }
+    }
+    let balance = data.contents(0, stored.copy).into_values().next();
+    assert_eq!(balance, Some((postings / in_entry * in_entry).to_string().into()));
+    let [building, drafting] = [building, drafting].map(|it| it.as_nanos() as u64 / postings);
+    let bytes = bytes as u64 / postings;
+    println!("A posting: {building} ns to build, {drafting} ns to draft, {bytes} bytes to store.");
+    println!("The longest draft: {longest:.1?}.");
+}
+
+fn posting(number: u64, now: u64) -> Request {
+    let id = xxh3_128(&number.to_le_bytes());
+    let key = Bytes::from(format!("entry/{:024x}", id >> 32));
+    Request {
+        account: "0000000000000001".into(),
+        ops: vec![
+            Op::expect_missing(key.clone()),
+            Op::put(key, vec![7; 200]),
+            Op::add("balance", 1, None),
+        ],
+        request_id: id.to_le_bytes().to_vec().into(),
+        deadline_unix_micros: now + DEADLINE_MICROS,
+        ..Request::default()
+    }
+}
+
+/// Nothing else is read again.
+fn store_numbers(draft: Draft, data: &MemoryData) -> Applied {
+    let mut numbers = Vec::new();
+    for (key, value) in draft.changes().filter(|(key, _)| key[0] == NUMBERS) {
+        PackedChanges::push(&mut numbers, key, value);
+    }
+    data.write_packed(0, &draft.applied, PackedChanges::new(&numbers));
+    draft.applied
+}

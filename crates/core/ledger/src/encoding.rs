@@ -1,0 +1,154 @@
+//! Numbers and strings within the ledger's formats, read where they lie.
+//!
+//! A varint is the same in Protocol Buffers and in postcard, so these read and write parts of both.
+
+/// What is left to read. Each method returns `None` if that is malformed.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub(crate) fn byte(&mut self) -> Option<u8> {
+        self.0.split_off_first().copied()
+    }
+
+    /// Passes over the next byte, if it is `wanted`.
+    #[inline]
+    pub(crate) fn skip(&mut self, wanted: u8) -> bool {
+        self.0.first() == Some(&wanted) && self.byte().is_some()
+    }
+
+    #[inline]
+    pub(crate) fn array<const N: usize>(&mut self) -> Option<&'a [u8; N]> {
+        let (array, rest) = self.0.split_first_chunk()?;
+        self.0 = rest;
+        Some(array)
+    }
+
+    /// Eight bytes, the lowest first.
+    #[inline]
+    pub(crate) fn word(&mut self) -> Option<u64> {
+        self.array().copied().map(u64::from_le_bytes)
+    }
+
+    #[inline]
+    pub(crate) fn varint(&mut self) -> Option<u64> {
+        match *self.0.first()? {
+            ..0x80 => self.byte().map(u64::from),
+            _ => self.long_varint(),
+        }
+    }
+
+    fn long_varint(&mut self) -> Option<u64> {
+        prost::encoding::decode_varint(&mut self.0).ok()
+    }
+
+    #[inline]
+    pub(crate) fn varint32(&mut self) -> Option<u32> {
+        self.varint()?.try_into().ok()
+    }
+
+    /// A length, and then that many bytes.
+    #[inline]
+    pub(crate) fn string(&mut self) -> Option<&'a [u8]> {
+        let length = self.varint()?.try_into().ok()?;
+        let (string, rest) = self.0.split_at_checked(length)?;
+        self.0 = rest;
+        Some(string)
+    }
+}
+
+/// The reverse of a [`Reader`].
+pub(crate) trait Writer {
+    fn word(&mut self, value: u64);
+    fn varint(&mut self, value: u64);
+    fn string(&mut self, value: &[u8]);
+}
+
+impl Writer for Vec<u8> {
+    #[inline]
+    fn word(&mut self, value: u64) {
+        self.extend_from_slice(&value.to_le_bytes());
+    }
+
+    #[inline]
+    fn varint(&mut self, value: u64) {
+        if value < 0x80 { self.push(value as u8) } else { push_long_varint(self, value) }
+    }
+
+    #[inline]
+    fn string(&mut self, value: &[u8]) {
+        self.varint(value.len() as u64);
+        self.extend_from_slice(value);
+    }
+}
+
+fn push_long_varint(out: &mut Vec<u8>, mut value: u64) {
+    let (mut bytes, mut length) = ([0; 16], 0);
+    while value >= 0x80 {
+        bytes[length] = value as u8 | 0x80;
+        (value, length) = (value >> 7, length + 1);
+    }
+    bytes[length] = value as u8;
+    let end = out.len() + length + 1;
+    out.extend_from_slice(&bytes);
+    out.truncate(end);
+}
+
+/// The key of a field of Protocol Buffers that holds a varint.
+pub(crate) const fn varint_key(field: u8) -> u8 {
+    field << 3
+}
+
+/// That of one that holds a string or a message.
+pub(crate) const fn string_key(field: u8) -> u8 {
+    field << 3 | 2
+}
+
+/// The size of such a field, given that of its contents.
+#[inline]
+pub(crate) fn framed(length: usize) -> usize {
+    1 + prost::encoding::encoded_len_varint(length as u64) + length
+}
+
+/// A field whose length is filled in once its contents have been appended.
+#[must_use]
+pub(crate) struct OpenField(usize);
+
+impl OpenField {
+    #[inline]
+    pub(crate) fn new(out: &mut Vec<u8>, field: u8) -> OpenField {
+        out.extend_from_slice(&[string_key(field), 0]);
+        OpenField(out.len())
+    }
+
+    /// Returns the length of the contents.
+    #[inline]
+    pub(crate) fn close(self, out: &mut Vec<u8>) -> usize {
+        let length = out.len() - self.0;
+        match length {
+            ..0x80 => out[self.0 - 1] = length as u8,
+            _ => self.close_long(out, length),
+        }
+        length
+    }
+
+    fn close_long(self, out: &mut Vec<u8>, length: usize) {
+        let (start, end) = (self.0, out.len());
+        let extra = prost::length_delimiter_len(length) - 1;
+        out.resize(end + extra, 0);
+        out.copy_within(start..end, start + extra);
+        prost::encoding::encode_varint(length as u64, &mut &mut out[start - 1..]);
+    }
+}
+
+/// Makes the varint of a small negative number short.
+#[inline]
+pub(crate) fn zigzag(number: i64) -> u64 {
+    ((number << 1) ^ (number >> 63)) as u64
+}
+
+#[inline]
+pub(crate) fn unzigzag(number: u64) -> i64 {
+    (number >> 1) as i64 ^ -((number & 1) as i64)
+}

@@ -1,0 +1,109 @@
+//! Runs one request. Its reply is left in [`Ledger::encoded`].
+
+use super::{ENTRY, Ledger};
+use crate::{
+    EncodedReply, Oversized, Write,
+    entry::OpRef,
+    keys::Account,
+    operations::{self, Ending},
+    outcomes::{Identity, Recall},
+    reply,
+};
+use prost::Message;
+use quillmark_model::METADATA_GROUP;
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
+
+const REUSED_ID: &str =
+    "this request id was used for a write with another account, deadline or operations";
+
+impl Ledger<'_> {
+    /// Answers a request that does not write.
+    pub fn read(&mut self, request: &Request) -> Reply {
+        self.read_encoded(request).decode()
+    }
+
+    pub(crate) fn read_encoded(&mut self, request: &Request) -> EncodedReply<'_> {
+        let ops = request.ops.iter().map(OpRef::from);
+        let ending = self.run_operations(Account::new(&request.account), ops);
+        assert!(ending != Ending::Changed, "a write must go through the log");
+        reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
+        EncodedReply(&self.encoded)
+    }
+
+    pub(super) fn run_once(&mut self, write: &Write<'_>) -> Result<(), Oversized> {
+        let is_superseded = (1..self.summary.restore_epoch).contains(&write.restore_epoch);
+        self.summary.restore_epoch = self.summary.restore_epoch.max(write.restore_epoch);
+        let account = Account::new(write.account);
+        let identity = Identity::of(write, account);
+        if identity.as_ref().is_some_and(|identity| self.recall(identity)) {
+            return Ok(());
+        }
+        if is_superseded {
+            reply::replace(&mut self.encoded, Refusal::superseded(self.summary.restore_epoch));
+            return Ok(());
+        }
+        self.run(write, account)?;
+        identity.inspect(|identity| self.remember(identity));
+        Ok(())
+    }
+
+    /// Whether a write must not run, since it has run or may have. It then has its reply.
+    pub(crate) fn recall(&mut self, write: &Identity) -> bool {
+        let out = &mut *self.encoded;
+        match self.summary.outcomes.recall(write, self.index, &self.overlay) {
+            Recall::New => return false,
+            Recall::Seen(reply) => out.clone_from(&reply),
+            Recall::Forgotten => reply::replace(out, Refusal::new(Reason::Expired, "")),
+            Recall::Reused => reply::replace(out, Refusal::new(Reason::Invalid, REUSED_ID)),
+        }
+        true
+    }
+
+    /// Keeps the last reply as the outcome of a write.
+    pub(crate) fn remember(&mut self, write: &Identity) {
+        let until = &mut self.summary.resendable_until_unix_micros;
+        *until = write.deadline.max(*until);
+        self.summary.outcomes.remember(write, &self.encoded, self.index, &mut self.overlay);
+    }
+
+    /// The time of the next write. It is 0 until an entry has had one.
+    pub(crate) fn next_time(&self) -> u64 {
+        let last = self.summary.time;
+        self.heading.time.max(last.saturating_add(u64::from(last != 0)))
+    }
+
+    /// See [`operations::run`].
+    pub(crate) fn run_operations<'b>(
+        &mut self,
+        account: Account<'b>,
+        ops: impl Iterator<Item = OpRef<'b>>,
+    ) -> Ending {
+        let Ledger { overlay, summary, encoded, .. } = self;
+        operations::run(account, ops, overlay, &mut summary.numbers, encoded)
+    }
+
+    fn run(&mut self, write: &Write<'_>, account: Account<'_>) -> Result<(), Oversized> {
+        let (mark, numbers) = (self.overlay.edits.mark(), self.summary.numbers);
+        let ending = self.run_operations(account, write.ops());
+        self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
+        let (version, time) = match (ending, write.restore_epoch) {
+            // It makes copies alike again, of which one may have counted a write that the others aborted.
+            (Ending::Changed, epoch @ 1..) if self.overlay.group() == METADATA_GROUP => {
+                (epoch, self.next_time())
+            }
+            (Ending::Changed, _) => (self.summary.version + 1, self.next_time()),
+            _ => (self.summary.version, self.summary.time),
+        };
+        let is_refusal = EncodedReply(&self.encoded).is_refusal();
+        reply::finish(&mut self.encoded, version, if is_refusal { 0 } else { time });
+        let reply_bytes = if write.id.is_some() { self.encoded.len() } else { 0 };
+        let excess = reply_bytes.saturating_sub(write.allowance as usize);
+        if excess > 0 && excess > write.to_request().encoded_len() {
+            self.overlay.edits.roll_back(mark);
+            self.summary.numbers = numbers;
+            return Err(Oversized { reply_bytes });
+        }
+        (self.summary.version, self.summary.time) = (version, time);
+        Ok(())
+    }
+}

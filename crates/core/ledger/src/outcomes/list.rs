@@ -1,0 +1,126 @@
+//! Outcomes as a summary or a record holds them: their number, and then each one's id, its deadline as
+//! a varint, its digest as a word, and its reply as a string.
+
+use crate::{
+    encoding::{Reader, Writer},
+    entry::Write,
+    keys::Account,
+};
+use prost::Message;
+use quillmark_proto::{Reply, limits::ID_BYTES};
+use std::ops::Range;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// What all the copies of a write have in common.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Identity {
+    pub(crate) id: [u8; ID_BYTES],
+    pub(crate) deadline: u64,
+    /// Of the account and the operations.
+    pub(crate) digest: u64,
+}
+
+impl Identity {
+    /// `None` for a write without an id.
+    #[inline]
+    pub(crate) fn of(write: &Write<'_>, account: Account<'_>) -> Option<Identity> {
+        let (id, deadline) = (*write.id?, write.deadline);
+        Some(Identity { id, deadline, digest: xxh3_64_with_seed(write.encoded_ops, account.hash) })
+    }
+
+    #[inline]
+    pub(super) fn fingerprint(&self) -> u32 {
+        xxh3_64(&self.id) as u32
+    }
+}
+
+/// Outcomes that stay encoded.
+#[derive(Default)]
+pub(super) struct List {
+    bytes: Vec<u8>,
+    /// Each one's deadline, and where it is.
+    places: Vec<(u64, Range<usize>)>,
+    fingerprints: Vec<u32>,
+}
+
+impl List {
+    /// Fills in an empty one.
+    pub(super) fn decode(&mut self, from: &mut Reader<'_>) -> Option<()> {
+        let (count, all, mut start) = (from.varint()?, from.0, 0);
+        for _ in 0..count {
+            let (write, end) = (read(from)?.0, all.len() - from.0.len());
+            self.note(&write, start..end);
+            start = end;
+        }
+        self.bytes.extend_from_slice(&all[..start]);
+        Some(())
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.varint(self.places.len() as u64);
+        self.places.iter().for_each(|(_, place)| out.extend_from_slice(&self.bytes[place.clone()]));
+    }
+
+    pub(super) fn push(&mut self, write: &Identity, reply: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&write.id);
+        self.bytes.varint(write.deadline);
+        self.bytes.word(write.digest);
+        self.bytes.string(reply);
+        self.note(write, start..self.bytes.len());
+    }
+
+    #[inline]
+    fn note(&mut self, write: &Identity, place: Range<usize>) {
+        self.places.push((write.deadline, place));
+        self.fingerprints.push(write.fingerprint());
+    }
+
+    /// Removes the first whose deadline is before this time, and returns that deadline.
+    #[inline]
+    pub(super) fn pop_before(&mut self, unix_micros: u64) -> Option<u64> {
+        let first = self.deadlines().position(|deadline| deadline < unix_micros)?;
+        self.fingerprints.remove(first);
+        Some(self.places.remove(first).0)
+    }
+
+    /// The write with this id and its fingerprint, and its reply.
+    #[inline]
+    pub(super) fn find(&self, id: &[u8; ID_BYTES], print: u32) -> Option<(Identity, &[u8])> {
+        self.fingerprints.contains(&print).then(|| self.iter().find(|it| it.0.id == *id))?
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Identity, &[u8])> {
+        self.places.iter().filter_map(|(_, place)| read(&mut Reader(&self.bytes[place.clone()])))
+    }
+
+    pub(super) fn deadlines(&self) -> impl Iterator<Item = u64> {
+        self.places.iter().map(|it| it.0)
+    }
+
+    pub(super) fn fingerprints(&self) -> &[u32] {
+        &self.fingerprints
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Returns roughly the memory that it holds.
+    pub(super) fn clear(&mut self) -> usize {
+        self.bytes.clear();
+        self.places.clear();
+        self.fingerprints.clear();
+        2 * self.bytes.capacity()
+    }
+}
+
+pub(super) fn is_reply(encoded: &[u8]) -> bool {
+    Reply::decode(encoded).is_ok_and(|it| it.outcome.is_some())
+}
+
+#[inline]
+fn read<'a>(from: &mut Reader<'a>) -> Option<(Identity, &'a [u8])> {
+    let write = Identity { id: *from.array()?, deadline: from.varint()?, digest: from.word()? };
+    Some((write, from.string()?))
+}
