@@ -181,7 +181,7 @@ impl Desk<'_> {
         }
         ledger.summary.time = ledger.summary.time.max(heading.time);
         (findings.sweep_after, findings.backdate) = (ledger.sweep_after, ledger.backdate);
-        findings.time = ledger.summary.time;
+        (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
         let run = ledger.finish();
         if ledger.format == format::SIGNED_VERSION {
             findings.receipt = Some(head::sign(position, membership, &mut ledger.encoded, link));

@@ -63,6 +63,8 @@ pub(crate) trait Writer {
     fn word(&mut self, value: u64);
     fn varint(&mut self, value: u64);
     fn string(&mut self, value: &[u8]);
+    /// Anything else, by postcard.
+    fn value(&mut self, value: &impl serde::Serialize);
 }
 
 impl Writer for Vec<u8> {
@@ -80,6 +82,11 @@ impl Writer for Vec<u8> {
     fn string(&mut self, value: &[u8]) {
         self.varint(value.len() as u64);
         self.extend_from_slice(value);
+    }
+
+    fn value(&mut self, value: &impl serde::Serialize) {
+        *self =
+            postcard::to_extend(value, std::mem::take(self)).expect("plain data always encodes");
     }
 }
 

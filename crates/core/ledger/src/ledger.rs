@@ -1,9 +1,10 @@
 //! One group's accounts, and what an entry does to them.
 
 mod requests;
+mod steps;
 
 use crate::{
-    Adoption, Batch, EncodedReply, Heading, Oversized, Write,
+    Adoption, Batch, EncodedReply, Heading, Oversized, Unfinished, Write,
     entry::Writes,
     format,
     lease::Lease,
@@ -47,6 +48,9 @@ pub struct Ledger<'a> {
     /// See [`Findings`](crate::Findings).
     pub(crate) sweep_after: Option<u64>,
     pub(crate) backdate: Option<u64>,
+    pub(crate) unfinished: Option<Unfinished>,
+    /// The largest reply that the present step may store.
+    allowed_bytes: usize,
     /// The last reply, and in the end the summary.
     pub(crate) encoded: Lease<Vec<u8>>,
     index: &'a mut CachedIndex,
@@ -71,9 +75,19 @@ impl<'a> Ledger<'a> {
     pub(crate) fn over(overlay: Overlay<'a>, stored: &[u8], cache: &'a mut Cache) -> Ledger<'a> {
         let format = stored.first().copied().unwrap_or(format::FIRST_VERSION);
         let (summary, heading, sweep_after, backdate, encoded) = Default::default();
-        let index = &mut cache.outcomes;
-        let mut ledger =
-            Ledger { overlay, summary, format, heading, sweep_after, backdate, encoded, index };
+        let (index, unfinished, allowed_bytes) = (&mut cache.outcomes, None, 0);
+        let mut ledger = Ledger {
+            overlay,
+            summary,
+            format,
+            heading,
+            sweep_after,
+            backdate,
+            unfinished,
+            allowed_bytes,
+            encoded,
+            index,
+        };
         if ledger.overlay.demand("its summary", ledger.summary.fill(stored)).is_none() {
             ledger.summary = Summary::default();
         }
@@ -122,7 +136,7 @@ impl<'a> Ledger<'a> {
         self.run_writes(writes, answer);
         match self.overlay.has_missed() {
             true => self.summary.outcomes.undo(self.index),
-            false => self.keep_outcomes(now, has_writes),
+            false => self.spill_outcomes(now, has_writes),
         }
         self.index.take_if(|index| !is_whole || index.is_empty());
     }
@@ -134,6 +148,13 @@ impl<'a> Ledger<'a> {
             self.summary.outcomes.note_time(0);
         }
         self.sweep_after = self.summary.outcomes.has_records().then_some(0);
+        self.close_tally(true);
+    }
+
+    fn close_tally(&mut self, begins_term: bool) {
+        let mut tally = self.summary.tally;
+        self.unfinished = tally.close(begins_term, self);
+        self.summary.tally = tally;
     }
 
     /// Whatever else may miss belongs in here too.
@@ -150,11 +171,12 @@ impl<'a> Ledger<'a> {
         if self.summary.version != version {
             self.summary.changed_unix_micros = writes.unix_micros;
         }
+        self.close_tally(false);
     }
 
     /// Stores the entry's outcomes, and plans how they will be forgotten. One sweep is enough for all
     /// records, unless a clock that was far ahead left some. Nothing waits for those.
-    fn keep_outcomes(&mut self, now: u64, has_writes: bool) {
+    fn spill_outcomes(&mut self, now: u64, has_writes: bool) {
         let Summary { outcomes, resendable_until_unix_micros: last, .. } = &mut self.summary;
         outcomes.spill(self.index, &mut self.overlay);
         let is_near = |deadline: &u64| deadline.saturating_sub(now) <= NEAR_MICROS;

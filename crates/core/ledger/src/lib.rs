@@ -25,7 +25,6 @@ mod summary;
 mod sums;
 #[cfg(test)]
 mod tests;
-#[allow(dead_code, unused_imports, reason = "no entry runs a step yet")]
 mod transactions;
 
 pub use contents::{Cursor, Scanner, is_well_formed, revision};

@@ -15,10 +15,9 @@ use quillmark_model::{
     METADATA_GROUP,
     section::{ENTRIES, NUMBERS},
 };
-use quillmark_proto::{Aborted, Refusal, aborted::Reason, limits, refusal, reply::Outcome};
-
-/// Leaves room in a batch for the framing around the results.
-const RESULT_BYTES: usize = limits::BATCH_BYTES - (4 << 10);
+use quillmark_proto::{
+    Aborted, Refusal, aborted::Reason, limits::RESULT_BYTES, refusal, reply::Outcome,
+};
 
 /// What came of some operations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

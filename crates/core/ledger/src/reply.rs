@@ -62,7 +62,7 @@ pub(crate) fn finish(outcome: &mut Vec<u8>, version: u64, time: u64) {
         outcome.push(VERSION);
         outcome.varint(version);
     }
-    if time != 0 {
+    if time != 0 && !EncodedReply(outcome).is_refusal() {
         outcome.push(TIME);
         outcome.word(time);
     }

@@ -7,6 +7,7 @@ use crate::{
     head::SIGNATURE_BYTES,
     numbers::NumberNames,
     outcomes::Outcomes,
+    transactions::Tally,
 };
 
 /// It is stored as its format's version, and then its fields in this order.
@@ -28,6 +29,8 @@ pub(crate) struct Summary {
     pub(crate) adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub(crate) time: u64,
+    /// It is left out until the group has had a part in a transaction.
+    pub(crate) tally: Tally,
 }
 
 impl Summary {
@@ -59,6 +62,9 @@ impl Summary {
                 self.sums = Sums::decode(from)?;
                 self.adoptions = from.varint32()?;
                 self.time = from.word()?;
+                if from.0.len() > SIGNATURE_BYTES {
+                    (self.tally, from.0) = postcard::take_from_bytes(from.0).ok()?;
+                }
                 from.array::<SIGNATURE_BYTES>()?;
             }
             _ => return None,
@@ -80,6 +86,9 @@ impl Summary {
             self.sums.encode(out);
             out.varint(self.adoptions.into());
             out.word(self.time);
+            if self.tally != Tally::default() {
+                out.value(&self.tally);
+            }
         } else if self.restore_epoch != 0 {
             out.word(self.restore_epoch);
         }

@@ -4,11 +4,12 @@
 //! been changed, lost or added never adds up again, even once that record has been written over.
 
 use crate::{encoding::Reader, keys::Account};
-use quillmark_model::section::{NUMBERS, OUTCOMES};
+use quillmark_model::section::{NUMBERS, OUTCOMES, TRANSACTIONS};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The wrapping sums of the weights of a copy's entries, of its numbers, and of its records of outcomes.
+/// The wrapping sums of the weights of a copy's entries, of its numbers, and of its records of outcomes
+/// and transactions.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sums([u64; 3]);
 
@@ -27,7 +28,7 @@ impl Sums {
     pub(crate) fn add_weight(&mut self, key: &[u8], weight: u64) {
         let sum = match key.first() {
             Some(&NUMBERS) => &mut self.0[1],
-            Some(&OUTCOMES) => &mut self.0[2],
+            Some(&(OUTCOMES | TRANSACTIONS)) => &mut self.0[2],
             _ => &mut self.0[0],
         };
         *sum = sum.wrapping_add(weight);

@@ -38,6 +38,15 @@ impl<'a> Write<'a> {
         Ops(Reader(self.encoded_ops))
     }
 
+    /// The step of a transaction that it is, if any. None has an id.
+    #[inline]
+    pub(crate) fn step(&self) -> Option<&'a [u8]> {
+        match self.id.is_none().then(|| self.ops().next())?? {
+            OpRef::Step(step) => Some(step),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub(super) fn read(from: &mut Reader<'a>) -> Option<Write<'a>> {
         Some(Write {

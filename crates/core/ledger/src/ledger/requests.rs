@@ -2,12 +2,14 @@
 
 use super::{ENTRY, Ledger};
 use crate::{
-    EncodedReply, Oversized, Write,
+    EncodedReply, Oversized, Step, Write,
     entry::OpRef,
     keys::Account,
+    numbers::NumberNames,
     operations::{self, Ending},
     outcomes::{Identity, Recall},
-    reply,
+    overlay::Mark,
+    reply, transactions,
 };
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
@@ -19,36 +21,43 @@ const REUSED_ID: &str =
 impl Ledger<'_> {
     /// Answers a request that does not write.
     pub fn read(&mut self, request: &Request) -> Reply {
-        self.read_encoded(request).decode()
+        self.read_encoded(request);
+        EncodedReply(&self.encoded).decode()
     }
 
-    pub(crate) fn read_encoded(&mut self, request: &Request) -> EncodedReply<'_> {
+    pub(crate) fn read_encoded(&mut self, request: &Request) {
+        if let Some(step) = Step::bytes_in(request) {
+            let reply = transactions::read(step, &{ self.summary.tally }, self);
+            return reply::replace(&mut self.encoded, reply);
+        }
         let ops = request.ops.iter().map(OpRef::from);
         let ending = self.run_operations(Account::new(&request.account), ops);
         assert!(ending != Ending::Changed, "a write must go through the log");
-        reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
-        EncodedReply(&self.encoded)
+        if !(self.summary.tally.has_intents() && self.is_held(request, &[])) {
+            reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
+        }
     }
 
     pub(super) fn run_once(&mut self, write: &Write<'_>) -> Result<(), Oversized> {
+        if let Some(step) = write.step() {
+            return self.run_step(step, write.allowance);
+        }
         let is_superseded = (1..self.summary.restore_epoch).contains(&write.restore_epoch);
         self.summary.restore_epoch = self.summary.restore_epoch.max(write.restore_epoch);
         let account = Account::new(write.account);
         let identity = Identity::of(write, account);
-        if identity.as_ref().is_some_and(|identity| self.recall(identity)) {
+        if identity.as_ref().is_some_and(|identity| self.has_run(identity)) {
             return Ok(());
         }
         if is_superseded {
             reply::replace(&mut self.encoded, Refusal::superseded(self.summary.restore_epoch));
             return Ok(());
         }
-        self.run(write, account)?;
-        identity.inspect(|identity| self.remember(identity));
-        Ok(())
+        self.run(write, account, identity.as_ref())
     }
 
     /// Whether a write must not run, since it has run or may have. It then has its reply.
-    pub(crate) fn recall(&mut self, write: &Identity) -> bool {
+    pub(super) fn has_run(&mut self, write: &Identity) -> bool {
         let out = &mut *self.encoded;
         match self.summary.outcomes.recall(write, self.index, &self.overlay) {
             Recall::New => return false,
@@ -60,7 +69,7 @@ impl Ledger<'_> {
     }
 
     /// Keeps the last reply as the outcome of a write.
-    pub(crate) fn remember(&mut self, write: &Identity) {
+    pub(super) fn keep_outcome(&mut self, write: &Identity) {
         let until = &mut self.summary.resendable_until_unix_micros;
         *until = write.deadline.max(*until);
         self.summary.outcomes.remember(write, &self.encoded, self.index, &mut self.overlay);
@@ -70,6 +79,16 @@ impl Ledger<'_> {
     pub(crate) fn next_time(&self) -> u64 {
         let last = self.summary.time;
         self.heading.time.max(last.saturating_add(u64::from(last != 0)))
+    }
+
+    pub(super) fn savepoint(&self) -> (Mark, NumberNames) {
+        (self.overlay.edits.mark(), self.summary.numbers)
+    }
+
+    /// Undoes the operations that have run since a savepoint.
+    pub(super) fn roll_back(&mut self, (mark, numbers): (Mark, NumberNames)) {
+        self.overlay.edits.roll_back(mark);
+        self.summary.numbers = numbers;
     }
 
     /// See [`operations::run`].
@@ -82,10 +101,20 @@ impl Ledger<'_> {
         operations::run(account, ops, overlay, &mut summary.numbers, encoded)
     }
 
-    fn run(&mut self, write: &Write<'_>, account: Account<'_>) -> Result<(), Oversized> {
-        let (mark, numbers) = (self.overlay.edits.mark(), self.summary.numbers);
+    fn run(
+        &mut self,
+        write: &Write<'_>,
+        account: Account<'_>,
+        identity: Option<&Identity>,
+    ) -> Result<(), Oversized> {
+        let start = self.savepoint();
         let ending = self.run_operations(account, write.ops());
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
+        let id = write.id.map_or(&[][..], |id| id);
+        if self.summary.tally.has_intents() && self.is_held(&write.to_request(), id) {
+            self.roll_back(start);
+            return Ok(());
+        }
         let (version, time) = match (ending, write.restore_epoch) {
             // It makes copies alike again, of which one may have counted a write that the others aborted.
             (Ending::Changed, epoch @ 1..) if self.overlay.group() == METADATA_GROUP => {
@@ -94,16 +123,15 @@ impl Ledger<'_> {
             (Ending::Changed, _) => (self.summary.version + 1, self.next_time()),
             _ => (self.summary.version, self.summary.time),
         };
-        let is_refusal = EncodedReply(&self.encoded).is_refusal();
-        reply::finish(&mut self.encoded, version, if is_refusal { 0 } else { time });
+        reply::finish(&mut self.encoded, version, time);
         let reply_bytes = if write.id.is_some() { self.encoded.len() } else { 0 };
         let excess = reply_bytes.saturating_sub(write.allowance as usize);
         if excess > 0 && excess > write.to_request().encoded_len() {
-            self.overlay.edits.roll_back(mark);
-            self.summary.numbers = numbers;
+            self.roll_back(start);
             return Err(Oversized { reply_bytes });
         }
         (self.summary.version, self.summary.time) = (version, time);
+        identity.inspect(|identity| self.keep_outcome(identity));
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::Oversized;
+use crate::{Oversized, outcomes::Identity};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
@@ -11,7 +11,7 @@ pub(crate) trait Records {
     fn version(&self) -> u64;
 
     /// What would come of a leg, whatever locks there are. It changes nothing.
-    fn try_leg(&self, leg: &Leg) -> Outcome;
+    fn try_leg(&mut self, leg: &Leg) -> Outcome;
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
@@ -31,23 +31,16 @@ pub(crate) trait Books: Records {
     fn commit(&mut self, commit: Commit<'_>);
 
     /// The reply for a write that must not run, since it has run or may have.
-    fn recall(&mut self, name: Name) -> Option<Reply>;
+    fn recall(&mut self, name: Identity) -> Option<Reply>;
 
     /// Whether the present step may store a reply of this size.
     fn allow(&self, reply: &Reply) -> Result<(), Oversized>;
 
-    fn remember(&mut self, name: Name, reply: &Reply);
-}
-
-/// What all the copies of a client's request have in common.
-#[derive(Clone, Copy)]
-pub(crate) struct Name {
-    pub(crate) id: [u8; ID_BYTES],
-    pub(crate) deadline: u64,
-    pub(crate) digest: u64,
+    fn remember(&mut self, name: Identity, reply: &Reply);
 }
 
 /// One group's share of a write.
+#[allow(dead_code, reason = "no history is kept yet")]
 pub(crate) struct Commit<'a> {
     /// Those that change their accounts.
     pub(crate) legs: Vec<&'a Leg>,

@@ -14,7 +14,7 @@ mod records;
 mod step;
 mod survey;
 
-pub(crate) use books::{Books, Commit, Name, Records};
+pub(crate) use books::{Books, Commit, Records};
 pub(crate) use conflicts::is_held;
 pub(crate) use records::Tally;
 pub use records::Unfinished;
@@ -46,7 +46,7 @@ pub(crate) fn run(
 }
 
 /// Answers a step that does not write.
-pub(crate) fn read(step: &[u8], tally: &Tally, books: &impl Records) -> Reply {
+pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Reply {
     match Step::decode(step) {
         Some(Step::Look { legs, .. }) => survey::look(&legs, tally, books),
         Some(Step::Survey { through, from }) => {

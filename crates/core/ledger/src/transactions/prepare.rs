@@ -66,7 +66,7 @@ fn remember_failure(work: &Work, reply: Reply, books: &mut impl Books) -> Result
 }
 
 /// Why the legs cannot run now: a condition fails against the true value, or an intent is in the way.
-fn objection(work: &Work, claims: &[Claim<'_>], books: &impl Books) -> Option<Reply> {
+fn objection(work: &Work, claims: &[Claim<'_>], books: &mut impl Books) -> Option<Reply> {
     let held = |is_outranked| Some(Refusal::held(is_outranked).into());
     let obstacles = claims.iter().filter_map(Claim::obstacle);
     if let Some(is_outranked) = obstacles.map(|lock| lock.outranks(work.rank())).max() {
@@ -99,7 +99,7 @@ fn objection(work: &Work, claims: &[Claim<'_>], books: &impl Books) -> Option<Re
 }
 
 /// The number that `get` finds in a leg's account.
-fn balance(leg: &Leg, get: Op, books: &impl Books) -> i64 {
+fn balance(leg: &Leg, get: Op, books: &mut impl Books) -> i64 {
     let Outcome::Done(done) = books.try_leg(&Leg::new(leg.account.clone(), [get])) else {
         return 0;
     };

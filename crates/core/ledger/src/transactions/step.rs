@@ -1,6 +1,7 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
-use super::{Commit, Name};
+use super::Commit;
+use crate::outcomes::Identity;
 use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{
@@ -142,9 +143,9 @@ impl Work {
     }
 
     /// Only the home can tell.
-    pub(super) fn name(&self) -> Name {
+    pub(super) fn name(&self) -> Identity {
         let digest = xxh3_64(&self.transact.encode_to_vec());
-        Name { id: self.attempt.id, deadline: self.deadline, digest }
+        Identity { id: self.attempt.id, deadline: self.deadline, digest }
     }
 
     pub(super) fn at(&self, time: u64) -> Commit<'_> {

@@ -10,7 +10,7 @@ use quillmark_proto::{LegResult, OpResult, Refusal, Reply, Transact, reply::Outc
 const PAGE_BYTES: usize = 64 << 10;
 
 /// Reads some legs at one instant. The reply has the group's version.
-pub(super) fn look(transact: &Transact, tally: &Tally, books: &impl Records) -> Reply {
+pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records) -> Reply {
     let (mut legs, time) = (Vec::new(), books.time());
     for leg in &transact.legs {
         let outcome = books.try_leg(leg);

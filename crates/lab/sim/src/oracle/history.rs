@@ -201,7 +201,7 @@ impl History {
             Some(Fate::TooLate) | None => None,
         };
         assert!(
-            expected.as_ref() == Some(reply),
+            expected == Some(Reply { time: 0, ..reply.clone() }),
             "attempt {id} got a wrong answer: {reply:?}, not {expected:?}"
         );
         let advances = writes && matches!(reply.outcome, Some(Outcome::Done(_)));

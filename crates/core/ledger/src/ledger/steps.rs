@@ -1,0 +1,103 @@
+//! Lends a ledger to the rules of transactions.
+
+use super::Ledger;
+use crate::{
+    EncodedReply, Oversized,
+    entry::OpRef,
+    keys::Account,
+    outcomes::Identity,
+    overlay::Span,
+    reply,
+    sums::weight,
+    transactions::{self, Books, Commit, Records},
+};
+use prost::Message;
+use quillmark_proto::{Leg, Refusal, Reply, Request, reply::Outcome};
+
+impl Ledger<'_> {
+    /// Runs a step of an entry, at a time of its own.
+    pub(super) fn run_step(&mut self, step: &[u8], allowance: u32) -> Result<(), Oversized> {
+        self.summary.time = self.next_time().max(1);
+        self.allowed_bytes = allowance as usize + step.len();
+        let mut tally = self.summary.tally;
+        let result = transactions::run(step, &mut tally, self);
+        self.summary.tally = tally;
+        result.map(|reply| reply::replace(&mut self.encoded, reply))
+    }
+
+    /// Whether an intent is in the way of the request that has just run. Its reply then says so.
+    pub(super) fn is_held(&mut self, request: &Request, id: &[u8]) -> bool {
+        let is_held =
+            transactions::is_held((&request.account, &request.ops, id), &self.outcome(), self);
+        if is_held {
+            reply::replace(&mut self.encoded, Refusal::held(false));
+        }
+        is_held
+    }
+
+    fn outcome(&self) -> Outcome {
+        EncodedReply(&self.encoded).decode().outcome.expect("operations have an outcome")
+    }
+}
+
+impl Records for Ledger<'_> {
+    fn time(&self) -> u64 {
+        self.summary.time
+    }
+
+    fn version(&self) -> u64 {
+        self.summary.version
+    }
+
+    fn try_leg(&mut self, leg: &Leg) -> Outcome {
+        let start = self.savepoint();
+        self.run_operations(Account::new(&leg.account), leg.ops.iter().map(OpRef::from));
+        self.roll_back(start);
+        self.outcome()
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.overlay.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.overlay.scan(Span::ascending(start, end), visit);
+    }
+
+    fn demand<T>(&self, found: Option<T>) -> Option<T> {
+        self.overlay.demand("a record of a transaction", found)
+    }
+}
+
+impl Books for Ledger<'_> {
+    fn replace(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        self.overlay.overwrite(key, old.map_or(0, |old| weight(key, old)), new);
+    }
+
+    fn commit(&mut self, commit: Commit<'_>) {
+        self.summary.time = self.summary.time.max(commit.time);
+        self.summary.version += u64::from(!commit.legs.is_empty());
+        for leg in commit.legs {
+            let ops = leg.ops.iter().filter(|op| op.writes()).map(|op| match op.into() {
+                OpRef::Add { key, delta, .. } => OpRef::Add { key, delta, floor: None },
+                other => other,
+            });
+            self.run_operations(Account::new(&leg.account), ops);
+        }
+    }
+
+    fn recall(&mut self, name: Identity) -> Option<Reply> {
+        self.has_run(&name).then(|| EncodedReply(&self.encoded).decode())
+    }
+
+    fn allow(&self, reply: &Reply) -> Result<(), Oversized> {
+        let reply_bytes = reply.encoded_len();
+        if reply_bytes > self.allowed_bytes { Err(Oversized { reply_bytes }) } else { Ok(()) }
+    }
+
+    fn remember(&mut self, name: Identity, reply: &Reply) {
+        self.encoded.clear();
+        reply.encode_raw(&mut *self.encoded);
+        self.keep_outcome(&name);
+    }
+}
