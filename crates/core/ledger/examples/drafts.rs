@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use quillmark_ledger::{Batch, Cache, Command, Draft, Heading, MemoryData, Stack};
 use quillmark_model::{
-    Applied, CopyId, Data, Membership, PackedChanges, Position, ReplicaId, section::NUMBERS,
+    Applied, CopyId, Data, Membership, PackedChanges, Position, ReplicaId,
+    section::{NUMBERS, OUTCOMES},
 };
 use quillmark_proto::{Op, Request};
 use std::time::{Duration, Instant};
@@ -48,7 +49,7 @@ fn main() {
         bytes += draft.changes().as_bytes().len() + draft.applied.summary.len();
         drafts.push(draft);
         if drafts.len() > unstored {
-            stored = store_numbers(drafts.remove(0), &data);
+            stored = store(drafts.remove(0), &data);
         }
     }
     let balance = data.contents(0, stored.copy).into_values().next();
@@ -75,12 +76,12 @@ fn posting(number: u64, now: u64) -> Request {
     }
 }
 
-/// Nothing else is read again.
-fn store_numbers(draft: Draft, data: &MemoryData) -> Applied {
-    let mut numbers = Vec::new();
-    for (key, value) in draft.changes().filter(|(key, _)| key[0] == NUMBERS) {
-        PackedChanges::push(&mut numbers, key, value);
+/// Only numbers and outcomes are read again.
+fn store(draft: Draft, data: &MemoryData) -> Applied {
+    let mut kept = Vec::new();
+    for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS | OUTCOMES)) {
+        PackedChanges::push(&mut kept, key, value);
     }
-    data.write_packed(0, &draft.applied, PackedChanges::new(&numbers));
+    data.write_packed(0, &draft.applied, PackedChanges::new(&kept));
     draft.applied
 }
