@@ -10,7 +10,7 @@ const CEILINGS: [(&str, f64); 6] = [
     ("raft_rebuilds_total", 0.1),
     ("applier_turns_total", 0.5),
     ("peer_messages_sent_total", 7.0),
-    ("state_lookups_total", 3.5),
+    ("state_lookups_total", 0.1),
 ];
 const ROUNDS: usize = 9;
 
