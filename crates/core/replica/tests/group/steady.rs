@@ -9,7 +9,8 @@ fn write_and_read(group: &mut Group) -> u64 {
         group.write(1);
         group.read(1);
         group.write(1);
-        group.deliver_all();
+        let boots = group.boots;
+        group.deliver(|envelope| boots[envelope.to.node() as usize].is_some());
     }
     assert_eq!(group.versions()[replies..].iter().flatten().count(), 9);
     group.rebuilds - rebuilds
