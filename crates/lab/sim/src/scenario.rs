@@ -91,6 +91,23 @@ impl Scenario {
             4 => self.add_bad_copies(),
             5 => self.add_disaster(),
             6 => self.enlarge(rng),
+            // Leaders come and go, and little else goes wrong, so that many payments get far.
+            7..10 => {
+                use Fault::*;
+                self.faults = vec![
+                    Pause,
+                    Pause,
+                    Isolate,
+                    SlowDisk,
+                    Terminate,
+                    Crash,
+                    ClockJump,
+                    Rollback,
+                    AllClocksJump,
+                ];
+                (self.limits, self.fault_gap, self.ambushes) = (Limits::default(), 4 * SECOND, 2);
+                (self.scheduling, self.sync) = (100, 500);
+            }
             _ => {}
         }
         self.trade = Some(Trade::draw(rng));

@@ -68,8 +68,7 @@ impl Simulation {
             quillmark_ledger::Step::of(&call.step)
         );
         self.payments.calls.insert(id, call);
-        // No timer bears on safety.
-        let stretch = if self.is_raging() { self.rng.pick(&[1, 1, 1, 10]) } else { 1 };
+        let stretch = self.scenario.trade.as_ref().map_or(1, |it| it.stretch);
         self.later(node, timeout * stretch, Step::GiveUp(id));
         self.dial(node, id, None);
     }

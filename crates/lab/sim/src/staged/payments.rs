@@ -1,4 +1,4 @@
-//! How soon payments and reads are answered, beside hot accounts and failures.
+//! Payments beside hot accounts, and beside failures at the worst moments.
 
 use super::SEEDS;
 use crate::{
@@ -23,7 +23,7 @@ fn account_in(group: GroupId) -> Bytes {
 /// Five calm nodes, with an account in each group.
 fn market(seed: u64) -> Simulation {
     let mut trade = Trade::draw(&mut Rng::new(seed));
-    trade.accounts = (0..GROUPS).map(account_in).collect();
+    (trade.accounts, trade.stretch) = ((0..GROUPS).map(account_in).collect(), 1);
     let mut simulation = Simulation::calm(seed, 5, GROUPS);
     (simulation.scenario.trade, simulation.oracle.history.has_only_probes) = (Some(trade), true);
     simulation
@@ -188,5 +188,74 @@ fn a_payment_that_was_answered_is_finished_on_full_disks_and_long_after_its_dead
     assert!(!simulation.oracle.has_unfinished(1));
     assert!(simulation.oracle.books.reply(refused).is_none(), "the disks were not full");
     simulation.machines.iter_mut().for_each(|machine| machine.disk_bytes = None);
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_deposed_coordinator_gets_no_second_vote_once_its_successor_has_committed() {
+    let mut simulation = market(0);
+    simulation.scenario.trade.as_mut().unwrap().stretch = 20;
+    let coordinator = simulation.nodes_of(0)[0];
+    let payee = simulation.group_where(|nodes| !nodes.contains(&coordinator));
+    simulation.network.filters.push(Box::new(|_, _, it| matches!(it, Packet::Stepped(..))));
+    let payment = simulation.ask(transfer(0, payee, 7, None));
+    simulation.run_for(20 * MILLISECOND);
+    simulation.network.filters.clear();
+    simulation.begin_absence(Absence::Paused(coordinator));
+    simulation.run_for(4 * SECOND);
+    assert!(!simulation.oracle.has_unfinished(payee));
+    simulation.recover_unaided();
+    assert!(simulation.oracle.books.reply(payment).is_some(), "it has not learned of the commit");
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_home_does_not_vote_once_another_group_has_been_told_that_it_never_will() {
+    let mut simulation = market(0);
+    simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
+    let notes = |other| whole([0, other].map(|it| on(it, Op::put("note", "1"))).into(), "");
+    let older = simulation.begin_order(notes(1), 4 * SECOND);
+    simulation.ask(notes(2));
+    simulation.deliver_payment(older, 0, simulation.nodes_of(0)[0]);
+    simulation.run_for(400 * MILLISECOND);
+    assert!(!simulation.oracle.has_unfinished(1));
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_failed_condition_is_not_told_while_a_resend_could_still_succeed() {
+    let mut simulation = market(0);
+    let coordinator = simulation.nodes_of(0)[0];
+    let other = simulation.group_where(|nodes| !nodes.contains(&coordinator));
+    simulation
+        .withhold_steps(move |from, it| from == coordinator && matches!(it, Step::Decide(..)));
+    let legs = vec![on(0, Op::put("note", "1")), on(other, Op::expect("note", "1"))];
+    let payment = simulation.ask(whole(legs, ""));
+    simulation.run_for(20 * MILLISECOND);
+    simulation.begin_absence(Absence::Down(coordinator));
+    simulation.ask(on(other, Op::put("note", "1")));
+    simulation.run_for(3 * SECOND);
+    let successor = simulation.guess_leader(0);
+    simulation.deliver_payment(payment, 6, successor);
+    assert!(matches!(simulation.outcome_within(SECOND, payment), Outcome::Done(_)));
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
+    let mut simulation = market(0);
+    let leader = simulation.nodes_of(0)[0];
+    simulation.ask(on(0, Op::add("count", 1, None)));
+    simulation.run_for(SECOND);
+    let mut key = quillmark_ledger::entry_key(&account_in(0), b"count");
+    key[0] = quillmark_model::section::NUMBERS;
+    // While an earlier intent is pending, no running balance is stored either.
+    simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
+    simulation.ask(transfer(0, 1, 7, None));
+    simulation.ask(on(0, Op::add("count", 1, None)));
+    simulation.run_for(50 * MILLISECOND);
+    simulation.impose(leader, 0, Some(quillmark_ledger::Flaw::Cache), (key, Some("100".into())));
+    let post = simulation.ask(whole(vec![on(0, Op::add("count", 0, None))], ""));
+    simulation.outcome_within(SECOND, post);
     simulation.demand_balanced_books();
 }

@@ -2,6 +2,7 @@
 
 use nix::{
     fcntl::{PosixFadviseAdvice, posix_fadvise},
+    sys::resource::{UsageWho, getrusage},
     time::{ClockId, clock_gettime},
 };
 use std::{
@@ -39,6 +40,20 @@ impl Usage {
 
 pub(crate) fn thread_cpu() -> Duration {
     cpu(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+/// Of all the living threads that have this name.
+pub(crate) fn cpu_of_threads(name: &str) -> Duration {
+    let threads =
+        fs::read_dir("/proc/self/task").expect("this is Linux").flatten().map(|it| it.path());
+    let named =
+        threads.filter(|it| fs::read_to_string(it.join("comm")).is_ok_and(|it| it.trim() == name));
+    Duration::from_nanos(named.map(|it| field(&format!("{}/schedstat", it.display()), "")).sum())
+}
+
+/// It rises whenever this thread reads the disk.
+pub(crate) fn thread_reads() -> i64 {
+    getrusage(UsageWho::RUSAGE_THREAD).expect("this is Linux").block_reads()
 }
 
 pub(crate) fn peak_memory() -> u64 {

@@ -2,7 +2,7 @@
 
 use super::{
     State,
-    buffer::SortKey,
+    changes::SortKey,
     keys::{COPY_PREFIX_BYTES, Table, number_of},
     merge::{Direction, Visit},
 };
@@ -29,19 +29,35 @@ impl State {
             tables.reverse();
         }
         for table in tables.into_iter().filter(|table| wanted.contains(table)) {
-            let [start, end] = [range.start, range.end]
-                .map(|key| SortKey::from(table.key(number_of(group, copy), key)));
-            let mut rest = start..end;
-            while !rest.is_empty() {
-                let scanned = match direction {
-                    Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
-                    Direction::Descending => self.scan_last_page(group, &mut rest, visit),
-                };
-                if self.check_read(group, scanned) != Some(true) {
-                    return;
-                }
+            let number = number_of(group, copy);
+            let range = table.key(number, range.start)..table.key(number, range.end);
+            let scan =
+                |part: Range<&[u8]>, visit: Visit| self.scan_pages(group, part, direction, visit);
+            if !self.0.gaps.scan((number, range), direction, scan, visit) {
+                return;
             }
         }
+    }
+
+    /// Returns whether `visit` saw all of `range`.
+    fn scan_pages(
+        &self,
+        group: GroupId,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visit,
+    ) -> bool {
+        let mut rest = SortKey::from(range.start.to_vec())..SortKey::from(range.end.to_vec());
+        while !rest.is_empty() {
+            let scanned = match direction {
+                Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
+                Direction::Descending => self.scan_last_page(group, &mut rest, visit),
+            };
+            if self.check_read(group, scanned) != Some(true) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Takes a page off the start of `rest`. Returns whether `visit` saw all of it.
@@ -51,7 +67,9 @@ impl State {
         rest: &mut Range<SortKey>,
         visit: Visit,
     ) -> Result<bool, Error> {
-        let (changes, next) = self.0.buffer.stripe(group).copy(&rest.start..&rest.end, SCAN_PAGE);
+        let changes =
+            self.0.buffer.stripe(group).copy(group, rest, Direction::Ascending, SCAN_PAGE + 1);
+        let next = changes.keys().nth(SCAN_PAGE).unwrap_or(&rest.end).clone();
         let page = &rest.start.bytes[..]..&next.bytes[..];
         let walked = self.walk(Default::default(), page, Direction::Ascending, &changes, visit);
         rest.start = next;
@@ -65,8 +83,9 @@ impl State {
         rest: &mut Range<SortKey>,
         visit: Visit,
     ) -> Result<bool, Error> {
-        let (changes, first) =
-            self.0.buffer.stripe(group).copy_last(&rest.start..&rest.end, SCAN_PAGE);
+        let changes =
+            self.0.buffer.stripe(group).copy(group, rest, Direction::Descending, SCAN_PAGE + 1);
+        let first = changes.keys().nth_back(SCAN_PAGE).unwrap_or(&rest.start).clone();
         let page = &first.bytes[..]..&rest.end.bytes[..];
         let walked = self.walk(Default::default(), page, Direction::Descending, &changes, visit);
         rest.end = first;
