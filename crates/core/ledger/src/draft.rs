@@ -183,6 +183,10 @@ impl Desk<'_> {
         (findings.sweep_after, findings.backdate) = (ledger.sweep_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
         let run = ledger.finish();
+        // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
+        if findings.unfinished.is_some() {
+            link = xxh3_64_with_seed(run.packed().as_bytes(), link);
+        }
         if ledger.format == format::SIGNED_VERSION {
             findings.receipt = Some(head::sign(position, membership, &mut ledger.encoded, link));
         } else if head.summary.is_empty() && converted.is_empty() {

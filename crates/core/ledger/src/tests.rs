@@ -3,6 +3,7 @@ mod drafts;
 mod encodings;
 mod outcomes;
 mod scans;
+mod transactions;
 
 use crate::{Batch, Cache, Command, Cursor, EncodedReply, Ledger, MemoryData, Oversized, Stack};
 use bytes::Bytes;

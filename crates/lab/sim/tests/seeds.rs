@@ -164,6 +164,39 @@ fn three_hundred_seeds_keep_every_promise_on_eight_to_sixteen_nodes() {
     }
 }
 
+#[test]
+fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_their_books() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_PAYMENTS.start;
+    let report = quillmark_sim::run_all(first..first + 500, threads);
+    assert_eq!(report.failures, []);
+    for name in [
+        "copies: condemned",
+        "copies: surrendered",
+        "damage: dropped keys",
+        "disasters: disks lost",
+        "disks: full",
+        "disks: rolled back",
+        "faults: jump of all clocks",
+        "payments: conditions failed",
+        "payments: gates shut for a reader",
+        "payments: overflows",
+        "payments: plain requests held",
+        "payments: reads of several accounts",
+        "payments: times for a cut",
+        "removals: acknowledged",
+        "steps: inquiries that found a decision",
+        "steps: inquiries that found an intent",
+        "steps: prepares barred",
+        "steps: prepares of several legs",
+        "steps: whole in one group",
+    ] {
+        assert!(report.counts.get(name) > 10, "few seeds reached `{name}`");
+    }
+    // The others end with a group stranded, or with entries lost. About 15 are expected.
+    assert!(report.counts.get("payments: books balanced") >= 460);
+}
+
 /// A node that is stopping gets a metadata replica, which must wait for a member that has just died.
 #[test]
 fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group() {
@@ -172,7 +205,8 @@ fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group(
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in (0..10).chain(quillmark_sim::SEEDS_WITH_DAMAGE.take(10)) {
+    let others = [quillmark_sim::SEEDS_WITH_DAMAGE, quillmark_sim::SEEDS_WITH_PAYMENTS];
+    for seed in (0..10).chain(others.into_iter().flat_map(|seeds| seeds.take(10))) {
         assert_eq!(quillmark_sim::run(seed), quillmark_sim::run(seed));
     }
 }

@@ -13,6 +13,10 @@ use std::{
 const SHUT_AT_MOST: Duration = Duration::from_millis(100);
 /// Once it has kept something back, it stays open this many times as long as it was shut.
 const OPEN_FACTOR: u32 = 4;
+/// A reader needs several gates shut at once. So it may have one shut this much sooner, which it makes up for later.
+const ADVANCE: Duration = SHUT_AT_MOST.saturating_mul(OPEN_FACTOR);
+/// A reader's time has come by then, unless a clock is wrong.
+const GRACE: Duration = Duration::from_millis(20);
 /// A held request is tried this often without news, since it may have to go to another leader.
 const POLL: Duration = Duration::from_millis(100);
 /// Each try at a write is an entry. So it rests for this part of the time that it has waited.
@@ -24,7 +28,7 @@ pub(super) struct Gate<T> {
     /// How many requests that have been held, and are not yet answered, want each account.
     wanted: BTreeMap<Bytes, usize>,
     waiters: usize,
-    /// Those for whom it is shut to all writes.
+    /// Those for whom it is shut to all writes, but for the transactions that were born before them.
     pub(super) readers: BTreeSet<Attempt>,
     /// Since when it has been shut, also in ledger time.
     shut: Option<(Moment, u64)>,
@@ -53,9 +57,10 @@ impl<T> Default for Gate<T> {
 impl<T> Gate<T> {
     /// Gives a new request back if it may go on.
     pub(super) fn admit(&mut self, passage: Passage<T>, now: Moment) -> Option<Passage<T>> {
-        if passage.reader.is_some() && now < self.may_shut_at {
-            self.held.push(Held { passage, soonest: self.may_shut_at, latest: self.may_shut_at });
-        } else if self.keeps_back(&passage) {
+        let wait = (self.may_shut_at - now).saturating_sub(ADVANCE);
+        if passage.reader.is_some() && !wait.is_zero() {
+            self.held.push(Held { passage, soonest: now + wait, latest: now + wait });
+        } else if self.keeps_back(&passage, now) {
             self.behind.push(passage);
         } else {
             self.readers.extend(passage.reader);
@@ -65,13 +70,13 @@ impl<T> Gate<T> {
     }
 
     /// An older transaction passes, since an intent that is waited for may be its own, in another group.
-    fn keeps_back(&self, passage: &Passage<T>) -> bool {
+    fn keeps_back(&self, passage: &Passage<T>, now: Moment) -> bool {
         let is_wanted = || passage.accounts.iter().any(|it| self.wanted.contains_key(it));
-        self.shut.is_some_and(|(_, time)| match passage.born {
-            Some(born) => born > time && (!self.readers.is_empty() || is_wanted()),
-            None => {
-                !self.readers.is_empty() && passage.request.writes() && !passage.accounts.is_empty()
-            }
+        self.shut.is_some_and(|(since, time)| match (passage.born, self.readers.first()) {
+            (Some(born), None) => born > time && is_wanted(),
+            (Some(born), Some(reader)) => born > reader.born || born > time && now - since > GRACE,
+            (None, Some(_)) => passage.request.writes() && !passage.accounts.is_empty(),
+            (None, None) => false,
         })
     }
 
@@ -104,16 +109,17 @@ impl<T> Gate<T> {
             && (!self.is_needed() || now - since >= SHUT_AT_MOST)
         {
             if !self.behind.is_empty() {
-                self.may_shut_at = now + (now - since).min(SHUT_AT_MOST) * OPEN_FACTOR;
+                self.may_shut_at =
+                    self.may_shut_at.max(now) + (now - since).min(SHUT_AT_MOST) * OPEN_FACTOR;
             }
             (self.shut, self.readers) = (None, BTreeSet::new());
             due.append(&mut self.behind);
         }
-        if now >= self.may_shut_at {
+        if self.may_shut_at - now <= ADVANCE {
             self.readers.extend(due.iter().filter_map(|it| it.reader));
-            if self.shut.is_none() && self.is_needed() {
-                self.shut = Some((now, turn.ledger_time()));
-            }
+        }
+        if !self.readers.is_empty() || self.is_needed() && now >= self.may_shut_at {
+            self.shut.get_or_insert_with(|| (now, turn.ledger_time()));
         }
         due
     }

@@ -14,7 +14,11 @@ use quillmark_model::Moment;
 use quillmark_proto::{
     LegResult, OpResult, Refusal, Reply, Transact, refusal::Reason, reply::Outcome,
 };
-use std::mem;
+use std::{mem, time::Duration};
+
+/// Gates keep back what is born this long after it asks them to. All have heard by then, so no transaction
+/// gets an intent in one group and is kept out of another.
+const NOTICE: Duration = Duration::from_millis(5);
 
 pub(crate) struct Reading<T> {
     name: Attempt,
@@ -59,7 +63,10 @@ impl<T> Reading<T> {
             match self.conclude(turn) {
                 Some(reply) => self.end(reply, token.owner, turn),
                 None => {
-                    self.holds_writes = !self.earlier.is_empty();
+                    if !self.earlier.is_empty() && !mem::replace(&mut self.holds_writes, true) {
+                        self.name.born =
+                            turn.ledger_time().saturating_add(NOTICE.as_nanos() as u64);
+                    }
                     self.begin_pass(token.owner, turn);
                 }
             }

@@ -15,7 +15,7 @@ use std::{mem, time::Duration};
 impl ManagerIo for &Host<'_> {
     fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration) {
         let boot = self.simulation().process(self.node).boot;
-        let call = StepCall { boot, token, group, step };
+        let call = StepCall { boot, token, group, step, is_redirected: false };
         self.simulation().begin_call(self.node, call, timeout.as_micros() as Micros);
     }
 
@@ -75,7 +75,11 @@ impl Simulation {
 
     /// Sends a step to `hint`. Without one, it guesses, and does so again after a while.
     pub(super) fn dial(&mut self, node: NodeId, id: CallId, hint: Option<NodeId>) {
-        let Some(StepCall { group, step, .. }) = self.payments.calls.get(&id) else { return };
+        let Some(StepCall { group, step, is_redirected, .. }) = self.payments.calls.get_mut(&id)
+        else {
+            return;
+        };
+        *is_redirected &= hint.is_none();
         let (group, packet) = (*group, Packet::Step(id, *group, Box::new(step.clone())));
         let to = hint.unwrap_or_else(|| self.guess_leader(group));
         self.carry(node, to, packet);
@@ -99,21 +103,18 @@ impl Simulation {
 
     pub(crate) fn receive_reply(&mut self, node: NodeId, id: CallId, reply: Reply) {
         let boot = self.process(node).boot;
-        if self.payments.calls.get(&id).is_none_or(|it| it.boot != boot) {
+        let Some(call) = self.payments.calls.get_mut(&id).filter(|it| it.boot == boot) else {
             return;
-        }
-        match reply.refusal() {
-            Some(refusal)
-                if matches!(refusal.reason(), Reason::NotLeader | Reason::OutcomeUnknown) =>
-            {
-                let hint = if refusal.leader == 0 { self.any_node() } else { refusal.leader };
-                let pause = self.rng.duration(MILLISECOND..100 * MILLISECOND);
-                // Replies are repeated too, and must not multiply.
-                if self.rng.percent(60) {
-                    self.later(node, pause, Step::Dial(id, Some(hint)));
-                }
-            }
-            _ => self.end_call(node, id, reply),
+        };
+        let is_astray =
+            |it: &&Refusal| matches!(it.reason(), Reason::NotLeader | Reason::OutcomeUnknown);
+        let Some(&Refusal { leader, .. }) = reply.refusal().filter(is_astray) else {
+            return self.end_call(node, id, reply);
+        };
+        if !mem::replace(&mut call.is_redirected, true) {
+            let hint = if leader == 0 { self.any_node() } else { leader };
+            let pause = self.rng.duration(4 * MILLISECOND..200 * MILLISECOND);
+            self.later(node, pause, Step::Dial(id, Some(hint)));
         }
     }
 

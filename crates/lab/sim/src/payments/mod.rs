@@ -114,9 +114,6 @@ impl Simulation {
             }
             Some(_) => panic!("a valid request was refused: {reply:?}"),
         }
-        self.counts.note(reply.refusal().map_or("zz ok", |it| {
-            format!("zz {:?} {}", it.reason(), &it.message[..it.message.len().min(60)]).leak()
-        })); // TEMP
         self.oracle.books.answered(number, reply);
     }
 

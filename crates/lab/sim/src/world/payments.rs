@@ -31,6 +31,8 @@ pub(crate) struct StepCall {
     pub(crate) token: Token,
     pub(crate) group: GroupId,
     pub(crate) step: Request,
+    /// Whether it is about to follow a refusal. Those are repeated too, and must not multiply.
+    pub(crate) is_redirected: bool,
 }
 
 pub(crate) struct ManagerSeat {

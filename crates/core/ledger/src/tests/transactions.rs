@@ -1,0 +1,86 @@
+use super::{Group, last_result, request};
+use crate::{Answer, Attempt, Counted, Prepare, Role, Step, Work};
+use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
+
+fn attempt(born: u64) -> Attempt {
+    Attempt { born, id: u128::from(born).to_be_bytes(), coordinator: 1 }
+}
+
+fn work(born: u64, ops: impl Into<Vec<Op>>) -> Work {
+    let transact = Transact { legs: vec![Leg::new("shop", ops)], memo: "".into() };
+    Work { attempt: attempt(born), deadline: born, transact, own: 1, accounts: 2 }
+}
+
+fn prepare(born: u64, ops: impl Into<Vec<Op>>) -> Step {
+    let role = Role::Away { home: "payer".into(), place: 1 };
+    Step::Prepare(Prepare { work: work(born, ops), role }, Vec::new())
+}
+
+impl Group {
+    fn steps(&mut self, steps: impl IntoIterator<Item = Step>) -> Vec<Reply> {
+        self.apply(0, steps.into_iter().map(|it| it.to_request("shop".into())).collect())
+    }
+
+    fn step(&mut self, step: Step) -> Reply {
+        self.steps([step]).remove(0)
+    }
+}
+
+#[test]
+fn a_group_takes_only_so_many_intents_and_bytes_and_takes_more_once_one_ends() {
+    let large = |born: u64| Op::put(born.to_string(), vec![0; 64 << 10]);
+    for (most, op) in [(8_192, (|_| Op::add("balance", 1, None)) as fn(u64) -> Op), (128, large)] {
+        let mut group = Group::default();
+        let votes = group.steps((1..=most).map(|born| prepare(born, [op(born)])));
+        assert!(votes.iter().all(|it| matches!(Answer::of(it), Some(Answer::Vote(_)))));
+        let next = prepare(most + 1, [op(most + 1)]);
+        let refused = group.step(next.clone());
+        assert!(!refused.is_held() && refused.refusal().unwrap().reason() == Reason::Busy);
+        assert!(group.run([Op::put("plain", "write")]).refusal().is_none());
+        group.step(Step::Resolve(attempt(1), None));
+        assert!(matches!(Answer::of(&group.step(next)), Some(Answer::Vote(_))));
+    }
+}
+
+#[test]
+fn a_request_waits_only_for_an_intent_that_it_conflicts_with() {
+    let mut group = Group::default();
+    group.run([Op::put("a", "1"), Op::put("b", "1"), Op::put("guard", "1")]);
+    group.step(prepare(1, [Op::expect("guard", "1"), Op::add("posted", 1, None)]));
+    for (ops, waits) in [
+        (vec![Op::get("guard"), Op::put("a", "2")], false),
+        (vec![Op::scan("", "", 1)], false),
+        (vec![Op::expect_missing("a"), Op::get("posted")], false),
+        (vec![Op::put("guard", "2"), Op::expect_missing("a")], false),
+        (vec![Op::scan("", "", 0)], true),
+        (vec![Op::scan_reverse("", "", 1)], true),
+        (vec![Op::put("guard", "2")], true),
+        (vec![Op::add("posted", 1, None)], true),
+    ] {
+        let reply = group.run([ops.clone(), vec![Op::delete("other")]].concat());
+        assert_eq!(reply.is_held(), waits, "{ops:?}");
+    }
+}
+
+#[test]
+fn a_write_that_had_to_wait_runs_when_it_is_proposed_again() {
+    let mut group = Group::default();
+    let vote = group.step(prepare(1, [Op::add("balance", 5, None)])).time;
+    let (request_id, add) = (vec![7; 16].into(), request([Op::add("balance", 1, None)]));
+    let write = Request { request_id, deadline_unix_micros: 9, ..add };
+    assert!(group.apply(0, vec![write.clone()])[0].is_held());
+    group.step(Step::Resolve(attempt(1), Some(Counted { time: 100, vote })));
+    let reply = group.apply(0, vec![write]).remove(0);
+    assert!(reply.time > 100);
+    assert_eq!(last_result(reply).value.unwrap(), "6");
+}
+
+#[test]
+fn a_transaction_that_reuses_the_id_of_another_is_invalid() {
+    let mut group = Group::default();
+    let [first, again, other] =
+        [1, 1, 2].map(|delta| group.step(Step::Run(work(1, [Op::add("balance", delta, None)]))));
+    assert_eq!(first, again);
+    assert_eq!(other.refusal().unwrap().reason(), Reason::Invalid);
+    assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "1");
+}
