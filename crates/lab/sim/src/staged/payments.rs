@@ -6,10 +6,10 @@ use crate::{
     payments::{Trade, whole},
     rng::Rng,
     simulation::Simulation,
-    world::{Absence, Packet},
+    world::{Absence, Damage, Packet},
 };
 use bytes::Bytes;
-use quillmark_ledger::Step;
+use quillmark_ledger::{Flaw, Step, entry_key};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Leg, Op, Statement, group_of, op::Kind, reply::Outcome};
 
@@ -244,17 +244,18 @@ fn a_failed_condition_is_not_told_while_a_resend_could_still_succeed() {
 #[test]
 fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
     let mut simulation = market(0);
+    simulation.scenario.damages = vec![Damage::Store(Flaw::Cache)];
     let leader = simulation.nodes_of(0)[0];
     simulation.ask(on(0, Op::add("count", 1, None)));
     simulation.run_for(SECOND);
-    let mut key = quillmark_ledger::entry_key(&account_in(0), b"count");
+    let mut key = entry_key(&account_in(0), b"count");
     key[0] = quillmark_model::section::NUMBERS;
     // While an earlier intent is pending, no running balance is stored either.
     simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
     simulation.ask(transfer(0, 1, 7, None));
     simulation.ask(on(0, Op::add("count", 1, None)));
     simulation.run_for(50 * MILLISECOND);
-    simulation.impose(leader, 0, Some(quillmark_ledger::Flaw::Cache), (key, Some("100".into())));
+    simulation.impose(leader, 0, Some(Flaw::Cache), (key, Some("100".into())));
     let post = simulation.ask(whole(vec![on(0, Op::add("count", 0, None))], ""));
     simulation.outcome_within(SECOND, post);
     simulation.demand_balanced_books();
