@@ -36,9 +36,10 @@ pub(crate) struct Flags {
     /// whole groups [default: an eighth of the disk, up to 64GiB]
     #[arg(long, value_name = "SIZE")]
     spool_size: Option<ByteSize>,
-    /// What the hot groups that this node leads may write and read together, in MB/s. One alone gets twice this
-    #[arg(long, value_name = "MB/S", default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
-    hot_bandwidth: u32,
+    /// The most that the hot groups which this node leads may write and read together, in MB/s. One
+    /// alone gets twice this [default: as much as does not slow quiet requests]
+    #[arg(long, value_name = "MB/S", value_parser = clap::value_parser!(u32).range(1..))]
+    hot_bandwidth: Option<u32>,
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, default_value = "5m", value_parser = crate::duration::parse)]
     repair_after: Duration,
@@ -117,7 +118,7 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
         workers: flags.workers.into(),
         memory,
         spool_bytes: flags.spool_size.map(|size| size.as_u64()),
-        hot_bytes_per_second: u64::from(flags.hot_bandwidth) * 1_000_000,
+        hot_bytes_per_second: flags.hot_bandwidth.map(|it| u64::from(it) * 1_000_000),
         repair_after: flags.repair_after,
         scrub_every: flags.scrub_every,
         adopts_late: flags.inject_late_adoption,

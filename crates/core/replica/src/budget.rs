@@ -7,7 +7,7 @@ use quillmark_transactions::Clock;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -136,11 +136,14 @@ pub struct Budget {
     /// Large replies that wait for a second copy, by their [`Holder`].
     held_bytes: [Arc<AtomicUsize>; 2],
     index_bytes: AtomicUsize,
-    /// How much of the limit on hot work is being withheld, in thousandths.
-    hot_withheld: AtomicU64,
+    /// How much of the limit on hot work is being withheld, in thousandths. Below 0, more is granted.
+    hot_withheld: AtomicI64,
     hot_work: RateLimiter,
+    hot_micros: AtomicU64,
     /// The last group to book a large slot.
     last_heavy_group: AtomicU64,
+    /// When it took over from another.
+    last_heavy_change: AtomicU64,
     /// What large writes may add together, or 0 for no limit.
     bulk_bytes_per_second: AtomicU64,
     bulk: RateLimiter,
@@ -306,13 +309,15 @@ impl Budget {
     /// Several hot groups can be spread over nodes, but one cannot. So a group that takes turns with
     /// no other gets up to twice the rate, which is the first thing that a lower share takes away.
     pub(crate) fn book(&self, group: GroupId, bytes: usize, now: Moment) -> Moment {
-        let mut share = 1000 - self.hot_withheld.load(Relaxed);
+        let mut share = (1000 - self.hot_withheld.load(Relaxed)) as u64;
         if self.last_heavy_group.load(Relaxed) == group {
-            share = share.max(2 * share * share / 1000);
+            share = share.max(2 * share * share.min(1000) / 1000);
         } else if bytes >= Self::LARGE_SLOT_BYTES {
             self.last_heavy_group.store(group, Relaxed);
+            self.last_heavy_change.store(now.0, Relaxed);
         }
         let micros = bytes as u64 * 1_000_000_000 / (self.limits.hot_bytes_per_second * share);
+        self.hot_micros.fetch_add(micros, Relaxed);
         let earliest = Moment(now.0.saturating_sub(Self::SLACK_MICROS));
         let latest = now + Self::MAX_HOT_BACKLOG;
         let end = self.hot_work.book(micros, earliest, latest) + Duration::from_micros(micros);
@@ -332,9 +337,19 @@ impl Budget {
         Moment(self.hot_work.booked_until.load(Relaxed)) + Duration::from_secs(1) > now
     }
 
-    /// Lets hot groups have only this fraction of their limit.
+    /// Whether one group has had all the large slots lately.
+    pub fn is_hot_group_alone(&self, now: Moment) -> bool {
+        now - Moment(self.last_heavy_change.load(Relaxed)) > Duration::from_millis(200)
+    }
+
+    /// How much time has ever been booked for hot work. While it keeps up with the clock, the limit holds them back.
+    pub fn hot_time(&self) -> Duration {
+        Duration::from_micros(self.hot_micros.load(Relaxed))
+    }
+
+    /// Lets hot groups have this multiple of their limit.
     pub fn set_hot_share(&self, share: f64) {
-        self.hot_withheld.store(1000 - ((share * 1000.0) as u64).clamp(1, 1000), Relaxed);
+        self.hot_withheld.store(1000 - ((share * 1000.0) as i64).max(1), Relaxed);
     }
 
     /// Says how fast the store can digest large writes.

@@ -10,6 +10,7 @@ pub(crate) struct Metrics {
     pub(crate) replicas: Gauge,
     pub(crate) leaders: Gauge,
     pub(crate) heavy_share: Gauge,
+    pub(crate) hot_bandwidth: Gauge,
     pub(crate) tolerated_latency: Gauge,
     pub(crate) client_round_trip: Gauge,
     pub(crate) elections: Counter,
@@ -37,6 +38,8 @@ impl Metrics {
                 "heavy_share_percent",
                 "How much of their limits hot groups and snapshots may use",
             ),
+            hot_bandwidth: telemetry
+                .gauge("hot_bytes_per_second", "What hot groups may now write and read together"),
             tolerated_latency: telemetry.gauge(
                 "tolerated_latency_micros",
                 "The quiet p99 above which heavy work is slowed",

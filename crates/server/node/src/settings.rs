@@ -3,6 +3,7 @@
 use crate::memory::Shares;
 use quillmark_config::ClusterFile;
 use quillmark_model::{NodeId, Versions};
+use quillmark_replica::Limits;
 use std::{path::PathBuf, time::Duration};
 
 /// How to run a node.
@@ -20,8 +21,8 @@ pub struct Settings {
     pub memory: u64,
     /// The most that it keeps on disk for members that lag. By default it follows the size of the disk.
     pub spool_bytes: Option<u64>,
-    /// What the hot groups that it leads may write and read, together.
-    pub hot_bytes_per_second: u64,
+    /// What the hot groups that it leads may write and read, together. By default it follows what the machine can bear.
+    pub hot_bytes_per_second: Option<u64>,
     /// How long a node may be down before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
     /// How often the scrubber proves each copy, or zero for never.
@@ -48,6 +49,11 @@ impl Settings {
     /// An even part of the cluster's replicas.
     pub(crate) fn replicas(&self) -> u64 {
         self.cluster.groups * 3 / self.cluster.nodes.len() as u64
+    }
+
+    /// What the governor's shares are of.
+    pub(crate) fn usual_hot_bytes_per_second(&self) -> u64 {
+        self.hot_bytes_per_second.unwrap_or(Limits::default().hot_bytes_per_second)
     }
 
     /// How its memory is divided, if it holds that many.

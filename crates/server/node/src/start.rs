@@ -147,7 +147,7 @@ fn assemble(
     let node = Arc::new_cyclic(|this| Node {
         this: this.clone(),
         budget: Budget::new(Limits {
-            hot_bytes_per_second: settings.hot_bytes_per_second,
+            hot_bytes_per_second: settings.usual_hot_bytes_per_second(),
             ..settings.shares().entries()
         }),
         metrics: Metrics::new(telemetry),

@@ -45,7 +45,7 @@ impl Driver {
             coordinator,
             answers: FxHashMap::default(),
             commands: 0,
-            governor: Governor::default(),
+            governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
             set_aside: SetAside::default(),
             gauge: StrainGauge::default(),
             space: SpaceGauge::default(),

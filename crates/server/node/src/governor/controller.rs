@@ -22,8 +22,8 @@ const EXCUSED_SHARE: f64 = 0.55;
 /// These settle where one reading in four is slow.
 const STEP_UP: f64 = 0.04;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
-/// Above a whole share, so that a lone stall costs nothing.
-const MAX_LEVEL: f64 = 1.0 + STEP_DOWN;
+/// The level may rise so far above the greatest share, so that a lone stall costs nothing.
+const HEADROOM: f64 = 1.0 + STEP_DOWN;
 /// How far the promise lies above the target.
 const MARGIN: Duration = Duration::from_millis(3);
 const TOLERATED_OVER_CALM: f64 = 1.15;
@@ -36,6 +36,8 @@ const CALM_LIFETIME: Duration = Duration::from_secs(30);
 const UNLOADED_LIFETIME: Duration = Duration::from_secs(300);
 
 pub(super) struct Controller {
+    /// The greatest share, which is at least a whole one.
+    most: f64,
     level: f64,
     /// The readings so far, while the calm is being measured.
     measuring: Option<Vec<Duration>>,
@@ -51,20 +53,18 @@ struct Calm {
     better_readings: usize,
 }
 
-impl Default for Controller {
-    fn default() -> Controller {
-        Controller { level: MAX_LEVEL, measuring: None, calm: None, unloaded: None }
-    }
-}
-
 impl Controller {
+    pub(super) fn new(most: f64) -> Controller {
+        Controller { most, level: most * HEADROOM, measuring: None, calm: None, unloaded: None }
+    }
+
     pub(super) fn share(&self) -> f64 {
-        if self.measuring.is_some() { MEASURING_SHARE } else { self.level.min(1.0) }
+        if self.measuring.is_some() { MEASURING_SHARE } else { self.level.min(self.most) }
     }
 
     pub(super) fn background_share(&self) -> f64 {
         let least = if self.measuring.is_some() { 0.0 } else { MIN_BACKGROUND_SHARE };
-        self.share().max(least)
+        self.share().clamp(least, 1.0)
     }
 
     /// Notes that no group is hot, and the usual p99. A share that nobody has used is not known to be
@@ -74,6 +74,11 @@ impl Controller {
         if self.calm.is_some() {
             self.level = self.level.min(MIN_BACKGROUND_SHARE);
         }
+    }
+
+    /// The usual p99 when there was last no hot group.
+    pub(super) fn unloaded(&self) -> Option<Duration> {
+        self.unloaded.map(|(p99, _)| p99)
     }
 
     /// The p99 above which the share falls.
@@ -105,11 +110,12 @@ impl Controller {
             now - calm.measured_at >= CALM_LIFETIME || calm.better_readings == 2 * CALM_READINGS
         });
         let step = if p99 > self.tolerated(target) { -STEP_DOWN } else { STEP_UP };
+        let step = step * self.share().max(1.0);
         let is_fresh = |calm: &Calm| now - calm.measured_at < MEASURING_INTERVAL;
         if self.level + step < MIN_SHARE && !self.calm.as_ref().is_some_and(is_fresh) {
             self.measuring = Some(Vec::new());
         }
-        self.level = (self.level + step).clamp(MIN_SHARE, MAX_LEVEL);
+        self.level = (self.level + step).clamp(MIN_SHARE, self.most * HEADROOM);
     }
 }
 
@@ -128,7 +134,7 @@ mod tests {
     impl Host {
         fn new() -> Host {
             Host {
-                controller: Controller::default(),
+                controller: Controller::new(1.0),
                 now: Moment::default(),
                 noise: SmallRng::seed_from_u64(1),
             }

@@ -2,9 +2,11 @@
 //! While compaction is so far behind that they soon would, it takes it from the first two.
 //!
 //! Fixed limits suit one machine. On a slower one, or beside a compaction, the same limits would
-//! fill the disk and the cores, and no queue discipline helps a quiet write then.
+//! fill the disk and the cores, and no queue discipline helps a quiet write then. On a faster
+//! one they would refuse work for nothing. So hot groups may also get more, unless the operator has set their limit.
 
 mod controller;
+mod surplus;
 mod tail;
 mod transfers;
 
@@ -13,6 +15,7 @@ use controller::{Controller, MIN_BACKGROUND_SHARE};
 use quillmark_model::Moment;
 use quillmark_telemetry::Stage;
 use std::time::Duration;
+use surplus::{Demand, Surplus};
 use tail::Tail;
 use transfers::Transfers;
 
@@ -25,12 +28,21 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(4);
 /// A wave of moves ends, and merges can wait for that. The store overrules this once it is in debt.
 const YIELDING_SHARE: f64 = 0.05;
 
-#[derive(Default)]
+/// Where there is no limit, hot groups get this share before any [`Surplus`]: about 115,000 postings a second.
+const AMPLE_SHARE: f64 = 1.85;
+/// Hot groups that book this much of the time are held back by their limit.
+const SATURATED: f64 = 0.9;
+
 pub(crate) struct Governor {
+    /// Whether the operator has limited hot groups.
+    is_limited: bool,
     tail: Tail,
     controller: Controller,
     transfers: Transfers,
+    surplus: Surplus,
     looked_at: Moment,
+    /// The time booked for hot work by then.
+    hot_time: Duration,
 }
 
 /// The fractions of their limits that heavy work may have.
@@ -46,21 +58,33 @@ struct Shares {
 }
 
 impl Governor {
+    pub(crate) fn new(is_limited: bool) -> Governor {
+        let (tail, transfers, surplus, looked_at, hot_time) = Default::default();
+        let controller = Controller::new(greatest_share(is_limited));
+        Governor { is_limited, tail, controller, transfers, surplus, looked_at, hot_time }
+    }
+
     /// Call it at least ten times a second.
     pub(crate) fn govern(&mut self, node: &Node) {
         let now = node.clock.now();
         if now - self.looked_at < INTERVAL {
             return;
         }
-        self.looked_at = now;
+        let demand = self.demand(node, now);
+        (self.looked_at, self.hot_time) = (now, node.budget.hot_time());
         let metrics = &node.metrics;
         let round_trip = Duration::from_micros(metrics.client_round_trip.get());
         let target = TARGET - round_trip.min(MAX_ROUND_TRIP);
         match self.tail.advance(metrics.telemetry.stage(Stage::Total, false)) {
             tail::Reading::Pending => {}
-            tail::Reading::Idle => (self.controller, self.transfers) = Default::default(),
+            tail::Reading::Idle => {
+                self.controller = Controller::new(greatest_share(self.is_limited));
+                self.transfers = Transfers::default();
+                self.surplus.observe(Duration::ZERO, target, None, demand);
+            }
             tail::Reading::P99(tail) => {
                 self.controller.observe(tail, target, now);
+                self.surplus.observe(tail, target, self.controller.unloaded(), demand);
                 self.transfers.observe(tail, target, node.snapshots.were_active());
             }
         }
@@ -72,19 +96,38 @@ impl Governor {
         node.budget.set_bulk_rate(node.state.bulk_bytes_per_second());
         node.snapshots.set_shares(moving, copying);
         node.state.set_compaction_share(merging, node.budget.is_bulk_waiting(now));
-        metrics.heavy_share.set((hot * 100.0) as u64);
+        metrics.heavy_share.set((hot.min(1.0) * 100.0) as u64);
+        metrics.hot_bandwidth.set((hot * node.settings.usual_hot_bytes_per_second() as f64) as u64);
         metrics.tolerated_latency.set(self.controller.tolerated(target).as_micros() as u64);
     }
 
+    /// Since the last look.
+    fn demand(&self, node: &Node, now: Moment) -> Demand {
+        let booked =
+            (node.budget.hot_time() - self.hot_time).div_duration_f64(now - self.looked_at);
+        let may_have_more = self.controller.share() >= AMPLE_SHARE
+            && !node.state.is_behind()
+            && !self.transfers.are_held_back();
+        match may_have_more && booked >= SATURATED {
+            false => Demand::Met,
+            true if node.budget.is_hot_group_alone(now) => Demand::Lone,
+            true => Demand::Several,
+        }
+    }
+
     fn shares(&self, store_is_behind: bool) -> Shares {
-        let most = if store_is_behind { MIN_BACKGROUND_SHARE } else { 1.0 };
-        let (hot, background) =
-            (self.controller.share().min(most), self.controller.background_share());
+        let most = if store_is_behind { MIN_BACKGROUND_SHARE } else { f64::INFINITY };
+        let hot = (self.controller.share() * self.surplus.factor()).min(most);
+        let background = self.controller.background_share();
         let copying = background.min(most);
         let moving = self.transfers.share().min(hot.max(transfers::MIN_SHARE)).min(copying);
         let merging = if self.transfers.are_held_back() { YIELDING_SHARE } else { background };
         Shares { hot, moving, copying, merging }
     }
+}
+
+fn greatest_share(is_limited: bool) -> f64 {
+    if is_limited { 1.0 } else { AMPLE_SHARE }
 }
 
 #[cfg(test)]
@@ -94,12 +137,15 @@ mod tests {
     #[test]
     fn heavy_writes_yield_to_compaction_while_the_store_is_behind() {
         let [hot, moving, copying] = [MIN_BACKGROUND_SHARE; 3];
-        assert_eq!(Governor::default().shares(true), Shares { hot, moving, copying, merging: 1.0 });
+        assert_eq!(
+            Governor::new(false).shares(true),
+            Shares { hot, moving, copying, merging: 1.0 }
+        );
     }
 
     #[test]
     fn merges_wait_for_moves_that_are_held_back() {
-        let (mut governor, p99) = (Governor::default(), Duration::from_millis(4));
+        let (mut governor, p99) = (Governor::new(false), Duration::from_millis(4));
         let mut merging_after = |readings, is_moving| {
             (0..readings).for_each(|_| governor.transfers.observe(p99, TARGET, is_moving));
             governor.shares(false).merging
