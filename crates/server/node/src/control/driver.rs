@@ -40,12 +40,12 @@ pub(crate) struct Driver {
 impl Driver {
     pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: Coordinator) -> Driver {
         Driver {
+            governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
             node,
             store,
             coordinator,
             answers: FxHashMap::default(),
             commands: 0,
-            governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
             set_aside: SetAside::default(),
             gauge: StrainGauge::default(),
             space: SpaceGauge::default(),
