@@ -31,7 +31,7 @@ impl State {
         gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
             state.0.sieve.bytes() as u64
         });
-        gauge("state_lookups_total", "Keys looked up beyond the write buffer.", |state| {
+        gauge("state_lookups_total", "Keys looked up in RocksDB.", |state| {
             state.0.lookups.all.get()
         });
         let help = "Lookups that sent a waiting request to the apply pool, to read the disk.";

@@ -10,6 +10,7 @@ mod balances;
 mod buffer;
 mod caching;
 mod ceiling;
+mod changes;
 mod chunk;
 mod cleanup;
 mod compaction;
@@ -39,6 +40,7 @@ mod salvage;
 mod scans;
 mod sieve;
 mod snapshot;
+mod spin;
 mod staging;
 mod table_writer;
 mod tables;
@@ -75,21 +77,18 @@ use caching::Caching;
 use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
 use damage::Damage;
-use dashmap::DashMap;
 use faults::Faults;
 use flusher::Flusher;
 use gaps::Gaps;
 use garbage::Garbage;
 use history::History;
-use keys::COPY_PREFIX_BYTES;
 use legacy::Legacy;
 use lingering::Lingering;
 use marks::Marks;
-use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
+use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId};
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use sieve::Sieve;
 use staging::Arrivals;
@@ -125,8 +124,6 @@ struct Inner {
     sieve: Sieve,
     gaps: Gaps,
     buffer: Buffer,
-    /// The owner, name and applied index of each copy written in this boot, for checkpoints.
-    progress: DashMap<GroupId, (ReplicaId, CopyId, u64), FxBuildHasher>,
     flusher: Flusher,
     history: History,
     /// Each snapshot that reads ahead holds one, which is how they are counted.
@@ -182,7 +179,6 @@ impl State {
             caching,
             gaps: Gaps::default(),
             buffer,
-            progress: DashMap::default(),
             flusher: Flusher::new(sizes.deletion_timeout),
             history: History::default(),
             readers_ahead: Arc::default(),
@@ -267,7 +263,7 @@ impl State {
 
     /// Whose the group's current copy is, which, and an index that has been applied to it.
     pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, CopyId, u64)> {
-        let noted = self.0.progress.get(&group).map(|noted| *noted);
+        let noted = self.0.buffer.stripe(group).progress(group);
         noted.or_else(|| {
             self.applied(group)
                 .map(|applied| (applied.replica, applied.copy, applied.position.index))
@@ -291,7 +287,7 @@ impl State {
     fn commit(&self, group: GroupId, changes: impl IntoIterator<Item = Setting>) {
         self.write_buffer(group, |stripe| {
             for (key, value) in changes {
-                self.change(stripe, &key, value.as_deref());
+                self.change(stripe, group, &key, value.as_deref());
             }
         });
     }
@@ -311,25 +307,17 @@ impl State {
     }
 
     fn write_buffer(&self, group: GroupId, write: impl FnOnce(&mut Stripe)) {
-        self.0.buffer.write(group, write);
+        self.0.buffer.write(self.0.buffer.stripe(group), write);
         if self.0.buffer.needs_flush() {
             self.0.flusher.wake();
         }
     }
 
-    fn change(&self, stripe: &mut Stripe, key: &[u8], value: Option<&[u8]>) {
-        if keys::is_number(key) {
-            self.0.balances.set(key, value);
-        }
-        let is_outcome = keys::number_in(key).is_some()
-            && key.get(COPY_PREFIX_BYTES) == Some(&section::OUTCOMES);
-        if value.is_none() && !is_outcome && keys::number_in(key).is_some() {
+    fn change(&self, stripe: &mut Stripe, group: GroupId, key: &[u8], value: Option<&[u8]>) {
+        if value.is_none() && keys::number_in(key).is_some() {
             self.0.flusher.note_deletion();
         }
-        match value {
-            None if is_outcome => stripe.delete_unique(key),
-            value => stripe.set(key, value),
-        }
+        stripe.set(group, key, value);
     }
 
     fn current(&self, group: GroupId, applied: &Applied) -> Setting {
@@ -343,7 +331,7 @@ impl State {
         changes: impl IntoIterator<Item = Setting>,
         garbage: Option<Garbage>,
     ) {
-        self.0.progress.remove(&group);
+        self.0.buffer.stripe(group).forget_progress(group);
         let listing =
             garbage.as_ref().map(|garbage| setting(Key::Garbage(group, garbage.copy), &garbage));
         self.commit(group, changes.into_iter().chain(listing));
