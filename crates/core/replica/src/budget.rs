@@ -417,6 +417,7 @@ mod tests {
     fn a_lone_hot_group_gets_twice_the_rate_unless_quiet_requests_suffer() {
         assert_eq!([millis_for(2, 1.0), millis_for(1, 1.0)], [1_000, 502]);
         assert_eq!([millis_for(2, 0.5), millis_for(1, 0.5)], [2_000, 2_000]);
+        assert_eq!([millis_for(2, 4.0), millis_for(1, 4.0)], [250, 125]);
     }
 
     #[test]

@@ -111,7 +111,9 @@ impl<T> Requests<T> {
         let may_read = consensus.has_committed_in_term();
         let full_voter = intake::full_voter(consensus, turn);
         let (mut writes, mut reads, mut bytes, mut weight) = (Vec::new(), Vec::new(), 0, 0);
-        while weight < QUANTUM_BYTES
+        // So the number in flight does not cap a group whose pace allows more.
+        let quantum = QUANTUM_BYTES * if uncommitted >= IN_FLIGHT / 2 { 2 } else { 1 };
+        while weight < quantum
             && let Some(waiting) = self.queue.pop_front_if(|it| may_read || it.request.writes())
         {
             if waiting.request.deadline_unix_micros <= turn.unix_micros {
@@ -150,7 +152,7 @@ impl<T> Requests<T> {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
         pace.spend(bytes, turn);
-        (weight >= QUANTUM_BYTES && !self.queue.is_empty())
+        (weight >= quantum && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
     }
 

@@ -38,6 +38,7 @@ pub struct Credits {
     /// For one group, which may always have one request, however large.
     pub group_bytes: u64,
     /// Shared evenly by the hot groups. They are paced, so it waits in their own queues.
+    /// Those that get through it very fast may have up to twice this.
     pub hot_bytes: u64,
     /// For the node. A large request counts as several, in proportion to `node_bytes`.
     /// A failover brings up to a second of requests at once, and they must fit.
@@ -136,7 +137,7 @@ impl Admission {
             occupancy: Occupancy::new(now),
             bytes: 0,
             group_bytes: Holdings::default(),
-            hot_groups: HotGroups::default(),
+            hot_groups: HotGroups::new(now),
             connection_places: Holdings::default(),
         }
     }
@@ -193,6 +194,7 @@ impl Admission {
         if hot {
             // It queued behind its own group, which says nothing about the node.
             self.hot_groups.remove(group, connection, charge.into());
+            self.hot_groups.note_done(took.map_or(0, |_| charge.into()));
         } else if let Some(took) = took {
             self.pressure.observe(took);
         }
@@ -221,12 +223,15 @@ impl Admission {
         self.occupancy.advance(now);
         self.demand.advance(now);
         self.heat.advance(now);
+        self.hot_groups.advance(now);
         self.lightness.advance(now);
     }
 
     fn share(&self, group: u64, connection: u64) -> Share {
-        let pool = self.pressure.scale(self.credits.hot_bytes);
-        let limit = self.hot_groups.group_share(pool, group).min(self.credits.group_bytes);
+        let Credits { hot_bytes, group_bytes, .. } = self.credits;
+        let pool = self.hot_groups.pool(hot_bytes);
+        let share = self.hot_groups.group_share(self.pressure.scale(pool), group);
+        let limit = share.min(group_bytes + (pool - hot_bytes));
         self.hot_groups.share(group, connection, self.group_bytes.of(group), limit)
     }
 

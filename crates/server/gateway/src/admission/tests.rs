@@ -77,6 +77,23 @@ fn a_full_group_refuses_only_itself_until_credits_return() {
 }
 
 #[test]
+fn only_a_hot_group_that_gets_through_its_credits_very_fast_may_hold_more() {
+    let most_held = |per_millisecond| {
+        let (mut port, mut held) = (Port::new(), VecDeque::new());
+        for _ in 0..200 {
+            port.now += MILLISECOND;
+            for grant in held.drain(..held.len().min(per_millisecond)) {
+                port.admission.release(grant, Some(MILLISECOND));
+            }
+            held.extend(std::iter::from_fn(|| port.ask(1, 7, SMALL).ok()));
+        }
+        assert!(port.ask_quietly(1).is_ok());
+        held.len()
+    };
+    assert_eq!([0, 100, 300, 1_000].map(most_held), [2_048, 2_048, 4_096, 4_096]);
+}
+
+#[test]
 fn connections_that_follow_their_windows_share_a_group_and_are_not_refused() {
     let (mut port, mut server) = (Port::new(), Server::default());
     // One floods, one joins it later, and one only ever has a single request out.

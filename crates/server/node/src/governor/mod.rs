@@ -144,6 +144,13 @@ mod tests {
     }
 
     #[test]
+    fn hot_groups_never_get_more_than_a_limit_that_the_operator_has_set() {
+        let shares = [true, false].map(|is_limited| Governor::new(is_limited).shares(false));
+        let others = |hot| Shares { hot, moving: 1.0, copying: 1.0, merging: 1.0 };
+        assert_eq!(shares, [1.0, AMPLE_SHARE].map(others));
+    }
+
+    #[test]
     fn merges_wait_for_moves_that_are_held_back() {
         let (mut governor, p99) = (Governor::new(false), Duration::from_millis(4));
         let mut merging_after = |readings, is_moving| {
