@@ -82,25 +82,25 @@ impl Steady {
 
     /// Whether it can [`handle`](Self::handle) `event`.
     pub(super) fn knows(&self, event: &Event) -> bool {
-        if let Event::Suspend(id) = event {
-            return self.follower(*id).is_some();
-        }
-        if self.is_leader() && !self.supplies_two_voters() {
-            return false;
-        }
-        let Event::Message(Envelope { from, term, body, .. }) = event else {
-            return self.is_leader() || matches!(event, Event::Persisted(_));
-        };
-        *term == self.term()
-            && match body {
-                Body::Append { previous, .. } => !self.is_leader() && *previous == self.last(),
-                Body::Notice { commit, .. } => !self.is_leader() && *commit <= self.last_index(),
-                Body::ReadIndex { round } => !self.is_leader() && *round != 0,
+        let (follows, leads) = (!self.is_leader(), self.leads_two_voters());
+        match event {
+            Event::Suspend(id) => self.follower(*id).is_some(),
+            Event::Persisted(_) => follows || leads,
+            Event::Confirm(_) => leads,
+            Event::Propose(_) => {
+                leads && self.followers.iter().all(|it| it.is_suspended || self.supplies(it))
+            }
+            Event::Message(Envelope { term, .. }) if *term != self.term() => false,
+            Event::Message(Envelope { from, body, .. }) => match body {
+                Body::Append { previous, .. } => follows && *previous == self.last(),
+                Body::Notice { commit, .. } => follows && *commit <= self.last_index(),
+                Body::ReadIndex { round } => follows && *round != 0,
                 Body::AppendAccepted { .. } | Body::ReadIndexAck { .. } => {
-                    self.follower(*from).is_some_and(|it| !it.is_suspended)
+                    leads && self.follower(*from).is_some_and(|it| self.supplies(it))
                 }
                 _ => false,
-            }
+            },
+        }
     }
 
     pub(super) fn handle(&mut self, event: Event, output: &mut Output) {
@@ -179,17 +179,15 @@ impl Steady {
         Position { index, term: self.term_at(index).expect("a log knows its end") }
     }
 
-    /// Whether it is one of three voters, and each other is suspended, or has been sent all and can take more.
-    fn supplies_two_voters(&self) -> bool {
-        let (membership, last) = (&self.log.membership, self.last_index());
-        let has_room = |it: &Follower| last - it.matched + 1 < APPENDS_IN_FLIGHT as u64;
-        self.followers.len() == 2
-            && membership.voters.len() == 3
-            && membership.outgoing.is_empty()
-            && self
-                .followers
-                .iter()
-                .all(|it| it.is_suspended || it.probe_at.is_none() && has_room(it))
+    fn leads_two_voters(&self) -> bool {
+        let membership = &self.log.membership;
+        self.followers.len() == 2 && membership.voters.len() == 3 && membership.outgoing.is_empty()
+    }
+
+    /// Whether `follower` has been sent all, and can take more.
+    fn supplies(&self, follower: &Follower) -> bool {
+        let in_flight = self.last_index() - follower.matched;
+        follower.probe_at.is_none() && in_flight + 1 < APPENDS_IN_FLIGHT as u64
     }
 
     fn append(&self, entry: Option<Entry>) -> Body {
