@@ -40,8 +40,12 @@ impl<'a> Account<'a> {
 
     /// Where the entry that has `key` is kept.
     pub(crate) fn key(&self, key: &[u8]) -> Vec<u8> {
+        self.key_in(ENTRIES, key)
+    }
+
+    pub(crate) fn key_in(&self, section: u8, key: &[u8]) -> Vec<u8> {
         let mut stored = Vec::with_capacity(self.prefix_bytes() + key.len());
-        self.write_key(ENTRIES, key, &mut stored);
+        self.write_key(section, key, &mut stored);
         stored
     }
 

@@ -1,5 +1,6 @@
 //! One group's accounts, and what an entry does to them.
 
+mod recording;
 mod requests;
 mod steps;
 
@@ -7,6 +8,7 @@ use crate::{
     Adoption, Batch, EncodedReply, Heading, Oversized, Unfinished, Write,
     entry::Writes,
     format,
+    history::Recorder,
     lease::Lease,
     outcomes::{CachedIndex, NEAR_MICROS},
     overlay::{Overlay, Run},
@@ -51,6 +53,10 @@ pub struct Ledger<'a> {
     pub(crate) unfinished: Option<Unfinished>,
     /// The largest reply that the present step may store.
     allowed_bytes: usize,
+    /// No change at this time or later had settled before the present entry.
+    open_from: u64,
+    /// `None` until the entry needs it.
+    recorder: Option<Lease<Recorder>>,
     /// The last reply, and in the end the summary.
     pub(crate) encoded: Lease<Vec<u8>>,
     index: &'a mut CachedIndex,
@@ -85,6 +91,8 @@ impl<'a> Ledger<'a> {
             backdate,
             unfinished,
             allowed_bytes,
+            open_from: 0,
+            recorder: None,
             encoded,
             index,
         };
@@ -160,6 +168,7 @@ impl<'a> Ledger<'a> {
     /// Whatever else may miss belongs in here too.
     fn run_writes(&mut self, writes: Writes<'_>, answer: Respond<'_>) {
         let version = self.summary.version;
+        self.open_from = self.summary.tally.oldest_vote().unwrap_or(self.next_time());
         for write in writes {
             let Some(write) = self.overlay.demand(ENTRY, write) else { break };
             let result = self.run_once(&write);
@@ -172,6 +181,7 @@ impl<'a> Ledger<'a> {
             self.summary.changed_unix_micros = writes.unix_micros;
         }
         self.close_tally(false);
+        self.close_history();
     }
 
     /// Stores the entry's outcomes, and plans how they will be forgotten. One sweep is enough for all
@@ -187,7 +197,8 @@ impl<'a> Ledger<'a> {
             index.pack_distant(now);
             let last = Some(*last).filter(is_near);
             let time = |first| if first < now { 0 } else { last.unwrap_or(first) };
-            self.sweep_after = index.first_deadline().filter(is_near).map(time);
+            self.sweep_after =
+                self.sweep_after.or(index.first_deadline().filter(is_near).map(time));
         }
     }
 

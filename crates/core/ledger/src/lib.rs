@@ -12,6 +12,7 @@ mod encoding;
 mod entry;
 mod format;
 mod head;
+mod history;
 mod keys;
 mod lease;
 mod ledger;

@@ -5,6 +5,7 @@ mod scan;
 use crate::{
     encoding::{OpenField, Writer, string_key},
     entry::OpRef,
+    history::{KeyChange, Trail},
     keys::Account,
     numbers::{self, NumberNames},
     overlay::{Overlay, Slot},
@@ -30,18 +31,27 @@ pub(crate) enum Ending {
     Malformed,
 }
 
-/// Makes their changes in the overlay, unless one fails. `out` then holds just the encoded outcome.
+/// Makes their changes in the overlay, unless one fails, and notes them in `trail`.
+/// `out` then holds just the encoded outcome.
 pub(crate) fn run<'a>(
     account: Account<'a>,
     ops: impl Iterator<Item = OpRef<'a>>,
     overlay: &mut Overlay<'_>,
     names: &mut NumberNames,
+    trail: Option<&mut Trail>,
     out: &mut Vec<u8>,
 ) -> Ending {
     out.clear();
     let (mark, done) = (overlay.edits.mark(), OpenField::new(out, reply::DONE));
-    let mut attempt =
-        Attempt { overlay, account, names: *names, out, last: None, ending: Ending::Unchanged };
+    let mut attempt = Attempt {
+        overlay,
+        account,
+        names: *names,
+        trail,
+        out,
+        last: None,
+        ending: Ending::Unchanged,
+    };
     let Err(failure) = attempt.run_all(ops) else {
         *names = attempt.names;
         done.close(attempt.out);
@@ -70,6 +80,7 @@ struct Attempt<'a, 'b, 'c> {
     overlay: &'b mut Overlay<'c>,
     account: Account<'a>,
     names: NumberNames,
+    trail: Option<&'b mut Trail>,
     out: &'b mut Vec<u8>,
     /// The last key that was used, and where it is. A guarded write needs it again.
     last: Option<(&'a [u8], Slot)>,
@@ -99,15 +110,15 @@ impl<'a> Attempt<'a, '_, '_> {
                 let slot = self.locate(key);
                 self.overlay.edits.value(slot).inspect(|value| put_value(self.out, value));
             }
-            OpRef::Put { key, value } => self.set(key, ENTRIES, Some(value)),
-            OpRef::Delete { key } => self.set(key, ENTRIES, None),
+            OpRef::Put { key, value } => self.set(key, Some(value), None),
+            OpRef::Delete { key } => self.set(key, None, None),
             OpRef::Add { key, delta, floor } => {
                 let slot = self.locate(key);
                 let current = self.overlay.edits.value(slot);
                 let sum = sum(current, delta, floor).map_err(|why| abort(why, index, current))?;
                 let mut digits = itoa::Buffer::new();
                 let text = digits.format(sum).as_bytes();
-                self.set(key, NUMBERS, Some(text));
+                self.set(key, Some(text), Some(delta));
                 put_value(self.out, text);
             }
             OpRef::Expect { key, value } => {
@@ -139,9 +150,13 @@ impl<'a> Attempt<'a, '_, '_> {
     }
 
     /// It reads what it replaces, which must be taken from the sums.
-    fn set(&mut self, key: &'a [u8], section: u8, value: Option<&[u8]>) {
+    fn set(&mut self, key: &'a [u8], value: Option<&[u8]>, delta: Option<i64>) {
         let (old, edits) = (self.locate(key), &mut *self.overlay.edits);
+        let section = if delta.is_some() { NUMBERS } else { ENTRIES };
         self.ending = Ending::Changed;
+        if let Some(trail) = &mut self.trail {
+            trail.note(KeyChange { key, before: edits.value(old), after: value, delta });
+        }
         if edits.key(old)[0] == section {
             return edits.set(old, value);
         }

@@ -5,6 +5,7 @@ use crate::{
     encoding::{Reader, Writer},
     format::{self, Style},
     head::SIGNATURE_BYTES,
+    history::Settlement,
     numbers::NumberNames,
     outcomes::Outcomes,
     transactions::Tally,
@@ -29,8 +30,11 @@ pub(crate) struct Summary {
     pub(crate) adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub(crate) time: u64,
-    /// It is left out until the group has had a part in a transaction.
+    /// Every change with a later time is kept. It is stored as its distance from `time`.
+    pub(crate) kept_after: u64,
+    /// These two are left out until the group has had a part in a transaction.
     pub(crate) tally: Tally,
+    pub(crate) settlement: Settlement,
 }
 
 impl Summary {
@@ -62,8 +66,10 @@ impl Summary {
                 self.sums = Sums::decode(from)?;
                 self.adoptions = from.varint32()?;
                 self.time = from.word()?;
+                self.kept_after = self.time.checked_sub(from.varint()?)?;
                 if from.0.len() > SIGNATURE_BYTES {
-                    (self.tally, from.0) = postcard::take_from_bytes(from.0).ok()?;
+                    ((self.tally, self.settlement), from.0) =
+                        postcard::take_from_bytes(from.0).ok()?;
                 }
                 from.array::<SIGNATURE_BYTES>()?;
             }
@@ -86,8 +92,9 @@ impl Summary {
             self.sums.encode(out);
             out.varint(self.adoptions.into());
             out.word(self.time);
-            if self.tally != Tally::default() {
-                out.value(&self.tally);
+            out.varint(self.time - self.kept_after);
+            if (self.tally, self.settlement) != Default::default() {
+                out.value(&(self.tally, self.settlement));
             }
         } else if self.restore_epoch != 0 {
             out.word(self.restore_epoch);

@@ -3,15 +3,20 @@
 //! A write takes away the record that it finds, and adds the new one. So a copy in which a record has
 //! been changed, lost or added never adds up again, even once that record has been written over.
 
-use crate::{encoding::Reader, keys::Account};
-use quillmark_model::section::{NUMBERS, OUTCOMES, TRANSACTIONS};
+use crate::{
+    encoding::{Reader, Writer},
+    keys::Account,
+};
+use quillmark_model::section::{
+    BACKLOG, HISTORY, MARKS, NUMBERS, OUTCOMES, STANDINGS, TRANSACTIONS,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The wrapping sums of the weights of a copy's entries, of its numbers, and of its records of outcomes
-/// and transactions.
+/// The wrapping sums of the weights of a copy's entries, of its numbers, of its short-lived records,
+/// and of its history.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Sums([u64; 3]);
+pub struct Sums([u64; 4]);
 
 impl Sums {
     /// Counts a record, given its key within the copy.
@@ -28,18 +33,20 @@ impl Sums {
     pub(crate) fn add_weight(&mut self, key: &[u8], weight: u64) {
         let sum = match key.first() {
             Some(&NUMBERS) => &mut self.0[1],
-            Some(&(OUTCOMES | TRANSACTIONS)) => &mut self.0[2],
+            Some(&(OUTCOMES | STANDINGS | TRANSACTIONS | BACKLOG)) => &mut self.0[2],
+            Some(&(HISTORY | MARKS)) => &mut self.0[3],
             _ => &mut self.0[0],
         };
         *sum = sum.wrapping_add(weight);
     }
 
     pub(crate) fn decode(from: &mut Reader<'_>) -> Option<Sums> {
-        Some(Sums([from.word()?, from.word()?, from.word()?]))
+        Some(Sums([from.word()?, from.word()?, from.word()?, from.varint()?]))
     }
 
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
-        out.extend_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
+        out.extend_from_slice(self.0.map(u64::to_le_bytes)[..3].as_flattened());
+        out.varint(self.0[3]);
     }
 
     pub(crate) fn plus(self, other: Sums) -> Sums {

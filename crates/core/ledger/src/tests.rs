@@ -1,10 +1,14 @@
 mod damage;
 mod drafts;
 mod encodings;
+mod history;
 mod outcomes;
 mod scans;
 
-use crate::{Batch, Cache, Command, Cursor, EncodedReply, Ledger, MemoryData, Oversized, Stack};
+use crate::{
+    Batch, Cache, Command, Cursor, EncodedReply, Findings, Heading, Ledger, MemoryData, Oversized,
+    Stack,
+};
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Entry, EntryKind, Membership, Position, ReplicaId};
 use quillmark_proto::{
@@ -18,12 +22,16 @@ struct Group {
     cache: Cache,
     /// Whether it gets entries of the second format, and so has a head with no signature.
     is_old: bool,
+    heading: Heading,
+    findings: Findings,
 }
 
 impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
-        let encode = if self.is_old { second_format } else { encode };
-        let entry = encode(Batch::new(unix_micros, requests));
+        let entry = match Batch::new(unix_micros, requests) {
+            batch if self.is_old => second_format(batch),
+            batch => Command::Writes(batch).to_entry(1, self.heading).data,
+        };
         self.apply_entry(entry).into_iter().map(Result::unwrap).collect()
     }
 
@@ -34,9 +42,9 @@ impl Group {
         let drafted = stack.open(&mut self.cache).draft(index, &entry, |_, result| {
             replies.push(result.map(EncodedReply::decode));
         });
-        if let Some((draft, _)) = drafted.filter(|_| !data.is_unreadable(0)) {
+        if let Some((draft, findings)) = drafted.filter(|_| !data.is_unreadable(0)) {
             data.write_packed(0, &draft.applied, draft.changes());
-            self.summary = draft.applied.summary;
+            (self.summary, self.findings) = (draft.applied.summary, findings);
         }
         replies
     }

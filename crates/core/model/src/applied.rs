@@ -34,12 +34,20 @@ impl Applied {
 pub mod section {
     /// What clients put: nearly all of the data, mostly written once and seldom read.
     pub const ENTRIES: u8 = b'a';
+    /// Pages of accounts' changes. Each is written once, and only ever scanned.
+    pub const HISTORY: u8 = b'h';
+    /// The values that those changes replaced. They are used in the same way.
+    pub const MARKS: u8 = b'm';
     /// What clients add to: small, and read and changed by every posting.
     pub const NUMBERS: u8 = b'n';
     /// The outcomes of recent writes. Each key is set only once, and deleted soon after.
     pub const OUTCOMES: u8 = b'o';
+    /// The last settled values of keys whose changes wait to settle. Each may be set many times, and is deleted soon.
+    pub const STANDINGS: u8 = b's';
     /// Intents, their locks, and decisions. Each is deleted soon, and a lock may be set many times.
     pub const TRANSACTIONS: u8 = b't';
+    /// Changes that wait to settle. Each key is set once, and deleted soon.
+    pub const BACKLOG: u8 = b'u';
 }
 
 /// A key within a copy, and its new value or `None` to delete it.

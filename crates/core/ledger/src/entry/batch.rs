@@ -54,7 +54,7 @@ struct OldBatch {
 /// A write that has had no effect, because its reply was beyond its allowance.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Oversized {
-    /// The size of that reply.
+    /// The size of that reply, and of any long values that it would have moved to history.
     pub reply_bytes: usize,
 }
 

@@ -4,6 +4,7 @@ use super::{ENTRY, Ledger};
 use crate::{
     EncodedReply, Oversized, Step, Write,
     entry::OpRef,
+    history::{self, Label},
     keys::Account,
     numbers::NumberNames,
     operations::{self, Ending},
@@ -13,8 +14,10 @@ use crate::{
 };
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
-use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
+use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 
+/// How much a write may replace, and so move to history, without being proposed twice.
+const USUAL_REPLACED_BYTES: usize = 1 << 10;
 const REUSED_ID: &str =
     "this request id was used for a write with another account, deadline or operations";
 
@@ -30,8 +33,13 @@ impl Ledger<'_> {
             let reply = transactions::read(step, &{ self.summary.tally }, self);
             return reply::replace(&mut self.encoded, reply);
         }
+        if let [Op { kind: Some(Kind::Statement(asked)) }] = &request.ops[..] {
+            let account = Account::new(&request.account);
+            let reply = history::answer(account, asked, &self.summary, &mut self.overlay);
+            return reply::replace(&mut self.encoded, reply);
+        }
         let ops = request.ops.iter().map(OpRef::from);
-        let ending = self.run_operations(Account::new(&request.account), ops);
+        let ending = self.run_operations(Account::new(&request.account), ops, false);
         assert!(ending != Ending::Changed, "a write must go through the log");
         if !(self.summary.tally.has_intents() && self.is_held(request, &[])) {
             reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
@@ -96,9 +104,15 @@ impl Ledger<'_> {
         &mut self,
         account: Account<'b>,
         ops: impl Iterator<Item = OpRef<'b>>,
+        leaves_trail: bool,
     ) -> Ending {
-        let Ledger { overlay, summary, encoded, .. } = self;
-        operations::run(account, ops, overlay, &mut summary.numbers, encoded)
+        let Ledger { overlay, summary, encoded, recorder, .. } = self;
+        let trail = leaves_trail.then(|| {
+            let trail = &mut recorder.get_or_insert_default().trail;
+            trail.clear();
+            trail
+        });
+        operations::run(account, ops, overlay, &mut summary.numbers, trail, encoded)
     }
 
     fn run(
@@ -107,8 +121,8 @@ impl Ledger<'_> {
         account: Account<'_>,
         identity: Option<&Identity>,
     ) -> Result<(), Oversized> {
-        let start = self.savepoint();
-        let ending = self.run_operations(account, write.ops());
+        let (start, is_kept) = (self.savepoint(), self.keeps_history(write.restore_epoch));
+        let ending = self.run_operations(account, write.ops(), is_kept);
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);
         if self.summary.tally.has_intents() && self.is_held(&write.to_request(), id) {
@@ -124,13 +138,21 @@ impl Ledger<'_> {
             _ => (self.summary.version, self.summary.time),
         };
         reply::finish(&mut self.encoded, version, time);
-        let reply_bytes = if write.id.is_some() { self.encoded.len() } else { 0 };
+        let recorder = self.recorder.as_ref().filter(|_| is_kept && ending == Ending::Changed);
+        let replaced = recorder.map_or(0, |it| it.trail.replaced_bytes());
+        let reply_bytes = write.id.map_or(0, |_| self.encoded.len())
+            + replaced.saturating_sub(USUAL_REPLACED_BYTES);
         let excess = reply_bytes.saturating_sub(write.allowance as usize);
         if excess > 0 && excess > write.to_request().encoded_len() {
             self.roll_back(start);
             return Err(Oversized { reply_bytes });
         }
         (self.summary.version, self.summary.time) = (version, time);
+        if ending == Ending::Changed && is_kept {
+            self.record(account, Label { time, id, accounts: 1, memo: &[] }, self.must_defer());
+        } else if ending == Ending::Changed {
+            self.lose_change();
+        }
         identity.inspect(|identity| self.keep_outcome(identity));
         Ok(())
     }

@@ -4,7 +4,9 @@ use super::Ledger;
 use crate::{
     EncodedReply, Oversized,
     entry::OpRef,
+    history::Label,
     keys::Account,
+    operations::Ending,
     outcomes::Identity,
     overlay::Span,
     reply,
@@ -51,7 +53,7 @@ impl Records for Ledger<'_> {
 
     fn try_leg(&mut self, leg: &Leg) -> Outcome {
         let start = self.savepoint();
-        self.run_operations(Account::new(&leg.account), leg.ops.iter().map(OpRef::from));
+        self.run_operations(Account::new(&leg.account), leg.ops.iter().map(OpRef::from), false);
         self.roll_back(start);
         self.outcome()
     }
@@ -75,14 +77,21 @@ impl Books for Ledger<'_> {
     }
 
     fn commit(&mut self, commit: Commit<'_>) {
-        self.summary.time = self.summary.time.max(commit.time);
+        // Only after a recovery that has lost votes could it be earlier. What has settled is final.
+        let Commit { accounts, memo, ref id, .. } = commit;
+        let label = Label { time: commit.time.max(self.open_from), id, accounts, memo };
+        self.summary.time = self.summary.time.max(label.time);
         self.summary.version += u64::from(!commit.legs.is_empty());
         for leg in commit.legs {
             let ops = leg.ops.iter().filter(|op| op.writes()).map(|op| match op.into() {
                 OpRef::Add { key, delta, .. } => OpRef::Add { key, delta, floor: None },
                 other => other,
             });
-            self.run_operations(Account::new(&leg.account), ops);
+            let account = Account::new(&leg.account);
+            if self.run_operations(account, ops, true) == Ending::Changed {
+                self.summary.settlement.has_transacted = true;
+                self.record(account, label, true);
+            }
         }
     }
 

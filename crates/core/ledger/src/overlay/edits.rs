@@ -114,7 +114,7 @@ impl Edits {
 
     /// Unless its value is known, has `read` append that, given the key and its hash, and say if there is one.
     #[inline]
-    pub(super) fn load(&mut self, slot: Slot, read: impl FnOnce(&[u8], u64, &mut Vec<u8>) -> bool) {
+    pub(crate) fn load(&mut self, slot: Slot, read: impl FnOnce(&[u8], u64, &mut Vec<u8>) -> bool) {
         let (key, start) = (&mut self.keys[slot.0], self.read.len());
         if matches!(key.value, Value::Unknown) {
             let is_found = read(&self.own[key.bytes.clone()], key.hash, &mut self.read);

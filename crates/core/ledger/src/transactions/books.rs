@@ -40,7 +40,6 @@ pub(crate) trait Books: Records {
 }
 
 /// One group's share of a write.
-#[allow(dead_code, reason = "no history is kept yet")]
 pub(crate) struct Commit<'a> {
     /// Those that change their accounts.
     pub(crate) legs: Vec<&'a Leg>,

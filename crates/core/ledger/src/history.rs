@@ -1,0 +1,146 @@
+//! What each write did to an account, in the order of ledger time.
+//!
+//! An account's changes are kept in [pages](page), one or more for each entry. A long value is stored
+//! once: under its own key while it is current, and afterwards in the [mark](marks) of the change that
+//! replaced it. Pages and marks are written once, under keys that end in their time, and have a sum of
+//! their own. No operation can name them.
+//!
+//! Decisions arrive out of order. So while a group has intents, its changes wait until they [settle](settling).
+
+mod marks;
+mod page;
+mod settling;
+mod statement;
+mod trail;
+
+pub(crate) use statement::answer;
+pub(crate) use trail::{KeyChange, Trail};
+
+use crate::{
+    keys::Account,
+    lease::{Reusable, Shelf},
+    numbers::NumberNames,
+    operations::locate,
+    overlay::Overlay,
+};
+use page::OpenPages;
+use serde::{Deserialize, Serialize};
+use settling::Unsettled;
+use std::thread::LocalKey;
+
+/// What may be found malformed or missing.
+const RECORD: &str = "a record of its history";
+/// Nearly every change names this key. So each page brings its value forward, and it needs no marks.
+const BALANCE: &[u8] = b"balance";
+
+/// What a group's head says of its history, once the group has had a part in a transaction.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Settlement {
+    /// Whether one has changed an account here. All the group's changes are kept from then on.
+    pub(crate) has_transacted: bool,
+    /// The earliest time of a change that is stored, and has not settled.
+    pub(crate) first_unsettled: Option<u64>,
+    next_serial: u32,
+}
+
+/// A change, but for its keys.
+#[derive(Clone, Copy)]
+pub(crate) struct Label<'a> {
+    pub(crate) time: u64,
+    pub(crate) id: &'a [u8],
+    pub(crate) accounts: u32,
+    pub(crate) memo: &'a [u8],
+}
+
+/// The parts of a ledger that history works on.
+pub(crate) struct Group<'a, 'b> {
+    pub(crate) overlay: &'a mut Overlay<'b>,
+    pub(crate) settlement: &'a mut Settlement,
+    pub(crate) numbers: NumberNames,
+}
+
+/// The history that the present entry makes.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    /// Of the operations that have just run.
+    pub(crate) trail: Trail,
+    pages: OpenPages,
+    unsettled: Vec<Unsettled>,
+}
+
+impl Recorder {
+    /// Whether any change, of this entry or an earlier one, waits to settle.
+    pub(crate) fn has_unsettled(&self, settlement: &Settlement) -> bool {
+        settlement.first_unsettled.is_some() || !self.unsettled.is_empty()
+    }
+
+    /// Records the trail as a change. No other may get an earlier time afterwards.
+    pub(crate) fn record(
+        &mut self,
+        account: Account<'_>,
+        label: Label<'_>,
+        group: &mut Group<'_, '_>,
+    ) {
+        let may_be_unsettled = self.has_unsettled(group.settlement);
+        let Recorder { trail, pages, .. } = self;
+        let page = pages.page_for(account, label.time, group.overlay);
+        if page.is_empty() {
+            match trail.keys().find(|it| it.key == BALANCE) {
+                Some(balance) => page::begin(page, balance.before),
+                None => page::begin(page, group.settled_value(account, BALANCE, may_be_unsettled)),
+            }
+        }
+        page::append(page, label, trail);
+        for change in trail.keys().filter(|it| it.key != BALANCE || page::is_long(it.before)) {
+            marks::add(account, change.key, label.time, change.before, group.overlay);
+        }
+    }
+
+    pub(crate) fn end_pages(&mut self, overlay: &mut Overlay<'_>) {
+        self.pages.store(overlay);
+    }
+
+    /// Must come after each entry. Returns whether it has left changes that could have settled.
+    pub(crate) fn close(&mut self, oldest_vote: Option<u64>, group: &mut Group<'_, '_>) -> bool {
+        let limit = oldest_vote.unwrap_or(u64::MAX);
+        if self.has_unsettled(group.settlement) {
+            self.settle(limit, group);
+        }
+        self.end_pages(group.overlay);
+        group.settlement.first_unsettled.is_some_and(|first| first < limit)
+    }
+}
+
+impl Group<'_, '_> {
+    /// What a key holds after the changes that have settled.
+    fn settled_value(
+        &mut self,
+        account: Account<'_>,
+        key: &[u8],
+        may_be_unsettled: bool,
+    ) -> Option<&[u8]> {
+        let slot = settling::standing_of(account, key, may_be_unsettled, self.overlay);
+        if self.overlay.edits.value(slot).is_some() {
+            return settling::standing_in(slot, self.overlay)?.value;
+        }
+        let slot = locate(account, key, self.numbers, self.overlay);
+        self.overlay.edits.value(slot)
+    }
+}
+
+impl Reusable for Recorder {
+    fn shelf() -> &'static LocalKey<Shelf<Self>> {
+        thread_local!(static SHELF: Shelf<Recorder> = const { Shelf::new(None) });
+        &SHELF
+    }
+
+    fn clear(&mut self) -> usize {
+        self.unsettled.clear();
+        self.trail.clear() + self.pages.clear()
+    }
+}
+
+/// The time that a record of history ends its key with.
+fn time_of(key: &[u8]) -> Option<u64> {
+    key.last_chunk().copied().map(u64::from_be_bytes)
+}

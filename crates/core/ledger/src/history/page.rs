@@ -1,0 +1,160 @@
+//! Consecutive changes of one account, under that account and the time of the last.
+//!
+//! A page begins with the balance brought forward. Each change then has its time as a word, its id, its
+//! number of accounts, its memo and its number of keys, and for each of those the key and its value.
+//! A value begins with a varint. Its lowest bit says whether a delta comes after the value. The rest is
+//! 0 for a missing value, 1 for a long one that is left out, and otherwise 2 more than its length.
+//!
+//! Changes of equal time are in one page.
+
+use super::{Label, Trail};
+use crate::{
+    encoding::{Reader, Writer, unzigzag, zigzag},
+    keys::Account,
+    overlay::Overlay,
+};
+use quillmark_model::section::HISTORY;
+
+/// Any number is shorter.
+const MAX_SHORT_BYTES: usize = 24;
+/// A page ends once it has passed this, so that finding one change stays cheap.
+const PAGE_BYTES: usize = 4 << 10;
+
+/// What a page says of a value.
+#[derive(Clone, Copy)]
+pub(super) enum Value<'a> {
+    Known(Option<&'a [u8]>),
+    Long,
+}
+
+pub(super) struct Page<'a> {
+    pub(super) brought_forward: Value<'a>,
+    pub(super) changes: Vec<Line<'a>>,
+}
+
+/// One change.
+pub(super) struct Line<'a> {
+    pub(super) label: Label<'a>,
+    /// Each with its value and its delta.
+    pub(super) keys: Vec<(&'a [u8], Value<'a>, Option<i64>)>,
+}
+
+/// The last page of each account that the present entry has changed.
+#[derive(Default)]
+pub(super) struct OpenPages {
+    /// Those beyond the count are spare.
+    pages: Vec<OpenPage>,
+    count: usize,
+}
+
+#[derive(Default)]
+struct OpenPage {
+    name: Vec<u8>,
+    hash: u64,
+    last_time: u64,
+    bytes: Vec<u8>,
+}
+
+impl OpenPages {
+    /// The page that an account's next change goes to. It is empty if it is new.
+    pub(super) fn page_for(
+        &mut self,
+        account: Account<'_>,
+        time: u64,
+        overlay: &mut Overlay<'_>,
+    ) -> &mut Vec<u8> {
+        let is_its = |it: &OpenPage| it.hash == account.hash && it.name == account.name;
+        let place = self.pages[..self.count].iter().position(is_its).unwrap_or(self.count);
+        if place == self.pages.len() {
+            self.pages.push(OpenPage::default());
+        }
+        let page = &mut self.pages[place];
+        if place == self.count {
+            account.name.clone_into(&mut page.name);
+            page.bytes.clear();
+            (page.hash, self.count) = (account.hash, place + 1);
+        } else if page.bytes.len() > PAGE_BYTES && time != page.last_time {
+            page.store(overlay);
+        }
+        page.last_time = time;
+        &mut page.bytes
+    }
+
+    pub(super) fn store(&mut self, overlay: &mut Overlay<'_>) {
+        self.pages[..std::mem::take(&mut self.count)].iter_mut().for_each(|it| it.store(overlay));
+    }
+
+    /// Returns roughly the memory that it holds.
+    pub(super) fn clear(&mut self) -> usize {
+        self.count = 0;
+        self.pages.truncate(4);
+        self.pages.iter().map(|it| it.bytes.capacity()).sum()
+    }
+}
+
+impl OpenPage {
+    fn store(&mut self, overlay: &mut Overlay<'_>) {
+        let (account, time) = (Account { name: &self.name, hash: self.hash }, self.last_time);
+        let slot = overlay.edits.slot(|out| account.write_key(HISTORY, &time.to_be_bytes(), out));
+        overlay.edits.overwrite(slot, 0, Some(&self.bytes));
+        self.bytes.clear();
+    }
+}
+
+pub(super) fn key(account: Account<'_>, last_time: u64) -> Vec<u8> {
+    account.key_in(HISTORY, &last_time.to_be_bytes())
+}
+
+pub(super) fn is_long(value: Option<&[u8]>) -> bool {
+    value.is_some_and(|value| value.len() > MAX_SHORT_BYTES)
+}
+
+pub(super) fn begin(page: &mut Vec<u8>, balance: Option<&[u8]>) {
+    write_value(page, balance, None);
+}
+
+pub(super) fn append(page: &mut Vec<u8>, label: Label<'_>, trail: &Trail) {
+    page.word(label.time);
+    page.string(label.id);
+    page.varint(label.accounts.into());
+    page.string(label.memo);
+    page.varint(trail.keys().len() as u64);
+    for change in trail.keys() {
+        page.string(change.key);
+        write_value(page, change.after, change.delta);
+    }
+}
+
+/// `None` if it is malformed.
+pub(super) fn decode(page: &[u8]) -> Option<Page<'_>> {
+    let (from, mut changes) = (&mut Reader(page), Vec::new());
+    let (brought_forward, _) = read_value(from)?;
+    while !from.0.is_empty() {
+        let (time, id, accounts) = (from.word()?, from.string()?, from.varint32()?);
+        let (label, count) = (Label { time, id, accounts, memo: from.string()? }, from.varint()?);
+        let keys = (0..count).map(|_| {
+            let (key, (value, delta)) = (from.string()?, read_value(from)?);
+            Some((key, value, delta))
+        });
+        changes.push(Line { label, keys: keys.collect::<Option<_>>()? });
+    }
+    Some(Page { brought_forward, changes })
+}
+
+fn write_value(page: &mut Vec<u8>, value: Option<&[u8]>, delta: Option<i64>) {
+    let short = value.filter(|_| !is_long(value));
+    let kind = short.map_or(value.is_some().into(), |value| value.len() as u64 + 2);
+    page.varint(kind << 1 | u64::from(delta.is_some()));
+    page.extend_from_slice(short.unwrap_or_default());
+    delta.inspect(|&delta| page.varint(zigzag(delta)));
+}
+
+fn read_value<'a>(from: &mut Reader<'a>) -> Option<(Value<'a>, Option<i64>)> {
+    let front = from.varint32()? as usize;
+    let value = match front >> 1 {
+        0 => Value::Known(None),
+        1 => Value::Long,
+        kind => Value::Known(Some(from.0.split_off(..kind - 2)?)),
+    };
+    Some((value, if front & 1 == 1 { Some(unzigzag(from.varint()?)) } else { None }))
+}

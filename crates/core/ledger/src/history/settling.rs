@@ -1,0 +1,193 @@
+//! Changes that wait until no intent can come before them.
+//!
+//! Such a change has had its effect on the keys, but not in the order of time, so its running balances
+//! are unknown. It waits in a *backlog* of records. Each is sorted, and is kept under its first time.
+//! Meanwhile each of its keys has a *standing*: the last settled value, and how many changes wait.
+
+use super::{Group, KeyChange, Label, RECORD, Recorder, time_of};
+use crate::{
+    encoding::Writer,
+    keys::Account,
+    numbers,
+    overlay::{Overlay, Slot, Span},
+    sums::weight,
+};
+use bytes::Bytes;
+use quillmark_model::section::{BACKLOG, STANDINGS};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// An entry takes no further record from the backlog once it has this much.
+const SETTLED_PER_ENTRY: usize = 1024;
+const SETTLED_BYTES: usize = 1 << 20;
+/// A record of the backlog ends once it has passed this.
+const RECORD_BYTES: usize = 16 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unsettled {
+    time: u64,
+    /// The rest of it, as [`Details`].
+    details: Bytes,
+}
+
+/// It begins with the id, which orders changes of equal time.
+#[derive(Serialize, Deserialize)]
+struct Details<'a> {
+    id: &'a [u8],
+    account: &'a [u8],
+    accounts: u32,
+    memo: &'a [u8],
+    keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Effect<'a> {
+    Add(i64),
+    Set(Option<&'a [u8]>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Standing<'a> {
+    waiting: u64,
+    pub(super) value: Option<&'a [u8]>,
+}
+
+impl Recorder {
+    /// Keeps the trail as a change that has yet to settle.
+    pub(crate) fn defer(
+        &mut self,
+        account: Account<'_>,
+        label: Label<'_>,
+        group: &mut Group<'_, '_>,
+    ) {
+        let (Label { time, id, accounts, memo }, overlay) = (label, &mut *group.overlay);
+        let has_backlog = group.settlement.first_unsettled.is_some();
+        let keys = self.trail.keys().map(|KeyChange { key, before, after, delta }| {
+            let slot = standing_of(account, key, has_backlog, overlay);
+            let old = standing_in(slot, overlay).unwrap_or(Standing { waiting: 0, value: before });
+            let new = encode(&Standing { waiting: old.waiting.saturating_add(1), ..old });
+            overlay.edits.set(slot, Some(&new));
+            (key, delta.map_or(Effect::Set(after), Effect::Add))
+        });
+        let details = Details { id, account: account.name, accounts, memo, keys: keys.collect() };
+        self.unsettled.push(Unsettled { time, details: encode(&details).into() });
+    }
+
+    /// Records the changes that are before `limit`, or the first of them, and stores the others.
+    pub(super) fn settle(&mut self, limit: u64, group: &mut Group<'_, '_>) {
+        let untaken = self.take_backlog(limit, group);
+        self.unsettled.sort_by(|a, b| (a.time, &a.details).cmp(&(b.time, &b.details)));
+        let limit = untaken.map_or(limit, |first| first.min(limit));
+        let count = self.unsettled.partition_point(|it| it.time < limit);
+        for place in 0..count {
+            let (time, details) =
+                (self.unsettled[place].time, std::mem::take(&mut self.unsettled[place].details));
+            let settled = self.settle_one(time, &details, group);
+            group.overlay.demand(RECORD, settled);
+        }
+        let first = self.unsettled.get(count).map(|it| it.time);
+        group.settlement.first_unsettled = first.into_iter().chain(untaken).min();
+        store_backlog(&self.unsettled[count..], group);
+        self.unsettled.clear();
+    }
+
+    /// Takes the records that begin before `limit`, or the first of them. Returns where the next begins.
+    fn take_backlog(&mut self, limit: u64, group: &mut Group<'_, '_>) -> Option<u64> {
+        let first = group.settlement.first_unsettled?;
+        if first >= limit {
+            return Some(first);
+        }
+        let (mut taken, mut next, mut bytes) = (Vec::new(), None, 0);
+        let (overlay, most) = (&*group.overlay, self.unsettled.len() + SETTLED_PER_ENTRY);
+        let mut take = |key: &[u8], value: &[u8]| {
+            let time = time_of(key.get(..1 + 8)?)?;
+            let is_full = self.unsettled.len() >= most || bytes >= SETTLED_BYTES;
+            if time >= limit || is_full && time > first {
+                next = Some(time);
+                return Some(false);
+            }
+            let mut rest = value;
+            while !rest.is_empty() {
+                let (change, others) = postcard::take_from_bytes(rest).ok()?;
+                self.unsettled.push(change);
+                rest = others;
+            }
+            bytes += value.len();
+            taken.push((key.to_vec(), weight(key, value)));
+            Some(true)
+        };
+        overlay.scan(Span::ascending(&backlog_key(first, 0), &[BACKLOG + 1]), &mut |key, value| {
+            overlay.demand(RECORD, take(key, value)) == Some(true)
+        });
+        overlay.demand(RECORD, taken.first());
+        taken.into_iter().for_each(|(key, weight)| group.overlay.overwrite(&key, weight, None));
+        next
+    }
+
+    fn settle_one(&mut self, time: u64, details: &[u8], group: &mut Group<'_, '_>) -> Option<()> {
+        let Details { id, account, accounts, memo, keys } = postcard::from_bytes(details).ok()?;
+        let (account, mut digits) = (Account::new(account), itoa::Buffer::new());
+        self.trail.clear();
+        for (key, effect) in keys {
+            let slot = standing_of(account, key, true, group.overlay);
+            let Standing { waiting, value: before } = standing_in(slot, group.overlay)?;
+            let (after, delta) = match effect {
+                Effect::Set(after) => (after, None),
+                Effect::Add(delta) => {
+                    // Escrow has shown that no order overflows.
+                    let sum = numbers::parse(before)?.wrapping_add(delta);
+                    (Some(digits.format(sum).as_bytes()), Some(delta))
+                }
+            };
+            self.trail.note(KeyChange { key, before, after, delta });
+            let left =
+                (waiting > 1).then(|| encode(&Standing { waiting: waiting - 1, value: after }));
+            group.overlay.edits.set(slot, left.as_deref());
+        }
+        self.record(account, Label { time, id, accounts, memo }, group);
+        Some(())
+    }
+}
+
+/// Reads a key's standing. Unless it `may_be_stored`, only the present entry can have made one.
+pub(super) fn standing_of(
+    account: Account<'_>,
+    key: &[u8],
+    may_be_stored: bool,
+    overlay: &mut Overlay<'_>,
+) -> Slot {
+    overlay.edits.release();
+    if may_be_stored {
+        return overlay.load(STANDINGS, account, key);
+    }
+    let slot = overlay.edits.slot(|out| account.write_key(STANDINGS, key, out));
+    overlay.edits.load(slot, |_, _, _| false);
+    slot
+}
+
+pub(super) fn standing_in<'a>(slot: Slot, overlay: &'a Overlay<'_>) -> Option<Standing<'a>> {
+    overlay.demand(RECORD, postcard::from_bytes(overlay.edits.value(slot)?).ok())
+}
+
+fn store_backlog(mut changes: &[Unsettled], group: &mut Group<'_, '_>) {
+    while let Some(first) = changes.first() {
+        let (serial, mut record) = (group.settlement.next_serial, Vec::new());
+        while record.len() <= RECORD_BYTES
+            && let Some(change) = changes.split_off_first()
+        {
+            record.value(change);
+        }
+        group.overlay.overwrite(&backlog_key(first.time, serial), 0, Some(&record));
+        group.settlement.next_serial = serial.wrapping_add(1);
+    }
+}
+
+fn backlog_key(first_time: u64, serial: u32) -> Vec<u8> {
+    [&[BACKLOG][..], &first_time.to_be_bytes(), &serial.to_be_bytes()].concat()
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    bytes.value(value);
+    bytes
+}

@@ -1,0 +1,68 @@
+//! The keys that one write changes in one account.
+
+use std::ops::Range;
+
+/// What a write does to one key.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyChange<'a> {
+    pub(crate) key: &'a [u8],
+    pub(crate) before: Option<&'a [u8]>,
+    pub(crate) after: Option<&'a [u8]>,
+    /// Present if all that it does is one `Add`.
+    pub(crate) delta: Option<i64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Trail {
+    bytes: Vec<u8>,
+    /// Ascending.
+    keys: Vec<Place>,
+}
+
+struct Place {
+    key: Range<usize>,
+    before: Option<Range<usize>>,
+    after: Option<Range<usize>>,
+    delta: Option<i64>,
+}
+
+impl Trail {
+    /// Adds what the next operation does.
+    pub(crate) fn note(&mut self, KeyChange { key, before, after, delta }: KeyChange<'_>) {
+        let after = after.map(|it| self.keep(it));
+        match self.keys.binary_search_by_key(&key, |it| &self.bytes[it.key.clone()]) {
+            Ok(at) => (self.keys[at].after, self.keys[at].delta) = (after, None),
+            Err(at) => {
+                let (key, before) = (self.keep(key), before.map(|it| self.keep(it)));
+                self.keys.insert(at, Place { key, before, after, delta });
+            }
+        }
+    }
+
+    /// The size of the values that it has replaced, which history must store.
+    pub(crate) fn replaced_bytes(&self) -> usize {
+        self.keys.iter().filter_map(|it| it.before.as_ref()).map(Range::len).sum()
+    }
+
+    /// Returns roughly the memory that it holds.
+    pub(crate) fn clear(&mut self) -> usize {
+        self.bytes.clear();
+        self.keys.clear();
+        self.bytes.capacity()
+    }
+
+    pub(super) fn keys(&self) -> impl ExactSizeIterator<Item = KeyChange<'_>> {
+        let at = |range: &Range<usize>| &self.bytes[range.clone()];
+        self.keys.iter().map(move |it| KeyChange {
+            key: at(&it.key),
+            before: it.before.as_ref().map(at),
+            after: it.after.as_ref().map(at),
+            delta: it.delta,
+        })
+    }
+
+    fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.len() - bytes.len()..self.bytes.len()
+    }
+}

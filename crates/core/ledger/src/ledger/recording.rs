@@ -1,0 +1,61 @@
+//! Which writes make history, and whether their changes must wait to settle.
+
+use super::Ledger;
+use crate::{
+    history::{Group, Label, Recorder},
+    keys::Account,
+};
+use quillmark_model::METADATA_GROUP;
+
+impl<'a> Ledger<'a> {
+    /// Whether a plain write with this restore epoch makes a change. While others wait to settle it must,
+    /// or their running balances would lack it.
+    pub(super) fn keeps_history(&self, restore_epoch: u64) -> bool {
+        let is_wanted = self.heading.keeps_history || self.summary.settlement.has_transacted;
+        self.must_defer()
+            || is_wanted
+                && restore_epoch == 0
+                && self.next_time() != 0
+                && self.overlay.group() != METADATA_GROUP
+    }
+
+    /// Whether a change at the group's next time could yet be overtaken, or would overtake others.
+    pub(super) fn must_defer(&self) -> bool {
+        let settlement = &self.summary.settlement;
+        self.summary.tally.has_intents()
+            || settlement.first_unsettled.is_some()
+            || self.recorder.as_ref().is_some_and(|it| it.has_unsettled(settlement))
+    }
+
+    /// Makes a change of the operations that have just run.
+    pub(super) fn record(&mut self, account: Account<'_>, label: Label<'_>, is_deferred: bool) {
+        match self.history() {
+            (recorder, mut group) if is_deferred => recorder.defer(account, label, &mut group),
+            (recorder, mut group) => recorder.record(account, label, &mut group),
+        }
+    }
+
+    /// Notes that the last write has made no change. No page may go on past it.
+    pub(super) fn lose_change(&mut self) {
+        self.summary.kept_after = self.summary.time;
+        if let Some(recorder) = &mut self.recorder {
+            recorder.end_pages(&mut self.overlay);
+        }
+    }
+
+    /// Must come after each entry's requests, once the oldest vote is known. Sweeps settle what it leaves.
+    pub(super) fn close_history(&mut self) {
+        if self.recorder.is_some() || self.summary.settlement.first_unsettled.is_some() {
+            let oldest_vote = self.summary.tally.oldest_vote();
+            let (recorder, mut group) = self.history();
+            self.sweep_after = recorder.close(oldest_vote, &mut group).then_some(0);
+        }
+    }
+
+    fn history(&mut self) -> (&mut Recorder, Group<'_, 'a>) {
+        let Ledger { overlay, summary, recorder, .. } = self;
+        let group =
+            Group { overlay, settlement: &mut summary.settlement, numbers: summary.numbers };
+        (recorder.get_or_insert_default(), group)
+    }
+}

@@ -1,0 +1,187 @@
+//! Ledger time, history and statements.
+
+mod replay;
+
+use super::*;
+use crate::{Answer, Attempt, Counted, Prepare, Proof, Role, Step, Sums, Work, prove};
+use quillmark_model::section::{ENTRIES, HISTORY, MARKS, NUMBERS};
+use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
+
+/// Its first write has the time 100.
+fn keeping() -> Group {
+    Group { heading: Heading { agreed: None, time: 100, keeps_history: true }, ..Group::default() }
+}
+
+fn attempt(id: u128) -> Attempt {
+    Attempt { born: 1, id: id.to_be_bytes(), coordinator: 1 }
+}
+
+fn prepare(id: u128, leg: Leg) -> Request {
+    let transact = Transact { legs: vec![leg], memo: "rent".into() };
+    let work = Work { attempt: attempt(id), deadline: 9, transact, own: 1, accounts: 2 };
+    let role = Role::Away { home: "payer".into(), place: 1 };
+    Step::Prepare(Prepare { work, role }, Vec::new()).to_request("shop".into())
+}
+
+fn resolve(id: u128, counted: Option<Counted>) -> Request {
+    Step::Resolve(attempt(id), counted).to_request("shop".into())
+}
+
+impl Group {
+    fn ask(&mut self, account: &'static str, statement: Statement) -> Reply {
+        let request =
+            Request { account: account.into(), ..request([Kind::Statement(statement).into()]) };
+        Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache)
+            .read(&request)
+    }
+
+    fn statement(&mut self, after: u64, through: u64) -> Reply {
+        let keys = vec!["balance".into()];
+        self.ask("shop", Statement { after, through, limit: 5000, reverse: false, keys })
+    }
+
+    fn post(&mut self, id: u128, delta: i64) -> u64 {
+        let leg = Leg::new("shop", [Op::add("balance", delta, None)]);
+        self.apply(1, vec![prepare(id, leg)])[0].time
+    }
+
+    fn prove(&self) -> Proof {
+        let (contents, mut found) = (self.data.contents(0, CopyId::BOOTSTRAP), Sums::default());
+        contents.iter().for_each(|(key, value)| found.add(key, value));
+        prove(&self.head(), found)
+    }
+
+    fn sections(&self) -> Vec<u8> {
+        let mut sections =
+            Vec::from_iter(self.data.contents(0, CopyId::BOOTSTRAP).keys().map(|it| it[0]));
+        sections.dedup();
+        sections
+    }
+}
+
+fn told(reply: Reply) -> StatementResult {
+    *last_result(reply).statement.unwrap()
+}
+
+fn balances(reply: Reply) -> Vec<(u64, Bytes)> {
+    told(reply).changes.into_iter().map(|it| (it.time, it.keys[0].value.clone().unwrap())).collect()
+}
+
+#[test]
+fn each_write_gets_a_later_time_though_the_entries_times_go_back() {
+    let mut group = keeping();
+    let aborted = request([Op::expect("balance", "7"), Op::delete("balance")]);
+    let mut replies = group.apply(1, vec![deposit(1, 9), aborted, deposit(2, 9)]);
+    group.heading.time = 50;
+    replies.extend(group.apply(1, vec![deposit(3, 9), deposit(1, 9)]));
+    group.heading.time = 500;
+    group.apply(1, Vec::new());
+    replies.push(group.run([Op::get("balance")]));
+    assert_eq!(Vec::from_iter(replies.iter().map(|it| it.time)), [100, 100, 101, 102, 100, 500]);
+}
+
+#[test]
+fn a_write_that_keeps_no_history_stores_none_and_makes_earlier_times_too_old() {
+    let mut group = keeping();
+    group.heading.keeps_history = false;
+    group.apply(1, vec![deposit(1, 9), deposit(2, 9)]);
+    assert_eq!(group.sections(), [NUMBERS]);
+    for (after, through) in [(100, 0), (0, 100)] {
+        let reply = group.statement(after, through);
+        assert_eq!((reply.refusal().unwrap().reason(), reply.time), (refusal::Reason::TooOld, 0));
+    }
+    let vote = group.post(7, 10);
+    group.apply(1, vec![resolve(7, Some(Counted { time: vote, vote }))]);
+    group.apply(1, vec![deposit(3, 9)]);
+    assert_eq!(told(group.statement(0, 0)).after, 101);
+    assert_eq!(told(group.statement(0, 101)).values[0].value, "2");
+    let kept = [(102, "12".into()), (104, "13".into())];
+    assert_eq!(balances(group.statement(0, 0)), kept, "from the first payment on, all are kept");
+}
+
+#[test]
+fn a_restores_write_makes_no_change_but_counts_in_later_values() {
+    let mut group = keeping();
+    let restoring = Request { restore_epoch: 1, ..deposit(2, 9) };
+    group.apply(1, vec![deposit(1, 9), restoring, deposit(3, 9)]);
+    assert_eq!(balances(group.statement(0, 0)), [(102, "3".into())]);
+    assert_eq!(told(group.statement(0, 101)).values[0].value, "2");
+}
+
+#[test]
+fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_steps() {
+    let mut group = keeping();
+    let stuck = group.post(0, 1_000_000);
+    for id in 1..=3_000 {
+        let vote = group.post(id, 1);
+        group.apply(1, vec![resolve(id, Some(Counted { time: vote, vote }))]);
+    }
+    assert!(group.statement(0, 0).is_held() && group.statement(0, stuck).is_held());
+    assert_eq!(told(group.statement(0, stuck - 1)).values, []);
+    group.apply(1, vec![resolve(0, Some(Counted { time: stuck, vote: stuck }))]);
+    assert_eq!(balances(group.statement(0, stuck + 1))[1].1, "1000001");
+    for _ in 0..2 {
+        assert!(group.statement(0, 0).is_held() && group.findings.sweep_after == Some(0));
+        group.apply(1, Vec::new());
+    }
+    let all = told(group.statement(0, 0));
+    assert_eq!(
+        (all.changes.len(), all.more, &all.values[0].value[..]),
+        (1000, true, &b"1003000"[..])
+    );
+    assert_eq!((group.sections(), group.findings.sweep_after), (vec![HISTORY, NUMBERS], None));
+}
+
+#[test]
+fn a_decision_for_a_time_that_has_settled_changes_no_statement() {
+    let mut group = keeping();
+    group.apply(1, vec![deposit(1, 9)]);
+    let (before, vote) = (group.statement(0, 100), group.post(7, 10));
+    group.apply(1, vec![resolve(7, Some(Counted { time: 100, vote }))]);
+    assert_eq!((group.statement(0, 100), group.prove()), (before, Proof::Sound));
+    assert_eq!(balances(group.statement(100, 0)), [(vote, "11".into())]);
+}
+
+#[test]
+fn each_long_value_is_stored_once_and_a_statement_stops_when_it_is_large() {
+    let (mut group, value) = (keeping(), |number: u32| format!("{number:0900}"));
+    (0..300).for_each(|it| _ = group.run([Op::put("note", value(it))]));
+    let stored: usize = group.data.contents(0, CopyId::BOOTSTRAP).values().map(Bytes::len).sum();
+    assert!((300 * 900..300 * 930).contains(&stored), "{stored}");
+    let first = told(group.statement(0, 0));
+    assert!(first.more && (100..200).contains(&first.changes.len()));
+    for (number, change) in (0..).zip(first.changes) {
+        assert_eq!(change.keys[0].value, Some(value(number).into()));
+    }
+}
+
+#[test]
+fn a_write_that_moves_much_to_history_has_no_effect_until_it_is_allowed_to() {
+    let mut group = keeping();
+    group.run([Op::put("large", vec![7; 64 << 10])]);
+    let delete = |group: &mut Group, allowance| {
+        let mut batch = Batch::new(1, Vec::new());
+        batch.push(request([Op::delete("large")]), allowance);
+        group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data).remove(0)
+    };
+    let needed = delete(&mut group, 0).unwrap_err().reply_bytes;
+    assert_eq!(told(group.statement(0, 0)).changes.len(), 1);
+    assert_eq!(delete(&mut group, needed as u32).unwrap().version, 2);
+}
+
+#[test]
+fn history_is_hidden_from_operations_and_covered_by_the_sums() {
+    let mut group = keeping();
+    group.run([Op::put("note", "1"), Op::add("balance", 1, None)]);
+    assert_eq!(last_result(group.run([Op::scan("", "", 0)])).entries.len(), 2);
+    assert_eq!(group.sections(), [ENTRIES, HISTORY, MARKS, NUMBERS]);
+    let weights = ["note", "balance"].map(|it| crate::weight_of(b"shop", it.as_bytes(), b"1"));
+    let sums = crate::Head::of(&group.head()).unwrap().sums;
+    assert_eq!(sums.contents(), weights[0].wrapping_add(weights[1]));
+    for (key, value) in group.data.contents(0, CopyId::BOOTSTRAP) {
+        assert_eq!(group.prove(), Proof::Sound);
+        group.data.write(0, &group.head(), &[(key.clone(), None)]);
+        assert!(matches!(group.prove(), Proof::Damaged(_)));
+        group.data.write(0, &group.head(), &[(key, Some(value))]);
+    }
+}

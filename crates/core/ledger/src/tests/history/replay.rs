@@ -1,0 +1,185 @@
+//! Statements against a replay of the writes in the order of their times.
+
+use super::*;
+use proptest::{collection::vec, prelude::*, sample::select};
+use quillmark_proto::{Change, KeyChange};
+use std::collections::BTreeMap;
+
+const ACCOUNTS: [&str; 2] = ["shop", "bank"];
+const KEYS: [&str; 3] = ["balance", "fees", "note"];
+
+type Keys = BTreeMap<Bytes, Bytes>;
+
+#[derive(Debug, Clone)]
+enum Event {
+    Write(&'static str, Vec<Op>),
+    Prepare(&'static str, Vec<Op>),
+    /// One of the intents, and how coarse its time is, or 0 to abort it.
+    Resolve(usize, u64),
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    let key = || select(&KEYS[..]);
+    let post = move || (key(), -3..9i64).prop_map(|(key, delta)| Op::add(key, delta, None));
+    let ops = move || {
+        let put = (key(), 0..9u8, select(&[1, 3, 40usize][..]))
+            .prop_map(|(key, number, width)| Op::put(key, format!("{number:0width$}")));
+        vec(prop_oneof![put, key().prop_map(Op::delete), post()], 1..4)
+    };
+    let account = || select(&ACCOUNTS[..]);
+    prop_oneof![
+        3 => (account(), ops()).prop_map(|(account, ops)| Event::Write(account, ops)),
+        1 => (account(), ops()).prop_map(|(account, ops)| Event::Prepare(account, ops)),
+        4 => (account(), post()).prop_map(|(account, op)| Event::Prepare(account, vec![op])),
+        5 => (0..9usize, 0..9u64).prop_map(|(intent, grain)| Event::Resolve(intent, grain)),
+    ]
+}
+
+fn statement() -> impl Strategy<Value = (&'static str, Statement)> {
+    let time = || prop_oneof![1 => Just(0), 4 => 99..150u64];
+    (select(&ACCOUNTS[..]), time(), time(), 0..12u32, any::<bool>()).prop_map(
+        |(account, one, other, limit, reverse)| {
+            let (after, keys) =
+                (if other == 0 { one } else { one.min(other) }, KEYS.map(Bytes::from));
+            (account, Statement { after, through: other, limit, reverse, keys: keys.into() })
+        },
+    )
+}
+
+/// A group, and what its clients know.
+struct Run {
+    group: Group,
+    /// Changes without their keys, each with its operations. An intent's time is its vote.
+    writes: Vec<(Change, Vec<Op>)>,
+    intents: Vec<(Change, Vec<Op>)>,
+    ids: u128,
+}
+
+impl Run {
+    fn apply(&mut self, events: Vec<Event>) {
+        let (requests, begun): (_, Vec<_>) =
+            events.into_iter().filter_map(|it| self.begin(it)).unzip();
+        for (reply, begun) in self.group.apply(1, requests).into_iter().zip(begun) {
+            let Some((change, ops)) = begun else { continue };
+            let write = (Change { time: reply.time, ..change }, ops);
+            match reply.outcome {
+                Some(Outcome::Done(_)) if write.0.memo.is_empty() => self.writes.push(write),
+                _ if matches!(Answer::of(&reply), Some(Answer::Vote(_))) => {
+                    self.intents.push(write)
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(self.group.prove(), Proof::Sound);
+    }
+
+    #[allow(clippy::type_complexity)]
+    fn begin(&mut self, event: Event) -> Option<(Request, Option<(Change, Vec<Op>)>)> {
+        // Ids do not follow the order of votes.
+        self.ids = (self.ids + 377) % 1_000;
+        let change = |account: &'static str| Change {
+            account: account.into(),
+            accounts: 1,
+            ..Change::default()
+        };
+        Some(match event {
+            Event::Write(account, ops) => (
+                Request { account: account.into(), ..request(ops.clone()) },
+                Some((change(account), ops)),
+            ),
+            Event::Prepare(account, ops) => {
+                let request_id = self.ids.to_be_bytes().to_vec().into();
+                let change =
+                    Change { request_id, accounts: 2, memo: "rent".into(), ..change(account) };
+                (prepare(self.ids, Leg::new(account, ops.clone())), Some((change, ops)))
+            }
+            Event::Resolve(intent, grain) => {
+                let (change, ops) = self.intents.remove(intent.checked_rem(self.intents.len())?);
+                let id = u128::from_be_bytes(change.request_id[..].try_into().unwrap());
+                let (vote, time) = (change.time, change.time.checked_next_multiple_of(grain));
+                self.writes.extend(time.map(|time| (Change { time, ..change }, ops)));
+                (resolve(id, time.map(|time| Counted { time, vote })), None)
+            }
+        })
+    }
+
+    /// An account's changes, each with all its keys afterwards.
+    fn replay(&mut self, account: &str) -> Vec<(Change, Keys)> {
+        self.writes.sort_by_key(|it| (it.0.time, it.0.request_id.clone()));
+        let mut keys = Keys::new();
+        let run = |(change, ops): &(Change, Vec<Op>)| {
+            let mut deltas = BTreeMap::new();
+            for op in ops {
+                let (key, delta) = (op.key().unwrap().clone(), run_op(op, &mut keys));
+                deltas.entry(key).and_modify(|it| *it = None).or_insert(delta);
+            }
+            let changed = |(key, delta)| KeyChange { value: keys.get(&key).cloned(), key, delta };
+            (
+                Change { keys: deltas.into_iter().map(changed).collect(), ..change.clone() },
+                keys.clone(),
+            )
+        };
+        self.writes.iter().filter(|it| it.0.account == account).map(run).collect()
+    }
+
+    fn expected(&mut self, account: &str, asked: &Statement, through: u64) -> StatementResult {
+        let mut past = self.replay(account);
+        past.retain(|it| it.0.time <= through);
+        let keys = past.last().map(|it| it.1.clone()).unwrap_or_default();
+        let values = keys.into_iter().map(|(key, value)| quillmark_proto::Entry { key, value });
+        let mut due: Vec<_> =
+            past.into_iter().map(|it| it.0).filter(|it| it.time > asked.after).collect();
+        if asked.reverse {
+            due.reverse();
+        }
+        let mut changes = Vec::new();
+        for tied in due.chunk_by(|one, other| one.time == other.time) {
+            if changes.len() < asked.limit as usize {
+                changes.extend_from_slice(tied);
+            }
+        }
+        let more = asked.limit > 0 && changes.len() < due.len();
+        StatementResult { after: asked.after, through, changes, more, values: values.collect() }
+    }
+}
+
+/// Returns its delta, if it adds.
+fn run_op(op: &Op, keys: &mut Keys) -> Option<i64> {
+    let key = op.key().unwrap().clone();
+    let old: i64 = keys.remove(&key).map_or(0, |it| str::from_utf8(&it).unwrap().parse().unwrap());
+    match &op.kind {
+        Some(Kind::Put(put)) => _ = keys.insert(key, put.value.clone()),
+        Some(Kind::Add(add)) => {
+            keys.insert(key, (add.delta + old).to_string().into());
+            return Some(add.delta);
+        }
+        _ => {}
+    }
+    None
+}
+
+proptest! {
+    #[test]
+    fn a_statement_is_final_and_shows_the_replay_whatever_the_order_of_decisions(
+        entries in vec((vec(event(), 0..7), vec(statement(), 4)), 1..25),
+    ) {
+        let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
+        let mut asked = Vec::new();
+        for (events, statements) in entries {
+            run.apply(events);
+            for (account, it) in statements {
+                asked.push((account, it.clone(), run.group.ask(account, it)));
+            }
+        }
+        run.group.heading.time = 1_000;
+        run.apply(vec![Event::Resolve(0, 4); run.intents.len()]);
+        prop_assert!(run.group.sections().iter().all(|&it| it <= NUMBERS));
+        for (account, statement, early) in asked {
+            let late = run.group.ask(account, statement.clone());
+            for reply in [late].into_iter().chain(Some(early).filter(|it| !it.is_held())) {
+                prop_assert!([0, reply.time].contains(&statement.through));
+                prop_assert_eq!(run.expected(account, &statement, reply.time), told(reply));
+            }
+        }
+    }
+}
