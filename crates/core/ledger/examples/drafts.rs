@@ -52,6 +52,7 @@ fn main() {
             stored = store(drafts.remove(0), &data);
         }
     }
+    drafts.into_iter().for_each(|draft| stored = store(draft, &data));
     let balance = data.contents(0, stored.copy).into_values().next();
     assert_eq!(balance, Some((postings / in_entry * in_entry).to_string().into()));
     let [building, drafting] = [building, drafting].map(|it| it.as_nanos() as u64 / postings);

@@ -3,7 +3,7 @@
 use crate::{
     Applier, Budget, Context, Delivery, Drafted, Path, Readout, Snapshot, SpoolTask, Task,
 };
-use quillmark_ledger::{Adoption, Unfinished};
+use quillmark_ledger::{Adoption, Heading, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
     ReadRound, ReplicaId, Urgency, World,
@@ -161,9 +161,10 @@ impl<T> Turn<'_, T> {
         self.world.presence(replica).is_some()
     }
 
-    /// The first of `count` ledger times that nothing here has had.
-    pub(crate) fn ledger_time(&self, count: usize) -> u64 {
-        self.budget.clock.take(count as u64, self.steady_unix_micros)
+    /// For an entry of `count` writes, which get ledger times that nothing here has had.
+    pub(crate) fn heading(&self, count: usize) -> Heading {
+        let time = self.budget.clock.take(count as u64, self.steady_unix_micros);
+        Heading { agreed: None, time, keeps_history: self.budget.limits.keeps_history }
     }
 
     pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {

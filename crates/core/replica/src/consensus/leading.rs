@@ -77,16 +77,15 @@ impl Consensus {
 
     /// Returns the new entry's index.
     pub(crate) fn propose(&mut self, command: &Command) -> u64 {
-        self.propose_at(command, 0)
+        self.propose_at(command, Heading::default())
     }
 
-    /// The same, with a ledger time.
-    pub(crate) fn propose_at(&mut self, command: &Command, time: u64) -> u64 {
+    /// The same, with a ledger time. It fills in the receipt.
+    pub(crate) fn propose_at(&mut self, command: &Command, heading: Heading) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
-        self.handle(Event::Propose(command.to_entry(
-            self.term(),
-            Heading { agreed: self.receipt(), time, ..Heading::default() },
-        )));
+        self.handle(Event::Propose(
+            command.to_entry(self.term(), Heading { agreed: self.receipt(), ..heading }),
+        ));
         self.last_index()
     }
 

@@ -11,7 +11,7 @@ use super::{
     waiting::Waiting,
 };
 use crate::{Turn, consensus::Consensus};
-use quillmark_ledger::{Batch, Command};
+use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
@@ -140,7 +140,7 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            let times = (entry_time(pace, turn), turn.ledger_time(writes.len()));
+            let times = (entry_time(pace, turn), turn.heading(writes.len()));
             self.propose(writes, consensus, times);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);
@@ -178,7 +178,7 @@ impl<T> Requests<T> {
         &mut self,
         writes: Vec<Waiting<T>>,
         consensus: &mut Consensus,
-        (unix_micros, time): (u64, u64),
+        (unix_micros, heading): (u64, Heading),
     ) {
         let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
         let mut batch = Batch::with_capacity(unix_micros, writes.len());
@@ -187,7 +187,7 @@ impl<T> Requests<T> {
             batch.push(request, allowance);
             tickets.push(Some(ticket));
         }
-        let index = consensus.propose_at(&Command::Writes(batch), time);
+        let index = consensus.propose_at(&Command::Writes(batch), heading);
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
             committed_at: None,
