@@ -212,6 +212,7 @@ impl Scenario {
 fn draw_limits(rng: &mut Rng) -> Limits {
     let entry_bytes = rng.pick(&[8 << 10, 64 << 10, 16 << 20]);
     Limits {
+        keeps_history: false,
         index_bytes: entry_bytes / 16,
         group_log_bytes: rng.pick(&[500, 4 << 10, 1 << 20]).min(entry_bytes / 10),
         retained_bytes: entry_bytes * rng.pick(&[1, 6]) / 8,
