@@ -26,7 +26,7 @@ pub use ids::{
 };
 pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
-pub use message::{Body, DialFailure, Envelope, Urgency};
+pub use message::{Body, DialFailure, Ending, Envelope, Urgency};
 pub use position::Position;
 pub use receipt::{Opinion, Receipt};
 pub use stamp::Stamp;

@@ -56,6 +56,20 @@ pub enum Body {
     Read { number: u64, position: Position, is_careful: bool, requests: Bytes },
     /// A checksum of each reply, or none at all if the sender cannot tell.
     ReadChecksums { number: u64, checksums: Vec<Option<u64>> },
+    /// The leader asks the receiver to send its copy to `to`, once that has the entry at `least`. A
+    /// repeat asks how that stands.
+    SendSnapshot { to: ReplicaId, least: u64, is_urgent: bool },
+    /// How that transfer has ended, or `None` while it goes on.
+    SnapshotStatus { to: ReplicaId, ending: Option<Ending> },
+}
+
+/// How an attempt to send a snapshot has ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// It has arrived, or nothing has come of it.
+    Final,
+    /// It got further and then broke off. Only the same sender can go on from there.
+    Resumable,
 }
 
 impl Envelope {

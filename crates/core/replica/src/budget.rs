@@ -326,7 +326,8 @@ impl Budget {
 
     /// Whether a hot group has had a slot in the last second.
     pub fn has_hot_work(&self, now: Moment) -> bool {
-        Moment(self.hot_work.booked_until.load(Relaxed)) + Duration::from_secs(1) > now
+        let until = self.hot_work.booked_until.load(Relaxed);
+        until > 0 && Moment(until) + Duration::from_secs(1) > now
     }
 
     /// Lets hot groups have only this fraction of their limit.

@@ -226,7 +226,9 @@ impl<T> Replica<T> {
                 member.restore(*snapshot, &mut self.writes, turn)
             }
             (Input::Review, Occupant::Awake(member)) => member.review(),
-            (Input::SnapshotEnded(to), Occupant::Awake(member)) => member.snapshot_ended(to, turn),
+            (Input::SnapshotEnded(to, how), Occupant::Awake(member)) => {
+                member.snapshot_ended(to, how, turn)
+            }
             (Input::EntriesEnded(to, delivery), Occupant::Awake(member)) => {
                 member.entries_ended(to, delivery, turn)
             }
@@ -252,7 +254,7 @@ impl<T> Replica<T> {
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
             (Input::Drafted(_) | Input::Readout(_) | Input::Adopt(_) | Input::Resume(_), _) => {}
-            (Input::SnapshotEnded(_) | Input::EntriesEnded(..), _) => {}
+            (Input::SnapshotEnded(..) | Input::EntriesEnded(..), _) => {}
             (Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }
     }
@@ -316,7 +318,7 @@ impl<T> Replica<T> {
     fn admit(&mut self, snapshot: Snapshot, turn: &mut Turn<'_, T>) {
         if !self.awaits(snapshot.applied.replica, turn)
             || !snapshot.is_sound()
-            || turn.world.shuts_out(turn.group, snapshot.from)
+            || snapshot.is_shut_out(turn)
         {
             return turn.discard(&snapshot);
         }

@@ -1,5 +1,6 @@
 //! A copy of a group on its way to another member.
 
+use crate::{Turn, consensus::Consensus};
 use quillmark_model::{Applied, Position, ReplicaId};
 
 /// Asks for the group's current copy to be sent to another replica.
@@ -8,7 +9,9 @@ use quillmark_model::{Applied, Position, ReplicaId};
 pub struct SnapshotOrder {
     pub from: ReplicaId,
     pub to: ReplicaId,
-    /// The term that the sender leads, or [`Self::NO_TERM`].
+    /// Who gave the order, and gets the acknowledgement. It may be the sender itself.
+    pub leader: ReplicaId,
+    /// The term that it leads, or [`Self::NO_TERM`].
     pub term: u64,
     /// Whether the group can commit nothing until it arrives. An order that becomes so is repeated.
     pub is_urgent: bool,
@@ -20,6 +23,22 @@ impl SnapshotOrder {
     /// Marks a copy from a candidate, for a voter that has none and so cannot vote. It holds only what
     /// is committed, so any member can give it. It names no leader, and replaces no other copy.
     pub const NO_TERM: u64 = 0;
+
+    /// For the member that `sender` belongs to, in its present term.
+    pub(crate) fn new(
+        sender: &Consensus,
+        leader: ReplicaId,
+        to: ReplicaId,
+        is_urgent: bool,
+    ) -> Self {
+        let is_move = !sender.membership().votes(to);
+        SnapshotOrder { from: sender.id(), to, leader, term: sender.term(), is_urgent, is_move }
+    }
+
+    /// Whether a follower is to send it.
+    pub fn is_delegated(&self) -> bool {
+        self.from != self.leader
+    }
 }
 
 /// A received snapshot.
@@ -27,6 +46,8 @@ impl SnapshotOrder {
 pub struct Snapshot {
     /// The member that sent it.
     pub from: ReplicaId,
+    /// As in its order.
+    pub leader: ReplicaId,
     /// As in its order.
     pub term: u64,
     /// The sender's record, renamed to the receiving replica and its new copy.
@@ -36,6 +57,11 @@ pub struct Snapshot {
 impl Snapshot {
     pub(crate) fn is_from_leader(&self) -> bool {
         self.term != SnapshotOrder::NO_TERM
+    }
+
+    /// Whether the member that sent it, or the one that ordered it, must be ignored.
+    pub(crate) fn is_shut_out<T>(&self, turn: &Turn<'_, T>) -> bool {
+        [self.from, self.leader].into_iter().any(|id| turn.world.shuts_out(turn.group, id))
     }
 
     /// A term that its sender had reached.

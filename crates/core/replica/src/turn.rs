@@ -5,7 +5,7 @@ use crate::{
 };
 use quillmark_ledger::Adoption;
 use quillmark_model::{
-    Body, CopyId, Data, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
+    Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
     ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
@@ -33,7 +33,7 @@ pub enum Input<T> {
     /// A snapshot has arrived, and its copy is durable.
     Snapshot(Box<Snapshot>),
     /// The [`SnapshotOrder`](crate::SnapshotOrder) for this replica has been carried out, or has failed.
-    SnapshotEnded(ReplicaId),
+    SnapshotEnded(ReplicaId, Ending),
     /// The same for an [`EntriesOrder`](crate::EntriesOrder).
     EntriesEnded(ReplicaId, Delivery),
     /// The metadata group has answered this boot since it was asked about this round of reads.

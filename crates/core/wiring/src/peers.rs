@@ -28,6 +28,7 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
         let handling = match envelope.body {
             // No client waits for a follower to learn what is committed.
             Body::Notice { .. } => Handling::Lazy,
+            Body::SendSnapshot { .. } | Body::SnapshotStatus { .. } => Handling::Lazy,
             Body::AppendAccepted { .. } => Handling::Answer,
             _ => Handling::Prompt,
         };

@@ -8,8 +8,9 @@ use crate::{
     Io, Mail,
     custody::{self, Recipient, Withheld},
 };
+use quillmark_copies::adoption::is_adopted;
 use quillmark_ledger::Adoption;
-use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId, Stamp, World};
+use quillmark_model::{Applied, CopyId, Data, Ending, GroupId, NodeId, ReplicaId, Stamp, World};
 use quillmark_replica::{Input, Snapshot, SnapshotOrder};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub struct Header {
     pub stamp: Stamp,
     pub group: GroupId,
     pub to: ReplicaId,
+    pub leader: ReplicaId,
     pub term: u64,
     pub is_urgent: bool,
     /// The sender's own record.
@@ -42,6 +44,10 @@ pub fn check_sender(
     if applied.replica != order.from {
         return Err("the sender has been replaced");
     }
+    // No receiver can prove such a copy, and only a leader compares it with the others.
+    if order.is_delegated() && !is_adopted(applied) {
+        return Err("only a leader sends a copy that is not adopted");
+    }
     custody::check(io, data, group, applied, Recipient::Member).map_err(Withheld::reason)
 }
 
@@ -52,8 +58,8 @@ pub fn check_receiver(io: &impl Io, order: SnapshotOrder) -> Result<(), &'static
 
 /// Tells the replica that its order is over: at once if it failed, and else [`INSTALL_ALLOWANCE`]
 /// after the receiver had it all.
-pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId) {
-    io.post([Mail::signal(group, Input::SnapshotEnded(to))]);
+pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId, how: Ending) {
+    io.post([Mail::signal(group, Input::SnapshotEnded(to, how))]);
 }
 
 /// Tells `replica` that its copy is damaged, so that it asks its leader for another.
@@ -74,8 +80,8 @@ pub fn adopt(io: &impl Io, group: GroupId, adoption: Adoption) {
 impl Header {
     /// The header of the copy that `applied` describes.
     pub fn new(io: &impl Io, group: GroupId, order: SnapshotOrder, applied: Applied) -> Header {
-        let SnapshotOrder { to, term, is_urgent, .. } = order;
-        Header { stamp: io.stamp(), group, to, term, is_urgent, applied }
+        let SnapshotOrder { to, leader, term, is_urgent, .. } = order;
+        Header { stamp: io.stamp(), group, to, leader, term, is_urgent, applied }
     }
 
     /// Whether to take this snapshot from `peer`.
@@ -87,9 +93,10 @@ impl Header {
 
     /// Hands the snapshot to its replica. The contents must be whole and durable as `copy`.
     pub fn deliver(self, io: &impl Io, copy: CopyId) {
-        let Header { group, to, term, applied, .. } = self;
+        let Header { group, to, leader, term, applied, .. } = self;
         let from = applied.replica;
-        let snapshot = Snapshot { from, term, applied: Applied { replica: to, copy, ..applied } };
+        let snapshot =
+            Snapshot { from, leader, term, applied: Applied { replica: to, copy, ..applied } };
         io.post([Mail::signal(group, Input::Snapshot(Box::new(snapshot)))]);
     }
 }

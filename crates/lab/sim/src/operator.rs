@@ -102,7 +102,11 @@ impl Simulation {
             membership: Membership::bootstrap([from, replica].into_iter().collect()),
             summary: Bytes::new(),
         };
-        self.post(node, group, Input::Snapshot(Box::new(Snapshot { from, term, applied })));
+        self.post(
+            node,
+            group,
+            Input::Snapshot(Box::new(Snapshot { from, leader: from, term, applied })),
+        );
         if group != METADATA_GROUP {
             let read = self.begin_operation(group, None, SECOND);
             let (attempt, request) = self.oracle.history.attempt(read);

@@ -37,6 +37,8 @@ fn three_thousand_seeds_keep_every_promise() {
         "replicas: held up by a floor",
         "replicas: paced writes",
         "replicas: snapshots received",
+        "replicas: snapshots received from a follower",
+        "replicas: snapshots that a follower failed to send",
         "replies: busy",
         "replies: expired",
         "replies: outcome unknown",

@@ -4,13 +4,13 @@
 use super::{
     lag::Lag,
     refill::{Pursuit, Refill},
+    senders::{Lost, Senders},
     voice::Voice,
 };
 use crate::{
-    Budget, Delivery, EntriesOrder, SnapshotOrder, SpoolTask, Task, Turn, budget::BackgroundTask,
-    consensus::Consensus,
+    Budget, Delivery, EntriesOrder, SpoolTask, Turn, budget::BackgroundTask, consensus::Consensus,
 };
-use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Urgency};
+use quillmark_model::{Ending, METADATA_GROUP, Moment, ReplicaId, Urgency};
 use std::{mem, time::Duration};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -41,6 +41,8 @@ pub(super) struct Laggard {
     pursuit: Option<Box<Pursuit>>,
     /// From its first snapshot until it has nearly caught up.
     refill: Option<Box<Refill>>,
+    /// From the order of a snapshot until it has made progress.
+    senders: Option<Box<Senders>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,6 +83,7 @@ impl Laggard {
             voice: Voice::Unheard,
             pursuit: None,
             refill: None,
+            senders: None,
         }
     }
 
@@ -141,11 +144,41 @@ impl Laggard {
         }
     }
 
+    /// Takes the word of `sender` that its snapshot has ended, or else that it goes on.
+    pub(super) fn note_snapshot_status<T>(
+        &mut self,
+        sender: ReplicaId,
+        ending: Option<Ending>,
+        consensus: &Consensus,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let Some(senders) = self.awaiting(sender) else { return };
+        let Some(ending) = ending else { return senders.reassure(turn.now) };
+        self.end_snapshot(ending, consensus, turn);
+        self.voice = Voice::Unheard;
+    }
+
+    /// Its senders, if it waits for a snapshot from this one.
+    fn awaiting(&mut self, sender: ReplicaId) -> Option<&mut Senders> {
+        let is_waiting = matches!(self.wait, Wait::Snapshot { .. });
+        self.senders.as_deref_mut().filter(|it| is_waiting && it.is_chosen(sender))
+    }
+
     /// A follower that asked for it may have put its copy back in service since, and only a probe shows that.
-    pub(super) fn snapshot_ended<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
-        if self.probe_in_place_of_snapshot(consensus, turn).is_some() {
-            self.voice = Voice::Unheard;
+    fn end_snapshot<T>(
+        &mut self,
+        ending: Ending,
+        consensus: &Consensus,
+        turn: &mut Turn<'_, T>,
+    ) -> Moment {
+        if !self.senders.as_mut().is_some_and(|it| it.end(ending, consensus.id())) {
+            return self.probe(consensus, turn);
         }
+        // The wait grows once in each round of the senders, since the leader may be the only one that can.
+        let retries = mem::take(&mut self.retries);
+        let until = self.probe(consensus, turn);
+        self.retries = self.retries.max(retries);
+        until
     }
 
     /// Notes any message from it. A snapshot that waited for one is then due.
@@ -155,13 +188,14 @@ impl Laggard {
         }
     }
 
-    /// For a condemned leader, which can send no snapshot. The follower may hold more than it is known to.
+    /// For a condemned leader, which cannot send its copy. The follower may hold more than it is known to.
     pub(super) fn probe_in_place_of_snapshot<T>(
         &mut self,
         consensus: &Consensus,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        matches!(self.wait, Wait::Snapshot { .. }).then(|| self.probe(consensus, turn))
+        self.awaiting(consensus.id())?;
+        Some(self.end_snapshot(Ending::Final, consensus, turn))
     }
 
     fn probe<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) -> Moment {
@@ -215,15 +249,17 @@ impl Laggard {
                 Wait::Slot(turn.budget.book_background_task(BackgroundTask::CatchUp, turn.now));
         }
         let is_due = match self.wait {
-            Wait::Snapshot { is_urgent: false } if self.blocks_group(consensus, turn) => {
-                self.order_snapshot(consensus, turn);
-                return None;
+            Wait::Snapshot { is_urgent } => {
+                if !is_urgent && self.blocks_group(consensus, turn) {
+                    self.order_snapshot(consensus, turn);
+                }
+                return self.next_look(consensus, turn);
             }
             Wait::Entries { is_urgent: false, .. } if self.blocks_group(consensus, turn) => {
                 self.order_entries(consensus, turn);
                 return None;
             }
-            Wait::Snapshot { .. } | Wait::Entries { .. } => return None,
+            Wait::Entries { .. } => return None,
             _ if !turn.is_present(self.id) => {
                 consensus.suspend(self.id);
                 (self.wait, self.retries, self.voice) = (Wait::Return, 0, Voice::Unheard);
@@ -247,8 +283,18 @@ impl Laggard {
         } else if is_due || self.is_about_to_answer() {
             self.begin_transfer(consensus, is_due, has_spool, turn);
         }
+        self.next_look(consensus, turn)
+    }
+
+    /// When the present wait ends, or the snapshot's sender is next to be asked. One that is lost is given up.
+    fn next_look<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) -> Option<Moment> {
         match self.wait {
             Wait::Answer(until) | Wait::Receipt { until, .. } => Some(until),
+            Wait::Snapshot { is_urgent } => {
+                let watched = self.senders.as_mut()?.watch((self.id, is_urgent), consensus, turn);
+                watched
+                    .unwrap_or_else(|Lost| Some(self.end_snapshot(Ending::Final, consensus, turn)))
+            }
             _ => None,
         }
     }
@@ -277,6 +323,7 @@ impl Laggard {
         };
         self.matched = matched;
         if has_answered {
+            self.senders.take_if(|_| matched > 0 && has_moved);
             self.begin_afresh(now);
         }
     }
@@ -341,11 +388,8 @@ impl Laggard {
             self.probe(consensus, turn);
             return;
         }
-        let (from, to, term) = (consensus.id(), self.id, consensus.term());
         let is_urgent = self.blocks_group(consensus, turn);
-        let is_move = !consensus.membership().votes(to);
-        let order = SnapshotOrder { from, to, term, is_urgent, is_move };
-        turn.hand_to_applier(Task::SendSnapshot(order));
+        self.senders.get_or_insert_default().order((self.id, is_urgent), consensus, turn);
         self.wait = Wait::Snapshot { is_urgent };
     }
 

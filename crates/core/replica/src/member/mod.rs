@@ -3,6 +3,7 @@
 mod agreement;
 mod answers;
 mod condition;
+mod delegation;
 mod drafting;
 mod election;
 mod followers;
@@ -20,6 +21,7 @@ mod requests;
 mod retention;
 mod roles;
 mod rounds;
+mod senders;
 mod sweep;
 mod voice;
 mod waiting;
@@ -31,13 +33,14 @@ use crate::{
     writes::Writes,
 };
 use agreement::Agreement;
+use delegation::Delegations;
 use election::Election;
 use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
 use quillmark_ledger::Adoption;
 use quillmark_model::{
-    Body, BootId, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
+    Body, BootId, Ending, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
     Receipt, ReplicaId, Urgency,
 };
 use readings::Readings;
@@ -72,6 +75,7 @@ pub(crate) struct Member<T> {
 struct Lasting {
     election: Election,
     followers: Followers,
+    delegations: Option<Box<Delegations>>,
     leader_transfer: LeaderTransfer,
     pace: Pace,
     /// When the move that the map wants may begin.
@@ -207,11 +211,22 @@ impl<T> Member<T> {
         self.reviewing = true;
     }
 
-    pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, turn: &mut Turn<'_, T>) {
+    pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, how: Ending, turn: &mut Turn<'_, T>) {
+        self.end_delegation(to, how, turn);
+        self.note_snapshot_status(self.id(), to, Some(how), turn);
+    }
+
+    fn note_snapshot_status(
+        &mut self,
+        sender: ReplicaId,
+        to: ReplicaId,
+        ending: Option<Ending>,
+        turn: &mut Turn<'_, T>,
+    ) {
         if self.leads(to)
             && let Some(laggard) = self.lasting.followers.laggard_mut(to)
         {
-            laggard.snapshot_ended(&self.consensus, turn);
+            laggard.note_snapshot_status(sender, ending, &self.consensus, turn);
         }
     }
 
@@ -235,6 +250,7 @@ impl<T> Member<T> {
             self.hand_committed(writes.is_idle(), turn);
             self.work_out(turn);
         }
+        self.tend_delegations(writes.is_restoring(), turn);
         self.requests.expire(&mut self.consensus, turn);
         if self.consensus.is_leader() {
             self.tend_rounds(turn);

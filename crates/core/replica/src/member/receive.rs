@@ -48,6 +48,13 @@ impl<T> Member<T> {
                 let question = Question { leader: self.id(), term, number };
                 return self.requests.rounds.note_other(question, from, checksums.clone());
             }
+            &Body::SendSnapshot { to, least, is_urgent } if term == self.consensus.term() => {
+                let order = SnapshotOrder::new(&self.consensus, from, to, is_urgent);
+                return self.take_order(order, least, turn);
+            }
+            &Body::SnapshotStatus { to, ending } if term == self.consensus.term() => {
+                return self.note_snapshot_status(from, to, ending, turn);
+            }
             Body::NotLeading if term >= self.consensus.term() => {
                 return self.lasting.election.disown(from);
             }
@@ -80,8 +87,8 @@ impl<T> Member<T> {
                 return self.consensus.rewind(from, *last);
             }
             Body::Behind { last: 0 } if self.seeks_vote_of(from, turn) => {
-                let (from, to, term) = (self.id(), from, SnapshotOrder::NO_TERM);
-                let order = SnapshotOrder { from, to, term, is_urgent: true, is_move: false };
+                let order = SnapshotOrder::new(&self.consensus, self.id(), from, true);
+                let order = SnapshotOrder { term: SnapshotOrder::NO_TERM, ..order };
                 return turn.hand_to_applier(Task::SendSnapshot(order));
             }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.
@@ -193,14 +200,14 @@ impl<T> Member<T> {
             commit: position.index,
             settled: 0,
         };
-        let append = Envelope::new(turn.group, snapshot.from, self.id(), snapshot.term, body);
+        let append = Envelope::new(turn.group, snapshot.leader, self.id(), snapshot.term, body);
         let current =
             snapshot.term >= self.consensus.term() + u64::from(self.consensus.is_leader());
         if !(current
             && snapshot.is_from_leader()
             && snapshot.applied.replica == self.id()
             && snapshot.is_sound()
-            && !turn.world.shuts_out(turn.group, snapshot.from)
+            && !snapshot.is_shut_out(turn)
             && self.consensus.is_plausible(&append))
         {
             return turn.discard(&snapshot);
@@ -217,13 +224,13 @@ impl<T> Member<T> {
         assert!(kept.iter().all(Command::is_intact), "an entry has been damaged in memory");
         (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
         self.lasting.forget_drafts();
-        self.requests.abandon(snapshot.from.node(), turn);
+        self.requests.abandon(snapshot.leader.node(), turn);
         self.consensus =
             Dormant::new(snapshot.applied.clone(), self.consensus.hard_state(), kept).wake();
         self.adopt(snapshot, writes, turn);
     }
 
-    /// Records that this member's log now starts at `snapshot`, and then tells a leader that sent it.
+    /// Records that this member's log now starts at `snapshot`, and then tells a leader that ordered it.
     pub(crate) fn adopt(
         &mut self,
         snapshot: Snapshot,
@@ -231,12 +238,12 @@ impl<T> Member<T> {
         turn: &mut Turn<'_, T>,
     ) {
         let is_from_leader = snapshot.is_from_leader();
-        let Snapshot { from, term, applied } = snapshot;
+        let Snapshot { leader, term, applied, .. } = snapshot;
         let mut held = Vec::new();
         if is_from_leader {
-            self.lasting.election.follow(from, turn.world);
+            self.lasting.election.follow(leader, turn.world);
             let body = Body::AppendAccepted { index: applied.position.index };
-            let envelope = Envelope::new(turn.group, self.id(), from, term, body);
+            let envelope = Envelope::new(turn.group, self.id(), leader, term, body);
             held.push(Envelope { opinion: self.opinion(), ..envelope });
         }
         let first_index = applied.position.index + 1;

@@ -49,10 +49,11 @@ impl<T> Member<T> {
         }
         turn.hand_to_applier(Task::Resume);
         self.review();
-        // A leader may be waiting for the end of a snapshot that its applier never passed on.
+        // Its applier has passed on no order meanwhile. A leader keeps the lead and its count of failures,
+        // or one whose copy stops again and again would never make way.
+        self.lasting.delegations = None;
         if self.consensus.is_leader() {
-            self.lasting.election.stand();
-            self.resign(turn);
+            self.lasting.followers.probe_in_place_of_snapshots(&self.consensus, turn);
         }
     }
 

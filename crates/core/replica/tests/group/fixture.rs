@@ -317,12 +317,12 @@ impl Group {
 
     /// Carries out an order, all but the arrival.
     pub(crate) fn take_snapshot(&mut self) -> Snapshot {
-        let SnapshotOrder { from, to, term, .. } =
+        let SnapshotOrder { from, to, leader, term, .. } =
             self.orders.pop().expect("a snapshot was ordered");
         let source = self.node(from.node()).data.clone();
         let (applied, copy) = (source.applied(GROUP).unwrap(), CopyId(self.now.0 + 1));
         self.node(to.node()).data.stage(GROUP, copy, source.contents(GROUP, applied.copy));
-        Snapshot { from, term, applied: Applied { replica: to, copy, ..applied } }
+        Snapshot { from, leader, term, applied: Applied { replica: to, copy, ..applied } }
     }
 
     pub(crate) fn deliver_snapshot(&mut self, snapshot: Snapshot) {

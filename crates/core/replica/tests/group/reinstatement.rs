@@ -4,7 +4,7 @@ use crate::{
     fixture::{Group, id, written_once},
     scrubbing::settle,
 };
-use quillmark_model::{CopyId, Data, NodeId};
+use quillmark_model::{CopyId, Data, Ending, NodeId};
 use quillmark_replica::{Input, Role};
 
 /// Node 2 is condemned, and misses three acknowledged writes. Then node 1 is too, and node 3 is lost.
@@ -20,7 +20,7 @@ fn with_two_condemned_copies() -> Group {
     group.boots[3] = None;
     group.orders.clear();
     group.turn(1, Some(Input::Condemn(id(1))));
-    group.turn(1, Some(Input::SnapshotEnded(id(2))));
+    group.turn(1, Some(Input::SnapshotEnded(id(2), Ending::Final)));
     group
 }
 

@@ -7,7 +7,7 @@ use crate::{
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_ledger::{Adoption, Sums};
-use quillmark_model::{Body, Envelope};
+use quillmark_model::{Body, Ending, Envelope};
 use quillmark_proto::Op;
 use quillmark_replica::{Input, Revival, Role};
 use std::mem;
@@ -81,7 +81,7 @@ fn a_copy_that_resumes_is_second_copy_again_though_no_snapshot_can_be_sent() {
         for _ in 0..100 {
             group.deliver(|it| it.to != id(3));
             for order in mem::take(&mut group.orders) {
-                group.turn(1, Some(Input::SnapshotEnded(order.to)));
+                group.turn(1, Some(Input::SnapshotEnded(order.to, Ending::Final)));
             }
             group.wait(A_WHILE / 50);
         }

@@ -2,8 +2,8 @@
 
 use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
 use quillmark_model::{
-    Applied, Body, BootId, CopyId, Data, Entry, EntryKind, LogRecord, NodeId, ReplicaId, Stored,
-    Strain,
+    Applied, Body, BootId, CopyId, Data, Ending, Entry, EntryKind, LogRecord, NodeId, ReplicaId,
+    Stored, Strain,
 };
 use quillmark_proto::refusal::Reason;
 use quillmark_replica::{Input, Limits, Role, Snapshot, is_loadable};
@@ -17,7 +17,7 @@ pub(crate) fn settle(group: &mut Group, is_up: impl Fn(NodeId) -> bool) -> Vec<(
         if let Some(order) = group.orders.last().copied() {
             transfers.push((order.from.node(), order.to.node()));
             group.send_snapshot();
-            group.turn(order.from.node(), Some(Input::SnapshotEnded(order.to)));
+            group.turn(order.from.node(), Some(Input::SnapshotEnded(order.to, Ending::Final)));
         }
         group.wait(A_WHILE / 50);
     }

@@ -1,7 +1,7 @@
 //! Ways in which the Raft library, used without ticks, goes wrong or gets stuck.
 
 use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
-use quillmark_model::{Body, Envelope, LogRecord, Position};
+use quillmark_model::{Body, Ending, Envelope, LogRecord, Position};
 use quillmark_replica::{Input, Limits, Role};
 use std::time::Duration;
 
@@ -247,7 +247,7 @@ fn a_move_finishes_without_clients_and_despite_a_lost_snapshot() {
     group.move_away(3);
     group.deliver_all();
     assert!(group.orders.pop().is_some());
-    group.turn(1, Some(Input::SnapshotEnded(id(4))));
+    group.turn(1, Some(Input::SnapshotEnded(id(4), Ending::Final)));
     group.wait(A_WHILE);
     group.send_snapshot();
     group.deliver_all();
@@ -273,7 +273,7 @@ fn a_group_that_outruns_its_snapshot_is_slowed_until_one_arrives_in_time() {
         assert!(write_for_a_second(&mut group) > 0);
         group.deliver_snapshot(snapshot);
         group.deliver_all();
-        group.turn(1, Some(Input::SnapshotEnded(id(4))));
+        group.turn(1, Some(Input::SnapshotEnded(id(4), Ending::Final)));
         write_for_a_second(&mut group);
     }
     assert_eq!(group.sealed.first(), Some(&(0, 2)));

@@ -5,10 +5,10 @@
 
 use crate::fixture::{Group, envelope, id};
 use bytes::Bytes;
-use proptest::{collection::vec, prelude::*};
+use proptest::{collection::vec, prelude::*, sample::select};
 use quillmark_ledger::Command;
 use quillmark_model::{
-    Body, Data, Entry, EntryKind, Envelope, Membership, NodeId, Opinion, Position, Receipt,
+    Body, Data, Ending, Entry, EntryKind, Envelope, Membership, NodeId, Opinion, Position, Receipt,
     ReplicaId,
 };
 use std::time::Duration;
@@ -68,6 +68,10 @@ fn body() -> impl Strategy<Value = Body> {
         ),
         1 => (number(), vec(any::<Option<u64>>(), 0..3))
             .prop_map(|(number, checksums)| Body::ReadChecksums { number, checksums }),
+        1 => (1..6u32, number(), any::<bool>())
+            .prop_map(|(to, least, is_urgent)| Body::SendSnapshot { to: id(to), least, is_urgent }),
+        1 => (1..6u32, select(&[None, Some(Ending::Final), Some(Ending::Resumable)][..]))
+            .prop_map(|(to, ending)| Body::SnapshotStatus { to: id(to), ending }),
         1 => Just(Body::AskReceipt),
         1 => Just(Body::Receipt),
         1 => Just(Body::TimeoutNow),

@@ -141,7 +141,7 @@ impl Simulation {
             Step::EndEntries(group, to, how) => self.wire(node, |io| ended(io, group, to, how)),
             Step::SendSnapshot(group, order) => self.send_snapshot(node, group, order),
             Step::StageSnapshot(transfer) => self.stage_snapshot(node, *transfer),
-            Step::EndSnapshot(group, to) => self.end_snapshot(node, group, to),
+            Step::EndSnapshot(group, to, how) => self.end_snapshot(node, group, to, how),
             Step::Scrub => self.scrub(node),
             Step::Prove(group) => self.prove_own_copy(node, group),
             Step::Care(group, copy, step) => self.take_step_of_care(node, group, copy, step),

@@ -6,7 +6,7 @@ use crate::{
     world::{Event, Packet, Step, Transfer},
 };
 use quillmark_copies::Tally;
-use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId};
+use quillmark_model::{Applied, CopyId, Data, Ending, GroupId, NodeId, ReplicaId};
 use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
 use std::mem;
@@ -14,6 +14,7 @@ use std::mem;
 impl Simulation {
     pub(super) fn send_snapshot(&mut self, node: NodeId, group: GroupId, order: SnapshotOrder) {
         let duration = self.rng.duration(100..500 * MILLISECOND);
+        let mut ending = Ending::Final;
         if self.process(node).data.is_unreadable(group) {
             self.wire(node, |io| condemn(io, group, order.from));
         } else if let Some(applied) = self.process(node).data.applied(group)
@@ -32,8 +33,13 @@ impl Simulation {
             if self.transmit(node, order.to.node(), Packet::Snapshot(transfer), duration) {
                 return;
             }
+            if duration > 400 * MILLISECOND {
+                ending = Ending::Resumable;
+            }
         }
-        self.later(node, duration, Step::EndSnapshot(group, order.to));
+        self.counts
+            .add("replicas: snapshots that a follower failed to send", order.is_delegated().into());
+        self.later(node, duration, Step::EndSnapshot(group, order.to, ending));
     }
 
     fn may_send(
@@ -51,13 +57,23 @@ impl Simulation {
             && !self.awaits_adoption(node, group, applied, order.to)
     }
 
-    pub(super) fn end_snapshot(&mut self, node: NodeId, group: GroupId, to: ReplicaId) {
-        self.wire(node, |io| ended(io, group, to));
+    pub(super) fn end_snapshot(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        to: ReplicaId,
+        how: Ending,
+    ) {
+        self.wire(node, |io| ended(io, group, to, how));
     }
 
     pub(crate) fn receive_snapshot(&mut self, from: NodeId, to: NodeId, transfer: Box<Transfer>) {
         let header = &transfer.header;
-        let end = Event::Step(from, header.stamp.boot, Step::EndSnapshot(header.group, header.to));
+        let end = Event::Step(
+            from,
+            header.stamp.boot,
+            Step::EndSnapshot(header.group, header.to, Ending::Final),
+        );
         let accepted =
             self.running(to).is_some() && self.wire(to, |io| header.is_expected(io, from));
         if accepted {
@@ -80,7 +96,11 @@ impl Simulation {
             self.counts.note("replicas: snapshots refused");
             let sender = header.applied.replica.node();
             // The sender is told at once.
-            let end = Event::Step(sender, header.stamp.boot, Step::EndSnapshot(group, header.to));
+            let end = Event::Step(
+                sender,
+                header.stamp.boot,
+                Step::EndSnapshot(group, header.to, Ending::Final),
+            );
             self.event_queue.after(MILLISECOND, end);
             if self.running(sender).is_some() {
                 self.prove_soon(sender, group);
@@ -89,6 +109,8 @@ impl Simulation {
         }
         trace!(self, "node {node} stages group {} for {:?} {position:?}", group as i64, header.to);
         self.counts.note("replicas: snapshots received");
+        let is_delegated = header.leader != header.applied.replica;
+        self.counts.add("replicas: snapshots received from a follower", is_delegated.into());
         let copy = CopyId(self.rng.any());
         self.process(node).data.stage(group, copy, contents);
         self.machine(node).disk.flushed = self.process(node).data.clone();

@@ -31,7 +31,7 @@ impl Simulation {
     }
 
     /// Changes or drops the first record of a section of group 0.
-    fn spoil(
+    pub(super) fn spoil(
         &mut self,
         node: NodeId,
         section: u8,
@@ -145,20 +145,37 @@ fn a_laggard_catches_up_though_an_entry_in_the_spool_is_damaged() {
     }
 }
 
+/// Only the member that the leader does not reach can supply the laggard.
+fn damaged_leader_that_reaches_only_a_laggard(seed: u64) -> Simulation {
+    let adjust = |it: &mut Scenario| (it.limits.group_log_bytes, it.spool_bytes) = (0, 0);
+    let mut simulation = Simulation::vulnerable(seed, adjust);
+    let [leader, follower, laggard] = simulation.nodes_of(0)[..] else { unreachable!() };
+    simulation.starve(0, laggard);
+    assert!((0..20).all(|_| simulation.takes_write(0, 0, SECOND)));
+    simulation.run_for(SECOND);
+    simulation.spoil(leader, section::NUMBERS, None, Some("101"));
+    simulation.begin_absence(Absence::Cut(vec![(leader, follower), (follower, leader)]));
+    simulation.prove_own_copy(leader, 0);
+    simulation.network.filters.clear();
+    simulation
+}
+
 #[test]
 fn a_damaged_leader_that_reaches_only_a_laggard_makes_way_for_one_that_can_supply_it() {
-    for seed in 0..SEEDS {
-        let adjust = |it: &mut Scenario| (it.limits.group_log_bytes, it.spool_bytes) = (0, 0);
-        let mut simulation = Simulation::vulnerable(seed, adjust);
-        let [leader, follower, laggard] = simulation.nodes_of(0)[..] else { unreachable!() };
-        simulation.starve(0, laggard);
-        assert!((0..20).all(|_| simulation.takes_write(0, 0, SECOND)));
-        simulation.run_for(SECOND);
-        simulation.spoil(leader, section::NUMBERS, None, Some("101"));
-        simulation.begin_absence(Absence::Cut(vec![(leader, follower), (follower, leader)]));
-        simulation.prove_own_copy(leader, 0);
-        simulation.network.filters.clear();
+    for mut simulation in (0..SEEDS).map(damaged_leader_that_reaches_only_a_laggard) {
         assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT));
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_damaged_leader_makes_way_though_its_copy_stops_and_resumes_again_and_again() {
+    for mut simulation in (0..SEEDS).map(damaged_leader_that_reaches_only_a_laggard) {
+        let leader = simulation.nodes_of(0)[0];
+        assert!((0..SERVICE_TIMEOUT / SECOND).any(|_| {
+            simulation.damage(leader, 0, Damage::Condemn);
+            simulation.takes_write(0, 0, SECOND)
+        }));
         simulation.recover_unaided();
     }
 }

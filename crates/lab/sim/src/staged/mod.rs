@@ -19,6 +19,7 @@ mod partings;
 mod reports;
 mod resignations;
 mod revivals;
+mod senders;
 mod service;
 mod silences;
 mod slow_disks;

@@ -2,7 +2,7 @@
 
 use super::{Absence, Fault, Packet, Transfer, Waiter};
 use crate::{disk::Disk, event_queue::Micros, oracle::OperationId};
-use quillmark_model::{BootId, CopyId, GroupId, NodeId, ReplicaId};
+use quillmark_model::{BootId, CopyId, Ending, GroupId, NodeId, ReplicaId};
 use quillmark_proto::{DiskName, ReviveRequest};
 use quillmark_replica::{Delivery, Effects, EntriesOrder, SnapshotOrder};
 
@@ -46,7 +46,7 @@ pub(crate) enum Step {
     EndEntries(GroupId, ReplicaId, Delivery),
     SendSnapshot(GroupId, SnapshotOrder),
     StageSnapshot(Box<Transfer>),
-    EndSnapshot(GroupId, ReplicaId),
+    EndSnapshot(GroupId, ReplicaId, Ending),
     Scrub,
     Prove(GroupId),
     Care(GroupId, CopyId, quillmark_copies::care::Step),

@@ -144,7 +144,14 @@ mod tests {
 
     fn order(is_urgent: bool) -> Order {
         let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-        Order::Snapshot(SnapshotOrder { from, to, term: 1, is_urgent, is_move: false })
+        Order::Snapshot(SnapshotOrder {
+            from,
+            to,
+            leader: from,
+            term: 1,
+            is_urgent,
+            is_move: false,
+        })
     }
 
     #[test]

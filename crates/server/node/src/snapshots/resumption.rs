@@ -23,7 +23,7 @@ pub(super) struct Interrupted {
 pub(super) type Partials = FxHashMap<GroupId, Partial>;
 
 pub(super) struct Partial {
-    /// The sender's, or 0 if it has no stream.
+    /// That of its order, or 0 if it has no stream.
     pub(super) term: u64,
     /// A later stream empties it, which ends the one before.
     pub(super) staging: Arc<Mutex<Option<Staging>>>,

@@ -1,4 +1,4 @@
-//! The leader's side of a snapshot.
+//! The sender's side of a snapshot.
 
 use super::{
     STRIDE_BYTES, cost_of,
@@ -13,8 +13,8 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_copies::Standing;
-use quillmark_model::{Applied, GroupId, ReplicaId, World};
-use quillmark_replica::{Delivery, Role, SnapshotOrder};
+use quillmark_model::{Applied, Ending, GroupId, ReplicaId, World};
+use quillmark_replica::{Delivery, Role, SnapshotOrder, Status};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::{
     Io,
@@ -41,13 +41,17 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(15);
 struct Sending {
     reader: SnapshotReader,
     is_resumable: bool,
+    /// Whether this attempt has sent more than a stride.
+    has_advanced: bool,
 }
 
+/// Sets `ending` if it has broken off, and is kept.
 pub(super) async fn send_snapshot(
     node: &Arc<Node>,
     group: GroupId,
     order: SnapshotOrder,
     lane: &mut Lane,
+    ending: &mut Ending,
 ) -> io::Result<Delivery> {
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
@@ -60,7 +64,7 @@ pub(super) async fn send_snapshot(
             reason = until_unwanted(node, group, order) => return Err(io::Error::other(reason)),
         },
     };
-    let mut sending = Sending { reader, is_resumable };
+    let mut sending = Sending { reader, is_resumable, has_advanced: false };
     let mut sent = sending.run(node, group, order, lane).await;
     // At once, or the room that has been made would go to entries which the snapshot replaces.
     if sent.as_ref().is_ok_and(|answer| *answer == frame::AGAIN) {
@@ -81,6 +85,9 @@ pub(super) async fn send_snapshot(
         && is_worth_keeping(node, group, sending.reader.applied())
     {
         set_aside(node, (group, order.to), sending.reader);
+        if sending.has_advanced {
+            *ending = Ending::Resumable;
+        }
     }
     sent.map(|_| Delivery::Through(through))
 }
@@ -125,7 +132,7 @@ impl Sending {
             node.metrics.snapshots_resumed.add(last_key.is_some().into());
             self.reader.seek(&last_key.map_or_else(Vec::new, |key| [&key[..], &[0]].concat()));
         }
-        let Sending { reader, is_resumable } = self;
+        let Sending { reader, is_resumable, has_advanced } = self;
         let mut read = || {
             let chunk = reader.next_chunk(CHUNK_BYTES).map_err(io::Error::other);
             chunk.map_err(|error| unreadable(node, group, applied, error)).transpose()
@@ -139,7 +146,7 @@ impl Sending {
             stream.send(chunk).await?;
         }
         if sent > STRIDE_BYTES {
-            *is_resumable = true;
+            (*is_resumable, *has_advanced) = (true, true);
             let (sender, mut chunks) = mpsc::channel::<io::Result<Bytes>>(CHUNKS_AHEAD);
             let (stream, mut looked_at) = (&mut stream, 0);
             let send_rest = async move {
@@ -207,9 +214,10 @@ fn check_still_wanted(
     order: SnapshotOrder,
 ) -> Result<(), &'static str> {
     let status = block_in_place(|| node.replicas.inspect(group, |replica| replica.status()));
-    let is_deposed = status.is_some_and(|it| (it.role, it.term) != (Role::Leader, order.term));
-    if is_deposed && order.term != SnapshotOrder::NO_TERM {
-        return Err("the sender no longer leads");
+    let holds =
+        |it: Status| it.term == order.term && (order.is_delegated() || it.role == Role::Leader);
+    if !status.is_none_or(holds) && order.term != SnapshotOrder::NO_TERM {
+        return Err("whoever ordered it no longer leads");
     }
     let outboxes = node.snapshots.outboxes.lock();
     let outbox = &outboxes[&(order.to.node(), Kind::Snapshots)];

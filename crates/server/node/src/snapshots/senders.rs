@@ -7,7 +7,7 @@ use super::{
     send::send_snapshot,
 };
 use crate::Node;
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{Ending, GroupId, NodeId};
 use quillmark_replica::Delivery;
 use quillmark_wiring::{
     snapshots::{self, INSTALL_ALLOWANCE},
@@ -32,8 +32,11 @@ async fn run(node: Arc<Node>, outbox: (NodeId, Kind), is_urgent: bool) {
     let (outboxes, mut lane) = (&node.snapshots.outboxes, Lane::new(outbox.0));
     let next_order = || outboxes.lock().get_mut(&outbox)?.next(is_urgent);
     while let Some((group, order)) = next_order() {
+        let mut ending = Ending::Final;
         let sent = match order {
-            Order::Snapshot(order) => send_snapshot(&node, group, order, &mut lane).await,
+            Order::Snapshot(order) => {
+                send_snapshot(&node, group, order, &mut lane, &mut ending).await
+            }
             Order::Entries(order) => entries::send(&node, group, order, &mut lane).await,
         };
         let delivery = sent.unwrap_or_else(|error| {
@@ -43,12 +46,12 @@ async fn run(node: Arc<Node>, outbox: (NodeId, Kind), is_urgent: bool) {
         let next = outboxes.lock().get_mut(&outbox).and_then(|it| it.finish(group, order.to()));
         match next.filter(|next| delivery == Delivery::Failed || next.term() != order.term()) {
             Some(next) => send(&node, group, next),
-            None => report(&node, group, order, delivery),
+            None => report(&node, group, order, delivery, ending),
         }
     }
 }
 
-fn report(node: &Arc<Node>, group: GroupId, order: Order, delivery: Delivery) {
+fn report(node: &Arc<Node>, group: GroupId, order: Order, delivery: Delivery, ending: Ending) {
     let Order::Snapshot(order) = order else {
         return spool::ended(&**node, group, order.to(), delivery);
     };
@@ -56,6 +59,6 @@ fn report(node: &Arc<Node>, group: GroupId, order: Order, delivery: Delivery) {
     let node = node.clone();
     tokio::spawn(async move {
         tokio::time::sleep(allowance).await;
-        snapshots::ended(&*node, group, order.to);
+        snapshots::ended(&*node, group, order.to, ending);
     });
 }

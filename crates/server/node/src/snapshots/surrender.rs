@@ -28,7 +28,7 @@ pub(super) async fn make_room(
 ) -> io::Result<bool> {
     let (group, began) = (header.group, Instant::now());
     let Ok(mut next) = node.snapshots.measuring.0.try_lock() else { return Ok(false) };
-    // Only a leader's snapshot replaces a copy.
+    // Only a snapshot that a leader has ordered replaces a copy.
     if next.is_some_and(|next| began < next) || header.term == SnapshotOrder::NO_TERM {
         return Ok(false);
     }

@@ -4,7 +4,7 @@
 use super::*;
 use crate::wire::hello::Purpose;
 use expect_test::expect_file;
-use quillmark_model::{Opinion, Receipt, Versions};
+use quillmark_model::{Ending, Opinion, Receipt, ReplicaId, Versions};
 
 fn every_message() -> Vec<Envelope> {
     let (early, late) = (Position { index: 300, term: 2 }, Position { index: 70_000, term: 3 });
@@ -28,6 +28,8 @@ fn every_message() -> Vec<Envelope> {
         Body::Receipt,
         Body::Read { number: 13, position: late, is_careful: true, requests: "data".into() },
         Body::ReadChecksums { number: 14, checksums: vec![Some(15), None] },
+        Body::SendSnapshot { to: ReplicaId::new(4, 2), least: 17, is_urgent: true },
+        Body::SnapshotStatus { to: ReplicaId::new(4, 2), ending: Some(Ending::Resumable) },
     ];
     let opinion = Some(Opinion { receipt: Receipt { position: late, hash: 16 }, is_agreed: true });
     bodies.map(|body| Envelope { body, opinion, ..append(Lane::Quiet, 3, 0) }).into()

@@ -1,0 +1,72 @@
+//! The snapshots that a follower sends by its leader's order.
+
+use super::Member;
+use crate::{SnapshotOrder, Task, Turn};
+use quillmark_model::{Body, Ending, ReplicaId, Urgency};
+
+/// One order at most for each receiver. A restart forgets them, and their transfers too.
+#[derive(Default)]
+pub(super) struct Delegations(Vec<Delegation>);
+
+struct Delegation {
+    order: SnapshotOrder,
+    /// The entry that the copy must reach first, until the order has gone to the applier.
+    awaited: Option<u64>,
+}
+
+impl<T> Member<T> {
+    /// Takes an order, or says how the same one stands. Its copy must reach the entry at `least`.
+    pub(super) fn take_order(&mut self, order: SnapshotOrder, least: u64, turn: &mut Turn<'_, T>) {
+        let delegations = &mut self.lasting.delegations.get_or_insert_default().0;
+        delegations.retain(|it| it.order.term == order.term);
+        let Some(place) = delegations.iter().position(|it| it.order.to == order.to) else {
+            return delegations.push(Delegation { order, awaited: Some(least) });
+        };
+        let Delegation { order: earlier, awaited } = &mut delegations[place];
+        if order.is_urgent && !earlier.is_urgent {
+            (*earlier, *awaited) = (order, awaited.or(Some(0)));
+        } else if awaited.is_none() {
+            // One that lags says nothing, and is passed over unless it catches up soon.
+            report(order, None, turn);
+        }
+    }
+
+    /// Passes on the orders that the copy is ready for, and drops those that it cannot carry out.
+    pub(super) fn tend_delegations(&mut self, is_restoring: bool, turn: &mut Turn<'_, T>) {
+        let Some(delegations) = &mut self.lasting.delegations else { return };
+        // The applier forgets its orders then.
+        let (consensus, is_unfit) = (&self.consensus, self.lasting.is_condemned || is_restoring);
+        delegations.0.retain_mut(|Delegation { order, awaited }| {
+            if order.term != consensus.term() {
+                return false;
+            }
+            let has_reached = awaited.is_none_or(|index| index <= consensus.agreed());
+            let is_named = consensus.membership().members().any(|id| id == order.to);
+            if is_unfit || has_reached && !is_named {
+                report(*order, Some(Ending::Final), turn);
+                return false;
+            }
+            if has_reached && awaited.take().is_some() {
+                let SnapshotOrder { leader, to, is_urgent, .. } = *order;
+                *order = SnapshotOrder::new(consensus, leader, to, is_urgent);
+                turn.hand_to_applier(Task::SendSnapshot(*order));
+            }
+            // A learner that has been promoted has its copy, and the leader needs no word of that.
+            !(has_reached && order.is_move && consensus.membership().votes(order.to))
+        });
+        self.lasting.delegations.take_if(|it| it.0.is_empty());
+    }
+
+    /// Tells the leader that the transfer to `to` is over, if it was the leader's order.
+    pub(super) fn end_delegation(&mut self, to: ReplicaId, how: Ending, turn: &mut Turn<'_, T>) {
+        let Some(delegations) = &mut self.lasting.delegations else { return };
+        for ended in delegations.0.extract_if(.., |it| it.order.to == to && it.awaited.is_none()) {
+            report(ended.order, Some(how), turn);
+        }
+    }
+}
+
+fn report<T>(order: SnapshotOrder, ending: Option<Ending>, turn: &mut Turn<'_, T>) {
+    let body = Body::SnapshotStatus { to: order.to, ending };
+    turn.send(order.from, order.leader, order.term, body, Urgency::Lazy);
+}
