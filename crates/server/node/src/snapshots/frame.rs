@@ -54,7 +54,7 @@ mod tests {
             Header { stamp, group: 7, to, leader: replica, term: 4, is_urgent: true, applied };
         let frame = encode(&Opening::Snapshot { header, is_resuming: true });
         expect_test::expect![
-            "00050607828040040181804009ac0204028180408280400000010101046865616401"
+            "00050607828040818040040181804009ac0204028180408280400000010101046865616401"
         ]
         .assert_eq(&format!("{frame:x}"));
     }
