@@ -1536,3 +1536,9 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | `a_prefetch_succeeds_only_if_nothing_would_wait_and_changes_nothing` | As strict for reads. The cases of writes went with their code: only reads are prefetched now. |
 | The replica's fixture | It adds a receipt to an acknowledgement as the wiring does, and no assertion changed. It never sends the late receipt, which is left to the simulator and to real nodes. |
 | The ceilings of a calm posting | **Raised,** for [a change of design](../47-drafts-and-receipts.md): pieces of mail from 10 to 13, and from 11 to 14 on real nodes, and turns in the apply pool from 0 to 6. Those of allocations were lowered. They stage no fault. |
+
+## When followers began to send snapshots
+
+| Test | Change |
+|---|---|
+| `a_copy_goes_on_after_its_receiver_was_cut_off_and_restarted` | It took the leader for the sender, which a leader that is leaving no longer is. Its followers now withhold snapshots, so that the leader sends, and the faults and demands are as they were. `a_copy_that_a_follower_sends_goes_on_too` demands the same of a follower. |
