@@ -72,6 +72,7 @@ impl Applier {
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
+            Task::Load(applied) => self.stored = Some(applied.clone()),
             Task::Install(applied) => {
                 data.install(group, applied);
                 *self = Applier { stored: Some(applied.clone()), ..Applier::default() };
@@ -171,7 +172,7 @@ impl Applier {
             };
             // One that was written just as the copy was condemned is met again when it resumes.
             if index_of(next) > stored.position.index {
-                context.data.write(context.group, &next.applied, &next.changes);
+                context.data.write_packed(context.group, &next.applied, next.changes());
                 if context.data.is_condemned(context.group, stored.copy) {
                     continue;
                 }

@@ -3,6 +3,7 @@
 
 use crate::headroom::Headroom;
 use quillmark_model::{GroupId, Moment, Strain};
+use quillmark_transactions::Clock;
 use std::{
     sync::{
         Arc,
@@ -148,6 +149,8 @@ pub struct Budget {
     strain: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
+    /// The node's ledger time.
+    pub clock: Clock,
 }
 
 impl Budget {
@@ -273,7 +276,8 @@ impl Budget {
         self.recent_sync_micros.store(time.as_micros() as usize, Relaxed);
     }
 
-    pub(crate) fn recent_sync(&self) -> Duration {
+    /// What was last said of that.
+    pub fn recent_sync(&self) -> Duration {
         Duration::from_micros(self.recent_sync_micros.load(Relaxed) as u64)
     }
 

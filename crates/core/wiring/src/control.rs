@@ -55,10 +55,10 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
             );
         }
         Action::Review(groups) => {
-            io.post(groups.into_iter().map(|group| Mail::signal(group, Input::Review)));
+            io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Review)));
         }
         Action::Enforce { groups, version } => {
-            io.post(groups.into_iter().map(|group| Mail::signal(group, Input::Enforce(version))));
+            io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Enforce(version))));
         }
         Action::Measure { requester, groups } => control.measure(requester, groups),
         Action::Metadata { token, request } => {
@@ -67,6 +67,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Word(from, word) => control.keep_word(from, word),
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
+        Action::Hear(horizon) => io.budget().clock.hear_of(horizon),
         Action::Rebuilt => control.drop_set_aside(),
         Action::CondemnMetadata => control.condemn_metadata(),
         Action::Stop(reason) => return Some(reason),

@@ -59,7 +59,7 @@ pub fn check_receiver(io: &impl Io, order: SnapshotOrder) -> Result<(), &'static
 /// Tells the replica that its order is over: at once if it failed, and else [`INSTALL_ALLOWANCE`]
 /// after the receiver had it all.
 pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId, how: Ending) {
-    io.post([Mail::signal(group, Input::SnapshotEnded(to, how))]);
+    io.post([Mail::chore(group, Input::SnapshotEnded(to, how))]);
 }
 
 /// Tells `replica` that its copy is damaged, so that it asks its leader for another.
@@ -97,6 +97,6 @@ impl Header {
         let from = applied.replica;
         let snapshot =
             Snapshot { from, leader, term, applied: Applied { replica: to, copy, ..applied } };
-        io.post([Mail::signal(group, Input::Snapshot(Box::new(snapshot)))]);
+        io.post([Mail::chore(group, Input::Snapshot(Box::new(snapshot)))]);
     }
 }

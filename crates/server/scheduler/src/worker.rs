@@ -27,6 +27,9 @@ pub trait Handler: Send + 'static {
     /// Makes a group's state, just before its first turn.
     fn create(&mut self, key: u64) -> Self::State;
 
+    /// Runs before a batch's first turn, with its groups' keys.
+    fn begin_batch(&mut self, _: impl Iterator<Item = u64> + Clone) {}
+
     /// Gives a group a turn. Returns when it wants another even if no mail comes, which replaces
     /// what it asked for last time.
     fn turn(
@@ -79,15 +82,17 @@ impl<H: Handler> Worker<H> {
         }
     }
 
-    /// Runs the poller's next batch, if there is one.
-    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) {
+    /// Runs the poller's next batch, if there is one, and returns its size.
+    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) -> usize {
         self.router.0.dispatcher.take_for_poller(&mut self.batch);
-        if !self.batch.is_empty() {
+        let size = self.batch.len();
+        if size > 0 {
             worked(self.run_batch());
         }
         if !self.unfinished.is_empty() {
             self.router.0.dispatcher.push(self.unfinished.drain(..));
         }
+        size
     }
 
     /// Returns how long it took.
@@ -95,7 +100,8 @@ impl<H: Handler> Worker<H> {
         let began = Instant::now();
         let (mut batch, mut served) = (mem::take(&mut self.batch), mem::take(&mut self.served));
         batch.iter().for_each(|ready| prefetch(&*ready.group));
-        served.extend(batch.drain(..).map(|ready| self.serve(ready)));
+        self.handler.begin_batch(batch.iter().map(|ready| ready.group.key));
+        served.extend(batch.drain(..).map(|ready| self.serve(ready, began)));
         self.handler.end_batch();
         let ended = Instant::now();
         for served in served.drain(..) {
@@ -107,10 +113,14 @@ impl<H: Handler> Worker<H> {
         ended - began
     }
 
-    fn serve(&mut self, ready: Ready<H::State, H::Message>) -> Served<H::State, H::Message> {
+    fn serve(
+        &mut self,
+        ready: Ready<H::State, H::Message>,
+        began: Instant,
+    ) -> Served<H::State, H::Message> {
         let Ready { group, since, hot } = ready;
         group.mailbox.lock().begin_turn();
-        let mut inbox = Inbox::new(&group.mailbox, &self.router.0.config, hot, since.elapsed());
+        let mut inbox = Inbox::new(&group.mailbox, &self.router.0.config, hot, began - since);
         let timer = {
             let mut state = group.state.lock();
             let state = state.get_or_insert_with(|| self.handler.create(group.key));

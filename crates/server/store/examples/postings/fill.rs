@@ -11,7 +11,7 @@ use quillmark_store::{ChunkBuilder, State};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::{iter, sync::mpsc, thread, time::Instant};
 
-const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
+pub(crate) const REPLICA: ReplicaId = ReplicaId(1 << 20 | 1);
 /// The key and value of the entry that stands for all those of an account.
 const PLACEHOLDER: &[u8] = b"?";
 
@@ -56,13 +56,14 @@ fn load(state: &State, group: u64, arguments: &Arguments, done: &mpsc::Sender<(u
         for (number, head) in (0..).zip(heads) {
             places.push((pool.len(), prefix.len() + arguments.key_bytes, arguments.value_bytes));
             pool.extend_from_slice(prefix);
-            pool.extend(head.to_be_bytes());
+            let start = pool.len();
+            pool.extend(head.to_be_bytes().iter().take(arguments.key_bytes));
             let rest = pool.len();
-            pool.resize(rest + arguments.key_bytes - 8 + arguments.value_bytes, 0);
+            pool.resize(start + arguments.key_bytes + arguments.value_bytes, 0);
             random.fill_bytes(&mut pool[rest..]);
             if arguments.overwrite {
                 let key = known_key(group, number, arguments);
-                pool[rest - 8..][..key.len()].copy_from_slice(&key);
+                pool[start..][..key.len()].copy_from_slice(&key);
             }
         }
     }

@@ -10,6 +10,7 @@ mod balances;
 mod buffer;
 mod caching;
 mod ceiling;
+mod changes;
 mod chunk;
 mod cleanup;
 mod compaction;
@@ -18,6 +19,7 @@ mod data;
 mod detour;
 mod faults;
 mod flusher;
+mod gaps;
 mod garbage;
 mod history;
 mod ingest;
@@ -36,7 +38,9 @@ mod reclaimer;
 mod record;
 mod salvage;
 mod scans;
+mod sieve;
 mod snapshot;
+mod spin;
 mod staging;
 mod table_writer;
 mod tables;
@@ -55,6 +59,7 @@ pub(crate) use keys::{Key, Records};
 pub use legacy::{Shelved, Shelving};
 pub(crate) use manifest::cut_torn_end;
 pub use marks::Mark;
+pub use merge::deletions_passed;
 pub use snapshot::SnapshotReader;
 pub use staging::Staging;
 pub use usage::Usage;
@@ -72,21 +77,20 @@ use caching::Caching;
 use cleanup::Cleanup;
 use compaction::{Compaction, Filters};
 use damage::Damage;
-use dashmap::DashMap;
 use faults::Faults;
 use flusher::Flusher;
+use gaps::Gaps;
 use garbage::Garbage;
 use history::History;
-use keys::COPY_PREFIX_BYTES;
 use legacy::Legacy;
 use lingering::Lingering;
 use marks::Marks;
-use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId, section};
+use quillmark_model::{Applied, CopyId, Data, GroupId, ReplicaId};
 use reclaimer::Reclaimer;
 use record::{decode, encode};
 use rocksdb::DB;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use sieve::Sieve;
 use staging::Arrivals;
 use std::{
     sync::{
@@ -117,9 +121,9 @@ struct Inner {
     is_direct: bool,
     balances: Balances,
     caching: Caching,
+    sieve: Sieve,
+    gaps: Gaps,
     buffer: Buffer,
-    /// The owner, name and applied index of each copy written in this boot, for checkpoints.
-    progress: DashMap<GroupId, (ReplicaId, CopyId, u64), FxBuildHasher>,
     flusher: Flusher,
     history: History,
     /// Each snapshot that reads ahead holds one, which is how they are counted.
@@ -157,7 +161,8 @@ impl State {
         let (balances, balance_bytes) =
             Balances::within(caching::share_of_balances(sizes.cache_bytes));
         let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
-        let mut options = tuning::options(cache_bytes, filters.clone(), is_direct)?;
+        let caching = Caching::new(cache_bytes);
+        let mut options = tuning::options(&caching.blocks(), filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
         listener::stop_if_manifest_fails(&mut options);
         let buffer = Buffer::new(sizes.buffer_bytes);
@@ -170,9 +175,10 @@ impl State {
             flush_options: tuning::flush_options(),
             is_direct,
             balances,
-            caching: Caching::new(cache_bytes),
+            sieve: Sieve::new(caching.share_of_filters()),
+            caching,
+            gaps: Gaps::default(),
             buffer,
-            progress: DashMap::default(),
             flusher: Flusher::new(sizes.deletion_timeout),
             history: History::default(),
             readers_ahead: Arc::default(),
@@ -213,8 +219,12 @@ impl State {
         }
         self.flush();
         self.0.arrivals.begin_boot(boot);
-        let threads =
-            [self.start_flusher(), self.start_reclaimer(), Arc::clone(&self.0.room).start()];
+        let threads = [
+            self.start_flusher(),
+            self.start_reclaimer(),
+            self.start_sieve(),
+            Arc::clone(&self.0.room).start(),
+        ];
         let pools = self.start_compaction().chain(self.start_staging()).chain(self.start_cleanup());
         Ok(pools.chain(threads).collect())
     }
@@ -227,6 +237,7 @@ impl State {
         self.0.reclaimer.close();
         self.0.cleanup.close();
         self.0.warming.close();
+        self.0.sieve.close();
         self.0.room.close();
     }
 
@@ -252,7 +263,7 @@ impl State {
 
     /// Whose the group's current copy is, which, and an index that has been applied to it.
     pub(crate) fn progress(&self, group: GroupId) -> Option<(ReplicaId, CopyId, u64)> {
-        let noted = self.0.progress.get(&group).map(|noted| *noted);
+        let noted = self.0.buffer.stripe(group).progress(group);
         noted.or_else(|| {
             self.applied(group)
                 .map(|applied| (applied.replica, applied.copy, applied.position.index))
@@ -276,7 +287,7 @@ impl State {
     fn commit(&self, group: GroupId, changes: impl IntoIterator<Item = Setting>) {
         self.write_buffer(group, |stripe| {
             for (key, value) in changes {
-                self.change(stripe, &key, value.as_deref());
+                self.change(stripe, group, &key, value.as_deref());
             }
         });
     }
@@ -292,28 +303,21 @@ impl State {
             (Key::Data(group, copy, key).encode(), value.map(Vec::from))
         };
         self.set_together(group, records.into_iter().map(encode));
+        self.0.gaps.forget_all();
     }
 
     fn write_buffer(&self, group: GroupId, write: impl FnOnce(&mut Stripe)) {
-        self.0.buffer.write(group, write);
+        self.0.buffer.write(self.0.buffer.stripe(group), write);
         if self.0.buffer.needs_flush() {
             self.0.flusher.wake();
         }
     }
 
-    fn change(&self, stripe: &mut Stripe, key: &[u8], value: Option<&[u8]>) {
-        if keys::is_number(key) {
-            self.0.balances.set(key, value);
-        }
-        let is_outcome = keys::number_in(key).is_some()
-            && key.get(COPY_PREFIX_BYTES) == Some(&section::OUTCOMES);
-        if value.is_none() && !is_outcome && keys::number_in(key).is_some() {
+    fn change(&self, stripe: &mut Stripe, group: GroupId, key: &[u8], value: Option<&[u8]>) {
+        if value.is_none() && keys::number_in(key).is_some() {
             self.0.flusher.note_deletion();
         }
-        match value {
-            None if is_outcome => stripe.delete_unique(key),
-            value => stripe.set(key, value),
-        }
+        stripe.set(group, key, value);
     }
 
     fn current(&self, group: GroupId, applied: &Applied) -> Setting {
@@ -327,7 +331,7 @@ impl State {
         changes: impl IntoIterator<Item = Setting>,
         garbage: Option<Garbage>,
     ) {
-        self.0.progress.remove(&group);
+        self.0.buffer.stripe(group).forget_progress(group);
         let listing =
             garbage.as_ref().map(|garbage| setting(Key::Garbage(group, garbage.copy), &garbage));
         self.commit(group, changes.into_iter().chain(listing));

@@ -1,0 +1,174 @@
+//! The deadlines of the outcomes that a group has forgotten.
+//!
+//! A write with such a deadline may have run already, so it must be refused. Refusing more is safe.
+//! But refusing everything up to the latest would let a clock that jumps a day ahead, and comes
+//! back, block the group for a day. So a few gaps, in which nothing was forgotten, are kept open.
+
+use crate::{
+    encoding::{Reader, Writer},
+    format::Style,
+};
+use smallvec::SmallVec;
+use std::ops::{Range, RangeInclusive};
+
+const USUAL_GAPS: usize = 6;
+/// A clock that has jumped once may do so many times, and each jump leaves a gap.
+const MAX_EXTRA_GAPS: usize = 42;
+/// A shorter gap is not worth its place in the summary. A busy group therefore has next to none.
+const MIN_GAP_SECONDS: u64 = 10;
+const MICROS_PER_SECOND: u64 = 1_000_000;
+/// Enough for any time in seconds.
+const SECOND_BITS: u32 = 45;
+
+/// Every deadline up to `latest`, except those in `gaps`.
+#[derive(Default)]
+pub(crate) struct Forgotten {
+    latest: u64,
+    /// In whole seconds, which take less room.
+    gaps: SmallVec<[Range<u64>; USUAL_GAPS + 2]>,
+    /// The last second at which the clock was behind `latest`, as it is once a jump is over.
+    /// That may still be the true time, should the clock jump again.
+    returned: u64,
+    /// How many more gaps than usual may be kept. It runs down once the clock is past `latest`.
+    extra_gaps: usize,
+}
+
+impl Forgotten {
+    /// Fills in a new one.
+    pub(crate) fn decode(&mut self, from: &mut Reader<'_>, style: Style) -> Option<()> {
+        self.latest = style.read(from)?;
+        for _ in 0..from.varint()? {
+            self.gaps.push(match style {
+                Style::Varints => from.varint()?..from.varint()?,
+                Style::Words => {
+                    let word = from.word()?;
+                    let start = word & ((1 << SECOND_BITS) - 1);
+                    match word >> SECOND_BITS {
+                        0 => start..from.varint()?,
+                        length => start..start + length,
+                    }
+                }
+            });
+        }
+        (self.returned, self.extra_gaps) = (from.varint()?, from.varint32()? as usize);
+        self.is_well_formed().then_some(())
+    }
+
+    /// A gap's word has its length above its start. If that does not fit, its end follows.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>, style: Style) {
+        style.write(out, self.latest);
+        out.varint(self.gaps.len() as u64);
+        for &Range { start, end } in &self.gaps {
+            if style == Style::Words && (1..1 << (64 - SECOND_BITS)).contains(&(end - start)) {
+                out.word((end - start) << SECOND_BITS | start);
+            } else {
+                style.write(out, start);
+                out.varint(end);
+            }
+        }
+        out.varint(self.returned);
+        out.varint(self.extra_gaps as u64);
+    }
+
+    /// Whether it can be worked with, which a stored one that is damaged may not be.
+    fn is_well_formed(&self) -> bool {
+        let is_second = |it: u64| it <= u64::MAX / MICROS_PER_SECOND;
+        self.gaps.iter().all(|gap| gap.start <= gap.end && is_second(gap.end))
+            && is_second(self.returned)
+    }
+
+    pub(crate) fn contains(&self, deadline: u64) -> bool {
+        let second = deadline / MICROS_PER_SECOND;
+        deadline <= self.latest && !self.gaps.iter().any(|gap| gap.contains(&second))
+    }
+
+    pub(crate) fn note_time(&mut self, now: u64) {
+        if self.latest.saturating_sub(now) > MIN_GAP_SECONDS * MICROS_PER_SECOND {
+            (self.returned, self.extra_gaps) = (now / MICROS_PER_SECOND, MAX_EXTRA_GAPS);
+        }
+    }
+
+    /// A time that would make room for the extra gaps again, if half of that room has run down.
+    pub(crate) fn time_that_makes_room(&self) -> Option<u64> {
+        let time = self.latest.checked_sub((MIN_GAP_SECONDS + 1) * MICROS_PER_SECOND)?;
+        (time > 0 && self.extra_gaps < MAX_EXTRA_GAPS / 2).then_some(time)
+    }
+
+    /// Adds `deadlines`, and perhaps others: those least likely to be used, if the time is `now`.
+    pub(crate) fn insert(&mut self, deadlines: RangeInclusive<u64>, now: u64) {
+        let [first, last, latest, now] = [*deadlines.start(), *deadlines.end(), self.latest, now]
+            .map(|micros| micros / MICROS_PER_SECOND);
+        self.latest = self.latest.max(*deadlines.end());
+        while let Some(gap) = self.take_gap(|gap| gap.start <= last && first < gap.end) {
+            self.open(gap.start..first);
+            self.open(last + 1..gap.end);
+        }
+        if self.open(latest + 1..first) {
+            self.extra_gaps = self.extra_gaps.saturating_sub(1);
+        }
+        while self.gaps.len() > USUAL_GAPS + self.extra_gaps {
+            let returned = self.returned;
+            let worth = |gap: &Range<u64>| worth(gap, now).max(worth(gap, returned));
+            let least = self.gaps.iter().map(worth).enumerate().min_by_key(|&(_, worth)| worth);
+            self.gaps.remove(least.expect("there are gaps").0);
+        }
+    }
+
+    /// Returns whether the gap was long enough to keep.
+    fn open(&mut self, gap: Range<u64>) -> bool {
+        let is_kept = gap.start + MIN_GAP_SECONDS <= gap.end;
+        if is_kept {
+            self.gaps.push(gap);
+        }
+        is_kept
+    }
+
+    fn take_gap(&mut self, wanted: impl Fn(&Range<u64>) -> bool) -> Option<Range<u64>> {
+        self.gaps.iter().position(wanted).map(|place| self.gaps.remove(place))
+    }
+}
+
+/// A gap's length, against its distance from `now`.
+///
+/// The gap that a jump of the clock leaves holds the true time for as long as the gap is long.
+/// Until then it is longer than it is distant, which few of a quiet group's other gaps can be.
+fn worth(gap: &Range<u64>, now: u64) -> u64 {
+    let distance = now.saturating_sub(gap.end).max(gap.start.saturating_sub(now));
+    ((gap.end - gap.start) << 16) / (distance + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::*};
+
+    proptest! {
+        #[test]
+        fn what_is_forgotten_stays_so(
+            steps in vec((0..2_000_000_000u64, 0..60_000_000u64, 0..2_000_000_000u64), 0..40),
+        ) {
+            let (mut forgotten, mut deadlines) = (Forgotten::default(), Vec::new());
+            for (first, length, now) in steps {
+                forgotten.note_time(now);
+                forgotten.insert(first..=first + length, now);
+                deadlines.extend([first, first + length / 2, first + length]);
+                prop_assert!(deadlines.iter().all(|&deadline| forgotten.contains(deadline)));
+                prop_assert!(forgotten.gaps.len() <= USUAL_GAPS + MAX_EXTRA_GAPS);
+            }
+        }
+
+        #[test]
+        fn gaps_of_any_length_are_stored_as_they_are(deadlines in vec((any::<u64>(), 0..40u32), 0..9)) {
+            let mut forgotten = Forgotten::default();
+            for deadline in deadlines.into_iter().map(|(bits, shift)| bits >> shift) {
+                forgotten.insert(deadline..=deadline, deadline);
+            }
+            for style in [Style::Varints, Style::Words] {
+                let (mut bytes, mut read) = (Vec::new(), Forgotten::default());
+                forgotten.encode(&mut bytes, style);
+                prop_assert_eq!(read.decode(&mut Reader(&bytes), style), Some(()));
+                prop_assert_eq!((read.latest, &read.gaps), (forgotten.latest, &forgotten.gaps));
+            }
+        }
+    }
+}
