@@ -22,7 +22,7 @@ const MAX_WIDENED_RUNS: usize = 16;
 /// However short of room, the bottom is not rewritten for less than this part of itself.
 const MIN_GAIN: u64 = 64;
 /// All runs are merged once one part in so many of their bytes is dead, and that is more than a few.
-const DEAD_PART: u64 = 4;
+const DEAD_PART: u64 = 5;
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 /// A run is small beside others that are together so many times its size.
 const SMALL_PART: u64 = 24;
@@ -115,8 +115,16 @@ impl Stack {
         let mut free = stretches.filter(|runs| !is_claimed(runs[0].level));
         free.find_map(|runs| {
             let oldest = runs[runs.len() - 1];
+            let upper = &runs[..runs.len() - usize::from(oldest.level == BOTTOM)];
+            let stranded = self.stranded(upper, floor);
+            // A long merge keeps the gaps among its runs, so one after another would use up the levels.
+            let may_be_long = spare_bytes == 0 || !self.is_tall() || stranded.is_none();
             // The small runs come too only if what they hide cannot wait.
-            let choices = [(without_small(runs), growth), (runs, 2 * growth)];
+            let choices = [
+                (without_small(runs), growth),
+                (without_newcomers(runs), 2 * growth),
+                (runs, 2 * growth),
+            ];
             let all = choices.into_iter().find(|it| hides_too_much(it.0, it.1, spare_bytes));
             // A damaged level is as good as the bottom for the runs above it.
             let is_damaged = |level| claimed.contains(&(level..=level));
@@ -124,20 +132,18 @@ impl Stack {
                 false => Some(BOTTOM),
                 true => is_damaged(floor(&oldest)).then(|| floor(&oldest) - 1),
             };
-            if let Some(((all, _), base)) = all.zip(base) {
+            if let Some(((all, _), base)) = all.zip(base).filter(|_| may_be_long) {
                 // Each small run would have to be cut into very many pieces, so they first become one.
                 return Some(match &all[..all.len() - without_small(all).len()] {
                     small @ [_, .., last] => top_level(small)..=floor(last) - 1,
                     _ => top_level(all)..=base,
                 });
             }
-            let upper = &runs[..runs.len() - usize::from(oldest.level == BOTTOM)];
             let due = match runs.len() {
                 ..MANY_RUNS => alike(upper, width, 1.7 / width as f64),
                 _ => alike(upper, width, 0.5).or_else(|| alike(upper, 2, 1.0)),
             };
-            let is_stranded = |run: &Run| floor(run) - run.level > 1 + self.headroom() / 4;
-            let chosen = due.or_else(|| Some(&upper[..=upper.iter().position(is_stranded)?]))?;
+            let chosen = due.or(stranded)?;
             // As deep as it can go, which closes the gaps that earlier merges left.
             let floor = floor(&chosen[chosen.len() - 1]);
             // A single level is claimed only because it is damaged, and that may last.
@@ -164,6 +170,19 @@ impl Stack {
         (ceiling < start && start <= *levels.end() && is_long).then_some(top..=BOTTOM)
     }
 
+    fn is_tall(&self) -> bool {
+        self.headroom() < LEVELS / 2
+    }
+
+    /// The newest of `runs`, down to a gap that is worth closing. `floor` gives the next level that is taken.
+    fn stranded<'a>(&self, runs: &'a [Run], floor: impl Fn(&Run) -> i32) -> Option<&'a [Run]> {
+        runs.iter().enumerate().find_map(|(place, run)| {
+            let (above, gap) = (&runs[..=place], floor(run) - run.level - 1);
+            let is_cheap = 2 * bytes(above) <= gap as u64 * self.0[0].bytes;
+            (gap > self.headroom() / 4 || is_cheap && self.is_tall()).then_some(above)
+        })
+    }
+
     fn bytes_in(&self, levels: &Levels) -> u64 {
         self.0.iter().filter(|run| levels.contains(&run.level)).map(|run| run.bytes).sum()
     }
@@ -183,6 +202,15 @@ fn bytes(runs: &[Run]) -> u64 {
 fn without_small(runs: &[Run]) -> &[Run] {
     let least = bytes(runs) / SMALL_PART;
     &runs[runs.iter().take_while(|run| run.bytes < least).count()..]
+}
+
+/// Once the small runs have become one, leaves out the few that came meanwhile. Waiting for those to
+/// become one with it would never end.
+fn without_newcomers(runs: &[Run]) -> &[Run] {
+    match &runs[..runs.len() - without_small(runs).len()] {
+        [newer @ .., joined] if joined.bytes > 2 * bytes(newer) => &runs[newer.len()..],
+        _ => runs,
+    }
 }
 
 /// The most files that the search for one key must look in. Counting levels would give more, since

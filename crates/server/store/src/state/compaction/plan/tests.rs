@@ -1,5 +1,6 @@
 use super::*;
 use crate::state::compaction::pace::GEAR;
+use std::{mem, ops::Range};
 
 const AMPLE: u64 = u64::MAX;
 const FIVE: Policy = Policy { width: 5, growth: 1 };
@@ -39,42 +40,91 @@ fn runs_above_a_damaged_level_are_still_merged_for_room() {
     assert_eq!(stack.pick(&[126..=127], FIVE, 50), None, "another merge will soon end");
 }
 
-/// Flushes one unit at a time, while each merge does `gear` units. Returns the least headroom, the
-/// mean number of runs, and how often a unit was rewritten.
-fn flood(flushes: u64, gear: f64, policy: Policy) -> (i32, f64, f64) {
+/// What a long spell of flushes came to.
+#[derive(Debug)]
+struct Flood {
+    least_headroom: i32,
+    mean_runs: f64,
+    /// Of each byte that was flushed.
+    rewrites: f64,
+    /// The most that the files took, for each byte that was live.
+    space: f64,
+    /// The most flushes that a byte at the bottom waited for its next rewrite.
+    longest_rest: u64,
+}
+
+/// Flushes one unit at a time, while each merge does `gear` units. Each flush deletes the one that
+/// came `lifetime` before it. If any does, the figures are for the time after two lifetimes.
+fn flood(flushes: u64, lifetime: u64, gear: f64, policy: Policy) -> Flood {
     const TICKS: u64 = 8;
-    let (mut stack, mut merges) = (Stack(Vec::new()), Vec::<(Levels, f64)>::new());
-    let (mut headroom, mut runs, mut rewritten) = (LEVELS, 0, 0);
+    const UNIT: u64 = 100 << 20;
+    let first = if lifetime < flushes { 2 * lifetime } else { 0 };
+    // By level, the flushes whose values are there.
+    let (mut held, mut merges) = (BTreeMap::<i32, Range<u64>>::new(), Vec::<(Levels, f64)>::new());
+    let mut flood = Flood {
+        least_headroom: LEVELS,
+        mean_runs: 0.0,
+        rewrites: 0.0,
+        space: 0.0,
+        longest_rest: 0,
+    };
+    let mut rewritten_at = 0;
     for tick in 0..flushes * TICKS {
+        let now = tick / TICKS;
+        let weight = f64::from(now >= first) / (flushes - first) as f64;
         if tick % TICKS == 0 {
-            let level = stack.headroom() - 1;
-            stack.0.insert(0, Run { level, bytes: 1, entries: 1, ..Run::default() });
+            held.insert(held.keys().next().unwrap_or(&LEVELS) - 1, now..now + 1);
         }
         merges.iter_mut().for_each(|(_, left)| *left -= gear / TICKS as f64);
         for (levels, _) in merges.extract_if(.., |(_, left)| *left <= 0.0) {
-            let bytes = stack.bytes_in(&levels);
-            stack.0.retain(|run| !levels.contains(&run.level));
-            stack.0.push(Run { level: *levels.end(), bytes, entries: bytes, ..Run::default() });
-            stack.0.sort_by_key(|run| run.level);
-            rewritten += bytes;
+            let parts = held.extract_if(levels.clone(), |_, _| true).map(|it| it.1);
+            let all = parts.reduce(|newer, older| older.start..newer.end).unwrap();
+            let live = all.start.max(all.end.saturating_sub(lifetime))..all.end;
+            flood.rewrites += weight * (live.end - live.start) as f64;
+            held.insert(*levels.end(), live);
+            if *levels.end() == BOTTOM {
+                let rest = now - mem::replace(&mut rewritten_at, now);
+                flood.longest_rest = flood.longest_rest.max(if now >= first { rest } else { 0 });
+            }
         }
+        let run = |(&level, Range { start, end }): (&i32, &Range<u64>)| {
+            let bytes = (end - start) * UNIT;
+            let deletions = end.saturating_sub(lifetime.max(*start)) * UNIT;
+            Run { level, bytes, entries: bytes, deletions, hidden_bytes: deletions }
+        };
+        let stack = Stack(held.iter().map(run).collect());
         let claimed: Vec<_> = merges.iter().map(|(levels, _)| levels.clone()).collect();
         if let Some(levels) = stack.pick(&claimed, policy, AMPLE) {
-            merges.push((levels.clone(), stack.bytes_in(&levels) as f64));
+            // It frees space step by step, faster than flushes take it.
+            if *levels.end() == BOTTOM && now >= first {
+                flood.space = flood.space.max((bytes(&stack.0) / UNIT) as f64 / lifetime as f64);
+            }
+            merges.push((levels.clone(), (stack.bytes_in(&levels) / UNIT) as f64));
         }
-        (headroom, runs) = (headroom.min(stack.headroom()), runs + stack.0.len());
+        flood.least_headroom = flood.least_headroom.min(stack.headroom());
+        flood.mean_runs += weight * stack.0.len() as f64 / TICKS as f64;
     }
-    (headroom, runs as f64 / (flushes * TICKS) as f64, rewritten as f64 / flushes as f64)
+    flood
 }
 
 #[test]
 fn the_stack_does_not_creep_upwards_though_flushes_arrive_during_every_merge() {
     // About a full node's worth.
-    let (headroom, runs, rewrites) = flood(3_000, GEAR, Policy::LAZY);
-    assert!(headroom > 12 && runs < 20.0 && rewrites < 4.5, "{headroom} {runs} {rewrites}");
+    let it = flood(3_000, u64::MAX, GEAR, Policy::LAZY);
+    assert!(it.least_headroom > 12 && it.mean_runs < 20.0 && it.rewrites < 4.5, "{it:?}");
     for policy in [FIVE, Policy::EAGER] {
-        let (headroom, runs, _) = flood(3_000, GEAR, policy);
-        assert!(headroom > 20 && runs < 16.0, "{headroom} {runs}");
+        let it = flood(3_000, u64::MAX, GEAR, policy);
+        assert!(it.least_headroom > 20 && it.mean_runs < 16.0, "{it:?}");
+    }
+}
+
+#[test]
+fn a_full_node_whose_data_turns_over_keeps_little_that_is_dead() {
+    // At a full node's 5 MB/s, the least pace between two flushes adds to the gear.
+    for lifetime in [2_000, 3_500, 5_000, 6_500] {
+        let it = flood(10 * lifetime, lifetime, 6.79, Policy::LAZY);
+        assert!(it.space < 1.33 && it.rewrites < 7.7 && it.longest_rest < lifetime / 3, "{it:?}");
+        assert!(it.least_headroom >= 40 && it.mean_runs < 18.0, "{it:?}");
     }
 }
 
