@@ -11,15 +11,19 @@ use crate::{
     files::REQUEST_BYTES,
     signal::{self, Signal},
 };
+use itertools::Itertools;
+use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId};
 use std::{
     collections::BTreeMap,
     mem,
     ops::ControlFlow,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    thread::JoinHandle,
+    thread::{self, JoinHandle},
 };
 
+/// At a start. One would take over a minute for a full node's numbers.
+const THREADS: usize = 4;
 /// Fewer copies have too few numbers to be worth reading ahead for.
 const MANY_COPIES: usize = 256;
 /// How many numbers are read with one iterator, which keeps old files on the disk.
@@ -66,27 +70,46 @@ impl State {
         let state = self.clone();
         signal::spawn("warming", move || {
             let capacity = state.0.balances.capacity();
-            state.load_numbers(copies, capacity);
+            state.load_side_by_side(&copies, capacity);
+            drop(copies);
             state.0.warming.is_warm.store(true, Relaxed);
             while let Some(mut arrived) = state.0.warming.arrived.wait(|it| !it.is_empty()) {
                 let copies = mem::take(&mut *arrived);
                 drop(arrived);
                 let most = capacity.min(copies.len() * (capacity / ARRIVAL_PART));
-                state.load_numbers(copies, most);
+                state.load_numbers(copies, &Mutex::new(most));
             }
         })
     }
 
+    fn load_side_by_side(&self, copies: &Copies, room: usize) {
+        let (room, each) = (&Mutex::new(room), copies.len().div_ceil(THREADS).max(2 * MANY_COPIES));
+        thread::scope(|scope| {
+            for part in &copies.iter().map(|(&copy, &group)| (copy, group)).chunks(each) {
+                let part = Copies::from_iter(part);
+                // It inherits this thread's name and priority.
+                scope.spawn(move || self.load_numbers(part, room));
+            }
+        });
+    }
+
     /// Loads the numbers of `copies`, until `room` of them have been read.
-    fn load_numbers(&self, copies: Copies, mut room: usize) {
+    fn load_numbers(&self, copies: Copies, room: &Mutex<usize>) {
         let start_of = |copy: u64| Table::Numbers.key(copy, &[]);
         let first_from = |copy| copies.range(copy..).next().map(|it| start_of(*it.0));
         let mut next = first_from(0);
-        while let Some(from) = next.filter(|_| room > 0 && !self.0.warming.arrived.is_closed()) {
-            next = match self.load_page(&copies, from, &mut room) {
+        while let Some(from) = next.filter(|_| !self.0.warming.arrived.is_closed()) {
+            let before = *room.lock();
+            if before == 0 {
+                return;
+            }
+            let mut left = before;
+            next = match self.load_page(&copies, from, &mut left) {
                 ControlFlow::Continue(key) => Some(key),
                 ControlFlow::Break(copy) => first_from(copy + 1),
             };
+            let mut room = room.lock();
+            *room = room.saturating_sub(before - left);
         }
     }
 
