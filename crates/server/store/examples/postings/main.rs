@@ -98,13 +98,14 @@ fn main() {
     let options = Options::fitting(1, arguments.memory.as_u64() / 8 * 5, directory);
     let (store, recovered) =
         Store::open(directory, options, Arc::default()).unwrap_or_else(|error| panic!("{error}"));
-    let groups = recovered.groups.len() as u64;
+    let present = Vec::from_iter(recovered.groups.keys().copied());
+    let groups = present.len() as u64;
     drop(recovered);
     let (state, arguments) = (&store.state(), &arguments);
     println!("opened {groups} groups in {:.1?}", started.elapsed());
     match arguments.mode {
         Mode::Fill => fill::fill(state, arguments),
-        Mode::Run => run::run(state, groups, arguments),
+        Mode::Run => run::run(state, &present, arguments),
         Mode::Bare => bare::run(state, arguments),
         Mode::Miss => misses::miss(state, groups),
         Mode::Send => moves::send(state, groups.min(arguments.groups)),

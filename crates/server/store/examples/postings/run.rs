@@ -7,7 +7,7 @@ use crate::{
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use quillmark_ledger::{Batch, Cache, Ledger};
-use quillmark_model::{Applied, Data};
+use quillmark_model::{Applied, Data, GroupId};
 use quillmark_proto::{Op, Reply, Request, reply::Outcome, unix_micros};
 use quillmark_store::State;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -29,7 +29,7 @@ struct Tally {
     waited: u64,
 }
 
-pub(crate) fn run(state: &State, groups: u64, arguments: &Arguments) {
+pub(crate) fn run(state: &State, groups: &[GroupId], arguments: &Arguments) {
     let tallies: Vec<_> = (0..arguments.threads).map(|_| Mutex::new(Tally::new())).collect();
     let started = Instant::now();
     thread::scope(|scope| {
@@ -37,7 +37,7 @@ pub(crate) fn run(state: &State, groups: u64, arguments: &Arguments) {
             scope.spawn(move || post(state, groups, thread, arguments, started, tally));
         }
         println!(
-            "second,postings_per_s,p50_ms,p99_ms,p999_ms,apply_us,background_us,reads,written_bytes,waited_percent"
+            "second,postings_per_s,p50_ms,p99_ms,p999_ms,apply_us,background_us,reads,written_bytes,waited_percent,file_mib,lingering"
         );
         let (mut whole, first) = (Tally::new(), Usage::now());
         let mut before = first;
@@ -47,7 +47,11 @@ pub(crate) fn run(state: &State, groups: u64, arguments: &Arguments) {
             for tally in &tallies {
                 window.add(&std::mem::replace(&mut *tally.lock(), Tally::new()));
             }
-            println!("{second},{}", window.describe(now.since(before), arguments.window));
+            let (mib, lingering) = (state.usage().bytes >> 20, state.lingering_copies());
+            println!(
+                "{second},{},{mib},{lingering}",
+                window.describe(now.since(before), arguments.window)
+            );
             whole.add(&window);
             before = now;
         }
@@ -58,26 +62,27 @@ pub(crate) fn run(state: &State, groups: u64, arguments: &Arguments) {
 /// Each thread has its own groups, and keeps for each what an applier would.
 fn post(
     state: &State,
-    groups: u64,
+    groups: &[GroupId],
     thread: u64,
     arguments: &Arguments,
     started: Instant,
     tally: &Mutex<Tally>,
 ) {
-    let own = (groups - thread).div_ceil(arguments.threads);
+    let own = Vec::from_iter(
+        groups[thread as usize..].iter().step_by(arguments.threads as usize).copied(),
+    );
     let load = |group| (state.applied(group).expect("the group was filled"), Cache::default());
-    let mut appliers: Vec<(Applied, Cache)> =
-        (thread..groups).step_by(arguments.threads as usize).map(load).collect();
+    let mut appliers: Vec<(Applied, Cache)> = own.iter().copied().map(load).collect();
     let (mut random, mut cpu) = (SmallRng::from_os_rng(), thread_cpu());
     for count in (thread..arguments.rate * arguments.seconds).step_by(arguments.threads as usize) {
-        let place = random.random_range(0..own);
-        let group = place * arguments.threads + thread;
+        let place = random.random_range(0..own.len());
+        let group = own[place];
         let batch = posting(group, arguments, &mut random);
         let due = started + Duration::from_secs_f64(count as f64 / arguments.rate as f64);
         sleep_until(due);
 
         let (reads, began) = (thread_reads(), thread_cpu());
-        let (applied, cache) = &mut appliers[place as usize];
+        let (applied, cache) = &mut appliers[place];
         let mut ledger = Ledger::open(state, group, applied.copy, &applied.summary, cache);
         ledger.apply(&batch, |reply| check(reply.unwrap()));
         let (summary, changes) = ledger.close();
