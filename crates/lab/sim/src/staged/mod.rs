@@ -20,6 +20,7 @@ mod payments;
 mod reports;
 mod resignations;
 mod revivals;
+mod senders;
 mod service;
 mod silences;
 mod slow_disks;
