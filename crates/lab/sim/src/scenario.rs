@@ -111,6 +111,7 @@ impl Scenario {
             _ => {}
         }
         self.trade = Some(Trade::draw(rng));
+        self.limits.keeps_history = rng.percent(50);
     }
 
     pub(crate) fn add_small_disks(&mut self) {

@@ -185,6 +185,7 @@ fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_th
         "payments: overflows",
         "payments: plain requests held",
         "payments: reads of several accounts",
+        "payments: statements",
         "payments: times for a cut",
         "removals: acknowledged",
         "steps: inquiries that found a decision",

@@ -76,9 +76,6 @@ impl Simulation {
         if self.running(node).is_none() || self.is_ghost(node) {
             return self.resend(number, resends, 0);
         }
-        if matches!(self.oracle.books.request(number).ops[0].kind, Some(Kind::Statement(_))) {
-            return;
-        } // TEMP
         let request = self.oracle.books.send(number);
         trace!(self, "node {node} gets request {number}: {request:?}");
         let ticket = self.issue_ticket(Caller::Client(number, resends));

@@ -96,7 +96,7 @@ fn a_hot_account_can_be_read_and_written_and_no_payment_is_refused_for_that() {
         on(0, Op::get("balance")),
         on(0, Op::scan("", "", 0)),
         on(0, Op::add("balance", 0, None)),
-        //TEMP        on(0, Kind::Statement(statement).into()),
+        on(0, Kind::Statement(statement).into()),
         transfer(0, 1, 1_000_000, Some(0)),
         whole((0..GROUPS).map(|group| on(group, Op::get("balance"))).collect(), ""),
     ] {

@@ -128,11 +128,10 @@ impl<'a> Replay<'a> {
         let due = self.as_of(account, u64::MAX);
         assert!(found == due, "{account:?} ends with {found:?}, not {due:?}");
         let statement = Statement { limit: 1_000, ..Statement::default() };
-        if STATEMENTS {
-            let (history, time) = done(ask(Kind::Statement(statement.clone()).into()));
-            self.check_statement(account, &statement, &history, time);
-        }
+
+        let (history, time) = done(ask(Kind::Statement(statement.clone()).into()));
+        self.check_statement(account, &statement, &history, time);
+
         MONEY.iter().filter_map(|key| number(found.get(key.as_bytes()))).sum()
     }
 }
-const STATEMENTS: bool = false;
