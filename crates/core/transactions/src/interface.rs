@@ -50,7 +50,7 @@ pub struct Token {
 
 /// Everything outside a manager, for the length of one turn.
 #[allow(missing_docs)]
-pub struct Surroundings<'a> {
+pub struct Surroundings<'a, T> {
     pub now: Moment,
     /// The time of day, which only deadlines depend on.
     pub unix_micros: u64,
@@ -59,11 +59,13 @@ pub struct Surroundings<'a> {
     /// How many the cluster has.
     pub groups: u64,
     pub clock: &'a Clock,
+    /// Whether a request's caller has cancelled it.
+    pub is_withdrawn: fn(&T) -> bool,
 }
 
 /// What the parts of a manager share during a turn.
 pub(crate) struct Turn<'a, T> {
-    pub(crate) outside: &'a Surroundings<'a>,
+    pub(crate) outside: &'a Surroundings<'a, T>,
     pub(crate) actions: &'a mut Vec<Action<T>>,
     pub(crate) last_owner: &'a mut u64,
 }

@@ -60,7 +60,7 @@ impl<T> Manager<T> {
     pub fn turn(
         &mut self,
         events: impl IntoIterator<Item = Event<T>>,
-        outside: &Surroundings<'_>,
+        outside: &Surroundings<'_, T>,
         actions: &mut Vec<Action<T>>,
     ) -> Option<Moment> {
         let Manager { last_owner, desk } = self;
@@ -112,7 +112,7 @@ impl<T> Desk<T> {
         let Some(op) = request.ops.pop_if(is_task) else {
             return self.pass_on(group, request, ticket, turn);
         };
-        if deadline <= turn.outside.unix_micros {
+        if deadline <= turn.outside.unix_micros || (turn.outside.is_withdrawn)(&ticket) {
             return turn.reply(Some(ticket), Refusal::new(Reason::Expired, ""));
         }
         if self.bytes >= MAX_BYTES {

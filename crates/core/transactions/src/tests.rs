@@ -2,10 +2,19 @@ use crate::{Action, Clock, Event, Manager, Surroundings, time_for_cut};
 use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
 use quillmark_proto::{Leg, Op, Refusal, Request, Transact, op::Kind, refusal::Reason};
 
+const CANCELLED: u32 = u32::MAX;
+
 fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
     let (now, clock, mut actions) = (Moment(0), &Clock::default(), Vec::new());
-    let outside =
-        Surroundings { now, unix_micros: 0, steady_unix_micros: 0, groups: 1 << 20, clock };
+    let is_withdrawn = |&ticket: &u32| ticket == CANCELLED;
+    let outside = Surroundings {
+        now,
+        unix_micros: 0,
+        steady_unix_micros: 0,
+        groups: 1 << 20,
+        clock,
+        is_withdrawn,
+    };
     manager.turn(events, &outside, &mut actions);
     actions
 }
@@ -38,6 +47,21 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
     assert!(manager.is_idle());
     let actions = turn(&mut manager, vec![payment(299)]);
     assert!(matches!(actions[..], [Action::Call { .. }, Action::Submit { .. }]));
+}
+
+#[test]
+fn nothing_is_begun_for_a_caller_that_has_cancelled() {
+    let request =
+        Request { ops: vec![Op::delete("key")], deadline_unix_micros: 99, ..<_>::default() };
+    let write = Event::Request { group: 0, request, ticket: CANCELLED };
+    let actions = turn(&mut Manager::new(1), vec![payment(CANCELLED), write]);
+    let [Action::Reply(_, reply), Action::Submit { request, .. }] = &actions[..] else {
+        panic!("{actions:?}")
+    };
+    assert_eq!(
+        (reply.refusal().unwrap().reason(), request.deadline_unix_micros),
+        (Reason::Expired, 1)
+    );
 }
 
 #[test]

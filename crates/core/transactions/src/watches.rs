@@ -31,8 +31,8 @@ pub(crate) struct Watches {
 
 #[derive(Default)]
 struct Watch {
-    /// The intents and decisions that the group had at `time`, which is the last that is known here.
-    records: usize,
+    /// What the group had at `time`, which is the last that is known here.
+    left: Unfinished,
     time: u64,
     /// When the next survey is due, and the time that it covers.
     planned: Option<(Moment, u64)>,
@@ -51,7 +51,7 @@ impl Watches {
 
     pub(crate) fn note(&mut self, group: GroupId, left: Unfinished, time: u64, now: Moment) {
         let watch = self.groups.entry(group).or_default();
-        (watch.records, watch.time) = (left.intents as usize + left.decisions as usize, time);
+        (watch.left, watch.time) = (left, time);
         self.plan(group, now);
     }
 
@@ -94,7 +94,7 @@ impl Watches {
         }
     }
 
-    /// If `reply` is to a survey, returns what that has found. Its token's part counts the pages that found any.
+    /// If `reply` is to a survey, returns what that has found. Its token's part is 1 if an earlier page found any.
     pub(crate) fn hear<T>(
         &mut self,
         token: Token,
@@ -119,7 +119,7 @@ impl Watches {
             watch.is_surveying = false;
             watch.fruitful = if is_clear { 0 } else { watch.fruitful.saturating_add(1) };
             if is_clear && watch.time == through {
-                watch.records = 0;
+                watch.left = Unfinished::default();
             }
             self.plan(group, turn.outside.now);
         }
@@ -128,7 +128,7 @@ impl Watches {
 
     fn plan(&mut self, group: GroupId, now: Moment) {
         let watch = self.groups.get_mut(&group).expect("it has just been used");
-        if watch.records <= watch.followed.len() {
+        if watch.left.intents == 0 && watch.left.decisions as usize <= watch.followed.len() {
             (watch.planned, watch.fruitful) = (None, 0);
             if watch.followed.is_empty() && !watch.is_surveying {
                 self.groups.remove(&group);

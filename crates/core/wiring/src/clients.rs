@@ -45,6 +45,10 @@ pub(crate) fn submit_to_replicas<I: Io>(
     reply(io, refused);
 }
 
+pub(crate) fn is_withdrawn<I: Io>(waiter: &Waiter<I::Ticket>) -> bool {
+    matches!(waiter, Waiter::Client(ticket) if I::is_withdrawn(ticket))
+}
+
 fn mail<I: Io>(
     group: GroupId,
     request: Request,

@@ -1,6 +1,10 @@
 //! A replica's turn, and where its effects go. Nothing here waits.
 
-use crate::{AfterSync, Io, Job, Waiter, Write, appliers, clients::reply, peers::send};
+use crate::{
+    AfterSync, Io, Job, Waiter, Write, appliers,
+    clients::{is_withdrawn, reply},
+    peers::send,
+};
 use quillmark_coordinator::Event;
 use quillmark_model::{GroupId, Moment};
 use quillmark_replica::{Effects, Input, LogWrite, Replica, Turn};
@@ -21,7 +25,6 @@ pub fn take_turn<I: Io>(
     let (now, budget) = (io.now(), io.budget());
     let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
     let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
-    let is_withdrawn = |it: &_| matches!(it, Waiter::Client(ticket) if I::is_withdrawn(ticket));
     let mut turn = Turn {
         group,
         now,
@@ -30,7 +33,7 @@ pub fn take_turn<I: Io>(
         world: &*view,
         budget,
         path: io.path(),
-        is_withdrawn,
+        is_withdrawn: is_withdrawn::<I>,
         with_idle_applier: &|run| io.with_idle_applier(group, run),
         effects,
     };

@@ -2,7 +2,7 @@
 
 use crate::{
     Io, Waiter,
-    clients::{reply, submit_to_replicas},
+    clients::{is_withdrawn, reply, submit_to_replicas},
 };
 use quillmark_model::{Disk, GroupId, Horizon, Moment};
 use quillmark_proto::{Refusal, Request};
@@ -30,7 +30,14 @@ pub fn take_turn<I: Io>(
     let (now, groups, clock) = (io.now(), view.map().groups(), &io.budget().clock);
     let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
     let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
-    let surroundings = Surroundings { now, unix_micros, steady_unix_micros, groups, clock };
+    let surroundings = Surroundings {
+        now,
+        unix_micros,
+        steady_unix_micros,
+        groups,
+        clock,
+        is_withdrawn: is_withdrawn::<I>,
+    };
     let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
     let timer = manager.turn(events, &surroundings, &mut actions);
     for action in actions {

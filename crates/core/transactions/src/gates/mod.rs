@@ -126,6 +126,10 @@ impl<T> Gates<T> {
     fn submit(&mut self, mut passage: Passage<T>, turn: &mut Turn<'_, T>) {
         let (group, token) = (passage.group, Token { owner: turn.new_owner(), part: 0 });
         passage.tried_at = self.gates.get(&group).map(|gate| gate.progress);
+        // The replica cannot see its caller, and refuses it by this.
+        if matches!(&passage.asker, Asker::Outside(it) if (turn.outside.is_withdrawn)(it)) {
+            passage.request.deadline_unix_micros = 1;
+        }
         turn.actions.push(Action::Submit { group, request: passage.request.clone(), token });
         self.running.insert(token.owner, passage);
     }
