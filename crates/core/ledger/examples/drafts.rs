@@ -1,19 +1,26 @@
 //! Times the drafts of postings to one account, on one thread, over a store that costs next to nothing.
 //!
-//! `cargo run --profile quick -p quillmark-ledger --example drafts -- POSTINGS IN_AN_ENTRY [history]`
+//! `cargo run --profile quick -p quillmark-ledger --example drafts -- POSTINGS IN_AN_ENTRY [history|legs]`
+//!
+//! With `legs`, each is a leg of a payment: one entry prepares it, and the next but two resolves it.
 //!
 //! Entries of one posting come every 12 s, as in a quiet group, and others at 250,000 postings a second.
 
 use bytes::Bytes;
-use quillmark_ledger::{Batch, Cache, Command, Draft, Heading, MemoryData, Stack};
+use quillmark_ledger::{
+    Attempt, Batch, Cache, Command, Counted, Draft, Heading, MemoryData, Prepare, Role, Stack,
+    Step, Work,
+};
 use quillmark_model::{
     Applied, CopyId, Data, Membership, PackedChanges, Position, ReplicaId,
     section::{NUMBERS, OUTCOMES},
 };
-use quillmark_proto::{Op, Request};
+use quillmark_proto::{Leg, Op, Request, Transact};
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_128;
 
+const ACCOUNT: &str = "0000000000000001";
+const ROUNDS: u64 = 3;
 const START_MICROS: u64 = 1_800_000_000_000_000;
 const DEADLINE_MICROS: u64 = 5_000_000;
 
@@ -21,6 +28,8 @@ fn main() {
     let argument = |place| std::env::args().nth(place).and_then(|it| it.parse::<u64>().ok());
     let (postings, in_entry) = (argument(1).unwrap_or(3_000_000), argument(2).unwrap_or(150));
     let keeps_history = std::env::args().any(|it| it == "history");
+    let has_legs = std::env::args().any(|it| it == "legs");
+    let entries = postings / in_entry;
     let (pause, unstored) = if in_entry == 1 { (12_000_000, 0) } else { (4 * in_entry, 8) };
     let mut stored = Applied {
         replica: ReplicaId::new(1, 1),
@@ -31,9 +40,19 @@ fn main() {
     };
     let (data, mut cache, mut drafts) = (MemoryData::default(), Cache::default(), Vec::new());
     let ([mut building, mut drafting, mut longest], mut bytes) = ([Duration::ZERO; 3], 0);
-    for number in 0..postings / in_entry {
+    for number in 0..entries + u64::from(has_legs) * ROUNDS {
         let now = START_MICROS + number * pause;
-        let requests = (0..in_entry).map(|it| posting(number * in_entry + it, now)).collect();
+        let requests = match has_legs {
+            false => (0..in_entry).map(|it| posting(number * in_entry + it, now)).collect(),
+            true => {
+                let votes = |now: u64, is_due| {
+                    (now * 1000..).take(if is_due { in_entry as usize } else { 0 })
+                };
+                let resolves = votes(now - ROUNDS * pause, number >= ROUNDS).map(resolve);
+                let steps = votes(now, number < entries).map(prepare).chain(resolves);
+                steps.map(|step| step.to_request(ACCOUNT.into())).collect()
+            }
+        };
         let command = Command::Writes(Batch::new(now, requests));
         let start = Instant::now();
         let entry = command.to_entry(1, Heading { agreed: None, time: now * 1000, keeps_history });
@@ -53,7 +72,7 @@ fn main() {
         }
     }
     drafts.into_iter().for_each(|draft| stored = store(draft, &data));
-    let balance = data.contents(0, stored.copy).into_values().next();
+    let balance = data.contents(0, stored.copy).split_off(&[NUMBERS][..]).into_values().next();
     assert_eq!(balance, Some((postings / in_entry * in_entry).to_string().into()));
     let [building, drafting] = [building, drafting].map(|it| it.as_nanos() as u64 / postings);
     let bytes = bytes as u64 / postings;
@@ -65,7 +84,7 @@ fn posting(number: u64, now: u64) -> Request {
     let id = xxh3_128(&number.to_le_bytes());
     let key = Bytes::from(format!("entry/{:024x}", id >> 32));
     Request {
-        account: "0000000000000001".into(),
+        account: ACCOUNT.into(),
         ops: vec![
             Op::expect_missing(key.clone()),
             Op::put(key, vec![7; 200]),
@@ -77,10 +96,25 @@ fn posting(number: u64, now: u64) -> Request {
     }
 }
 
-/// Only numbers and outcomes are read again.
+fn attempt(born: u64) -> Attempt {
+    Attempt { born, id: xxh3_128(&born.to_le_bytes()).to_le_bytes(), coordinator: 1 }
+}
+
+fn prepare(vote: u64) -> Step {
+    let legs = vec![Leg::new(ACCOUNT, [Op::add("balance", 1, None)])];
+    let (transact, deadline) = (Transact { legs, memo: "order 123456".into() }, vote / 1000);
+    let work = Work { attempt: attempt(vote), deadline, transact, own: 1, accounts: 3 };
+    Step::Prepare(Prepare { work, role: Role::Away { home: ACCOUNT.into(), place: 2 } }, Vec::new())
+}
+
+fn resolve(vote: u64) -> Step {
+    Step::Resolve(attempt(vote), Some(Counted { time: vote + vote % 7 * 50_000, vote }))
+}
+
+/// Only these are read again.
 fn store(draft: Draft, data: &MemoryData) -> Applied {
     let mut kept = Vec::new();
-    for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS | OUTCOMES)) {
+    for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS | OUTCOMES..)) {
         PackedChanges::push(&mut kept, key, value);
     }
     data.write_packed(0, &draft.applied, PackedChanges::new(&kept));
