@@ -167,7 +167,11 @@ impl Disk for SimulatedDisk {
     }
 
     fn sync(&self) -> Result<()> {
-        let image = &mut self.call().image;
+        let Life { image, last_call, remains, .. } = &mut *self.call();
+        // Few calls are of this kind, so a third of the processes die at their first.
+        if *last_call % 3 == 1 && !image.unsynced_names.is_empty() {
+            remains.get_or_insert_with(|| image.clone());
+        }
         (image.durable_names, image.unsynced_names) = (image.names.clone(), Vec::new());
         Ok(())
     }
