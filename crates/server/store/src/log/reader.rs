@@ -4,8 +4,8 @@
 //! and a commit counts only once all before it are synced. So the log ends at its first gap. Nobody was
 //! told of what lies beyond, unless a label there or the receipt says that the missing commit had been synced.
 //!
-//! Nothing has to be mended. A commit that overtook a lost one names that one's tag, and so never
-//! follows the commit that takes its place.
+//! A commit that overtook a lost one names that one's tag, and so never follows the commit that takes
+//! its place. The lost one's own label is erased, or the sectors of a later write could make it whole.
 
 use super::{
     block::{Block, PAGE_BYTES},
@@ -47,14 +47,18 @@ pub(super) fn read(disk: &dyn Disk, store: StoreId, visit: Visitor) -> Result<Co
     let (oldest, newest) = numbers(disk)?.into_inner();
     let (mut extent, mut last) = (Extent { oldest, newest, ..Extent::default() }, None::<Label>);
     let mut synced = Receipt::open(disk, store)?.read()?;
+    let mut torn = Vec::new();
     for number in oldest..=newest {
         let (mut file, mut offset) = (Pages::open(disk, number)?, 0);
         let may_go_on = number == oldest + extent.starts.len() as u64;
         while may_go_on
             && let Some(label) = Label::decode(file.at(offset, PAGE_BYTES), store)?
             && last.is_none_or(|last| label.link.previous == last.link.tag)
-            && let Some(records) = label.records(file.at(offset, label.commit_bytes()))
         {
+            let Some(records) = label.records(file.at(offset, label.commit_bytes())) else {
+                torn.push((number, offset));
+                break;
+            };
             let (index, used_bytes) = (label.heading.index, label.commit_bytes() as u64);
             visit(Synced { index, used_bytes, records })?;
             extent.starts.extend((offset == 0).then_some(index));
@@ -75,8 +79,15 @@ pub(super) fn read(disk: &dyn Disk, store: StoreId, visit: Visitor) -> Result<Co
             file_name(extent.current().max(oldest))
         )));
     };
+    torn.into_iter().try_for_each(|(number, offset)| erase_label(disk, number, offset))?;
     extent.link = Link { tag: rand::random(), previous: last.link.tag };
     Ok(Contents { first: extent.starts[0], last: last.heading, extent })
+}
+
+fn erase_label(disk: &dyn Disk, number: u64, offset: u64) -> io::Result<()> {
+    let file = disk.open(&file_name(number), Access::Direct)?;
+    file.write(offset, &Block::zeros(PAGE_BYTES))?;
+    file.sync()
 }
 
 fn numbers(disk: &dyn Disk) -> Result<RangeInclusive<u64>, OpenError> {

@@ -44,7 +44,7 @@ pub(super) struct Appender<'a> {
 }
 
 impl Stream {
-    /// Shows `visit` every commit in the directory's log. It changes none.
+    /// Shows `visit` every commit in the directory's log. Only a torn one is changed.
     pub(crate) fn read(directory: &Directory, visit: Visitor) -> Result<Contents, OpenError> {
         reader::read(&*disk_of(directory), directory.store, visit)
     }
