@@ -210,7 +210,7 @@ fn damage_to_a_commit_is_reported_if_the_receipt_or_a_later_commit_knows_of_it()
         match random.random_range(0..3) {
             0 => file[byte] ^= 1 << random.random_range(0..8),
             1 => file[start..][..SECTOR_BYTES].fill(0),
-            _ => random.fill(&mut file[byte / PAGE_BYTES * PAGE_BYTES..][..PAGE_BYTES]),
+            _ => random.fill(file.chunks_mut(PAGE_BYTES).nth(byte / PAGE_BYTES).unwrap()),
         }
         let error = world.read(&SimulatedDisk::new(world.image.clone(), u64::MAX)).err();
         assert!(matches!(error, Some(OpenError::Damaged(_))), "seed {}", world.seed);
