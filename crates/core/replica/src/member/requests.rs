@@ -11,7 +11,7 @@ use super::{
     waiting::Waiting,
 };
 use crate::{Turn, consensus::Consensus};
-use quillmark_ledger::{Batch, Command};
+use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
@@ -111,7 +111,9 @@ impl<T> Requests<T> {
         let may_read = consensus.has_committed_in_term();
         let full_voter = intake::full_voter(consensus, turn);
         let (mut writes, mut reads, mut bytes, mut weight) = (Vec::new(), Vec::new(), 0, 0);
-        while weight < QUANTUM_BYTES
+        // So the number in flight does not cap a group whose pace allows more.
+        let quantum = QUANTUM_BYTES * if uncommitted >= IN_FLIGHT / 2 { 2 } else { 1 };
+        while weight < quantum
             && let Some(waiting) = self.queue.pop_front_if(|it| may_read || it.request.writes())
         {
             if waiting.request.deadline_unix_micros <= turn.unix_micros {
@@ -140,7 +142,7 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            let times = (entry_time(pace, turn), turn.ledger_time(writes.len()));
+            let times = (entry_time(pace, turn), turn.heading(writes.len()));
             self.propose(writes, consensus, times);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);
@@ -150,7 +152,7 @@ impl<T> Requests<T> {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
         pace.spend(bytes, turn);
-        (weight >= QUANTUM_BYTES && !self.queue.is_empty())
+        (weight >= quantum && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
     }
 
@@ -178,16 +180,16 @@ impl<T> Requests<T> {
         &mut self,
         writes: Vec<Waiting<T>>,
         consensus: &mut Consensus,
-        (unix_micros, time): (u64, u64),
+        (unix_micros, heading): (u64, Heading),
     ) {
         let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
-        let mut batch = Batch::new(unix_micros, Vec::with_capacity(writes.len()));
+        let mut batch = Batch::with_capacity(unix_micros, writes.len());
         let mut tickets = Vec::with_capacity(writes.len());
         for Waiting { request, allowance, ticket, .. } in writes {
             batch.push(request, allowance);
             tickets.push(Some(ticket));
         }
-        let index = consensus.propose_at(&Command::Writes(batch), time);
+        let index = consensus.propose_at(&Command::Writes(batch), heading);
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
             committed_at: None,

@@ -201,7 +201,7 @@ impl History {
             Some(Fate::TooLate) | None => None,
         };
         assert!(
-            expected.as_ref() == Some(reply),
+            expected == Some(Reply { time: 0, ..reply.clone() }),
             "attempt {id} got a wrong answer: {reply:?}, not {expected:?}"
         );
         let advances = writes && matches!(reply.outcome, Some(Outcome::Done(_)));
@@ -220,6 +220,7 @@ impl History {
         let (state, index) = (self.groups.entry(group).or_default(), applied.position.index);
         let version = state.versions.range(..=index).next_back().map_or(0, |(_, &it)| it);
         let found = reference::read(group, data, &request(account::read_ops(), 0));
+        let found = Reply { time: 0, ..found };
         assert!(
             state.account.read(version).as_ref() == Some(&found),
             "group {group} has wrong contents at {index}: version {}, where {version} is due",

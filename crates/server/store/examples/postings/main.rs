@@ -7,6 +7,7 @@
 //!
 //! A posting expects its random key to be missing, puts it, and adds to its account's balance.
 
+mod bare;
 mod fill;
 mod misses;
 mod moves;
@@ -38,6 +39,8 @@ enum Mode {
     Fill,
     /// Post to the groups that are there
     Run,
+    /// Make only a posting's calls of the store, without the ledger, in a new directory
+    Bare,
     /// Look up keys that are missing, as fast as one thread can
     Miss,
     /// Read the first groups out, as snapshots
@@ -70,6 +73,9 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Postings in each draft, when bare
+    #[arg(long, default_value_t = 1)]
+    batch: u64,
     /// Seconds for each line of the report
     #[arg(long, default_value_t = 60)]
     window: u64,
@@ -92,13 +98,15 @@ fn main() {
     let options = Options::fitting(1, arguments.memory.as_u64() / 8 * 5, directory);
     let (store, recovered) =
         Store::open(directory, options, Arc::default()).unwrap_or_else(|error| panic!("{error}"));
-    let groups = recovered.groups.len() as u64;
+    let present = Vec::from_iter(recovered.groups.keys().copied());
+    let groups = present.len() as u64;
     drop(recovered);
     let (state, arguments) = (&store.state(), &arguments);
     println!("opened {groups} groups in {:.1?}", started.elapsed());
     match arguments.mode {
         Mode::Fill => fill::fill(state, arguments),
-        Mode::Run => run::run(state, groups, arguments),
+        Mode::Run => run::run(state, &present, arguments),
+        Mode::Bare => bare::run(state, arguments),
         Mode::Miss => misses::miss(state, groups),
         Mode::Send => moves::send(state, groups.min(arguments.groups)),
         Mode::Remove => moves::remove(state, groups, arguments),
