@@ -1,6 +1,6 @@
 # The log is one stream, not one region per replica
 
-**Status:** in use. One stream took a fifth of the memory on reopening. The witnesses that are mentioned below have given way to [the recovery rule](04-recovery-rule.md).
+**Status:** in use. One stream took a fifth of the memory on reopening. [A direct log](71-direct-log.md) has replaced the engine. The witnesses that are mentioned below have given way to [the recovery rule](04-recovery-rule.md).
 
 **Problem.** A node has 240,000 replicas, nearly all idle, and must fit in 2 GiB and be ready within 10 s.
 The plan was one raft-engine region per replica. An early trial put that at 2.6 KB a group, and over 1 GB

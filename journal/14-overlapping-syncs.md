@@ -1,6 +1,6 @@
 # Overlapping syncs, and answering on any two
 
-**Status:** in use. It saves about 0.7 ms at the median for about 4% more CPU. In joint consensus a leader now syncs before it sends, as [the model](checks/recovery-model.md) showed that it must.
+**Status:** in use. It saves about 0.7 ms at the median for about 4% more CPU. Its lanes have given way to [one ring of files](71-direct-log.md). In joint consensus a leader now syncs before it sends, as [the model](checks/recovery-model.md) showed that it must.
 
 **Problem.** The stage histograms put three quarters of a calm write in the log: 2.5 ms at the median and 4.0 at p99, for a sync
 that takes 1.4. With one sync at a time a write first waits out the one under way. And the leader answered only after its own

@@ -25,7 +25,7 @@ None of the three is used as its authors would expect, so their versions are pin
 
 - **raft-rs** is never ticked, and is confined to one module, `consensus/` in the replica's crate. Peers speak our own encoding, because some well-formed messages
   make the library panic. `batch_append` stays off, since in a trial it committed an entry that only one replica held.
-- **raft-engine** holds [one stream for all groups](09-log-stream.md), and not a region for each. It takes any unreadable tail for a torn write, so we add the checks that tell damage apart.
+- **raft-engine,** until [a direct log](71-direct-log.md) replaced it, held [one stream for all groups](09-log-stream.md), and not a region for each. It takes any unreadable tail for a torn write, so we add the checks that tell damage apart.
 - **RocksDB** keeps its files, filters and cache, but [not its memtable or its choice of compactions](07-state-store.md).
   Its reader of files is [wrapped](bugs/148-bad-footer.md#fix), through headers that are not part of its public interface. So a new version must be read before it is taken.
 

@@ -1542,3 +1542,18 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | Test | Change |
 |---|---|
 | `a_copy_goes_on_after_its_receiver_was_cut_off_and_restarted` | It took the leader for the sender, which a leader that is leaving no longer is. Its followers now withhold snapshots, so that the leader sends, and the faults and demands are as they were. `a_copy_that_a_follower_sends_goes_on_too` demands the same of a follower. |
+
+## The direct log
+
+[The log's format changed](../71-direct-log.md), and the store's tests that tamper with its files followed. Their seeds, rounds and least counts are as they were. Nobody else has read these edits yet.
+
+| Test | Edit |
+|---|---|
+| Those of lanes, now in `gaps.rs` | They put back a lost commit's bytes and the receipt, where they put back its lane. Files are 16 KiB and not 8, since commits take whole pages. A crash while blanking has no counterpart: in its place the lost entry comes again and fills the gap exactly. |
+| A lane that is missing or out of place | Deleted, as there is one. `a_log_and_a_state_store_that_do_not_belong_together_are_reported` still has a missing log, and a stranger's. |
+| Those in `damage.rs` | They find a commit by its contents, since the last file may be a spare. They damage every byte of it but not the zeros after it, which nothing reads. The torn write is made after a restart, so that no file moves meanwhile. |
+| `a_damaged_last_entry_is_reported_if_it_was_applied` | It deletes the receipt again, since a start now writes one. |
+| `a_checkpoint_cut_short_is_not_replayed_into` | It failed. It winds back a checkpoint that was complete, and that had now freed a file at once, where the engine waited for another commit. Its log is now one file. |
+| `a_failed_read_of_the_log_at_start_up` | It fails reads of 128 KiB, which is the new size. |
+| The two of earlier stores, now in `migration.rs` | They open a real earlier log, where they gave a new one an old number. |
+| How many spares a lane keeps, and the tests of a commit's encoding | Replaced by `a_ring_keeps_no_more_spares_than_it_may`, and by those in `commit.rs` and `records.rs`. |
