@@ -40,4 +40,5 @@ pub use inbox::Inbox;
 pub use poller::Poller;
 pub use pool::Pool;
 pub use router::Router;
+pub use table::prefetch;
 pub use worker::Handler;

@@ -63,17 +63,18 @@ impl<T> Table<T> {
 /// Asks for `value`, and for the line before it, where an `Arc` keeps its counts.
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "the standard library has no stable, portable prefetch")]
-pub(crate) fn prefetch<T>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     let start = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(16);
-    for offset in (0..size_of::<T>() + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..size_of_val(value) + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
         // SAFETY: every x86-64 processor has the instruction, and it faults on no address.
         unsafe { _mm_prefetch(start.wrapping_add(offset), _MM_HINT_T0) };
     }
 }
 
+/// Does nothing on this processor.
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) fn prefetch<T>(_: &T) {
+pub fn prefetch<T: ?Sized>(_: &T) {
     _ = CACHE_LINE_BYTES;
 }
 

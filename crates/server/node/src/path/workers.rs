@@ -40,6 +40,7 @@ impl Handler for Worker {
     }
 
     fn begin_batch(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
+        self.node.state.prefetch(groups.clone());
         self.node.appliers.prefetch(groups);
     }
 

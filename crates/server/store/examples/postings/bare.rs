@@ -7,6 +7,7 @@ use crate::{
     usage::{Usage, cpu_of_threads, thread_cpu},
 };
 use quillmark_model::{Applied, CopyId, Data, Membership, PackedChanges, Position, section};
+use quillmark_scheduler::prefetch;
 use quillmark_store::State;
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use std::{
@@ -19,6 +20,8 @@ const ACCOUNTS: usize = 16;
 const SUMMARY_BYTES: usize = 180;
 /// So many postings are made between two looks at the clock.
 const ROUND: u64 = 128;
+/// A worker takes so many groups at a time.
+const TURNS: usize = 8;
 
 struct Poster<'a> {
     state: &'a State,
@@ -41,9 +44,13 @@ pub(crate) fn run(state: &State, arguments: &Arguments) {
         let due = Duration::from_secs_f64(count as f64 / arguments.rate as f64);
         lag = lag.max(started.elapsed().saturating_sub(due));
         thread::sleep(due.saturating_sub(started.elapsed()));
-        for _ in 0..ROUND.div_ceil(arguments.batch) {
-            poster.post(arguments);
-            count += arguments.batch;
+        for _ in 0..ROUND.div_ceil(TURNS as u64 * arguments.batch) {
+            let accounts =
+                [(); TURNS].map(|()| poster.random.random_range(0..poster.balances.len()));
+            accounts.iter().for_each(|&account| prefetch(&poster.balances[account]));
+            state.prefetch(accounts.iter().map(|account| (account / ACCOUNTS) as u64));
+            accounts.into_iter().for_each(|account| poster.post(account, arguments));
+            count += TURNS as u64 * arguments.batch;
         }
     }
     let (seconds, own) = (started.elapsed().as_secs_f64(), thread_cpu() - own_before);
@@ -71,16 +78,15 @@ impl<'a> Poster<'a> {
             membership: Membership::bootstrap([REPLICA; 3].into()),
             summary: crate::noise(&mut random, SUMMARY_BYTES),
         };
-        let heads = (0..1024).map(head).collect();
+        let heads = (0..128).map(head).collect();
         let balances = vec![0; arguments.groups as usize * ACCOUNTS];
         let (keys, value) = (vec![0; arguments.batch as usize], vec![0; arguments.value_bytes]);
         Poster { state, random, balances, heads, keys, value, scratch: <_>::default(), waits: 0 }
     }
 
     /// One draft, for one account.
-    fn post(&mut self, arguments: &Arguments) {
+    fn post(&mut self, account: usize, arguments: &Arguments) {
         let Poster { state, random, scratch: [key, found, packed], waits, .. } = self;
-        let account = random.random_range(0..self.balances.len());
         let (group, hash) = ((account / ACCOUNTS) as u64, (account as u64).reverse_bits());
         let mut get = |key: &[u8], found: &mut Vec<u8>| {
             found.clear();

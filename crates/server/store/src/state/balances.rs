@@ -8,7 +8,9 @@
 
 use super::spin::lock_soon;
 use parking_lot::Mutex;
+use quillmark_scheduler::prefetch;
 use std::{
+    collections::VecDeque,
     hash::{BuildHasher, RandomState},
     iter, mem,
 };
@@ -16,6 +18,7 @@ use std::{
 /// So many that growing one holds its lock only for a moment.
 const SHARDS: usize = 4096;
 const WAYS: usize = 16;
+const UPDATES_AHEAD: usize = 8;
 /// The bits of a tag which say that its slot is taken, and that it has been used lately.
 const TAKEN: u32 = 2;
 const USED: u32 = 1;
@@ -46,6 +49,12 @@ pub(super) struct Balances {
 #[derive(Default)]
 struct Shard(Vec<Set>);
 
+/// Sets many numbers, whose waits for memory overlap. The last are set when it is dropped.
+pub(super) struct Updates<'a> {
+    balances: &'a Balances,
+    begun: VecDeque<(&'a Mutex<Shard>, Name, Option<i64>)>,
+}
+
 impl Balances {
     /// Returns it, and the part of `max_bytes` that it may come to use.
     pub(super) fn within(max_bytes: usize) -> (Balances, usize) {
@@ -64,24 +73,23 @@ impl Balances {
     pub(super) fn get(&self, key: &[u8]) -> Option<i64> {
         let (name, shard) = self.find(key);
         let mut shard = lock_soon(shard)?;
+        shard.prefetch(name);
         let (set, way) = shard.find(name)?;
         set.tags[way] |= USED;
         Some(set.slots[way].1)
     }
 
-    /// Notes what the files now hold for `key`, or will before the buffer lets go of it.
+    /// Notes what the files hold for `key`.
     pub(super) fn set(&self, key: &[u8], value: Option<&[u8]>) {
-        let (number, (name, shard)) = (value.and_then(parse), self.find(key));
-        let mut shard = shard.lock();
-        match (shard.find(name), number) {
-            (Some((set, way)), Some(number)) => set.slots[way].1 = number,
-            (Some((set, way)), None) => set.tags[way] = 0,
-            (None, Some(number)) => shard.insert(name, number, self.max_sets),
-            (None, None) => {}
-        }
+        let (name, shard) = self.find(key);
+        shard.lock().set(name, value.and_then(parse), self.max_sets);
     }
 
-    /// The same, for a value from the disk. One that it holds already is left as it is.
+    pub(super) fn updates(&self) -> Updates<'_> {
+        Updates { balances: self, begun: VecDeque::new() }
+    }
+
+    /// Like [`Balances::set`], for a number that is not in use. One that it holds already is left as it is.
     pub(super) fn offer(&self, key: &[u8], value: &[u8]) {
         let Some(number) = parse(value) else { return };
         let (name, shard) = self.find(key);
@@ -98,7 +106,42 @@ impl Balances {
     }
 }
 
+impl Updates<'_> {
+    pub(super) fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (name, shard) = self.balances.find(key);
+        shard.lock().prefetch(name);
+        self.begun.push_back((shard, name, value.and_then(parse)));
+        self.finish_all_but(UPDATES_AHEAD);
+    }
+
+    fn finish_all_but(&mut self, count: usize) {
+        for (shard, name, number) in self.begun.drain(..self.begun.len().saturating_sub(count)) {
+            shard.lock().set(name, number, self.balances.max_sets);
+        }
+    }
+}
+
+impl Drop for Updates<'_> {
+    fn drop(&mut self) {
+        self.finish_all_but(0);
+    }
+}
+
 impl Shard {
+    /// Asks for both sets whole, so that a search waits for memory only once.
+    fn prefetch(&self, name: Name) {
+        self.places(name).into_iter().flatten().for_each(|place| prefetch(&self.0[place]));
+    }
+
+    fn set(&mut self, name: Name, number: Option<i64>, max_sets: usize) {
+        match (self.find(name), number) {
+            (Some((set, way)), Some(number)) => set.slots[way].1 = number,
+            (Some((set, way)), None) => set.tags[way] = 0,
+            (None, Some(number)) => self.insert(name, number, max_sets),
+            (None, None) => {}
+        }
+    }
+
     /// `None` while it has no sets.
     fn places(&self, name: Name) -> Option<[usize; 2]> {
         let place = |bits: u32| ((u64::from(bits) * self.0.len() as u64) >> 32) as usize;
@@ -106,11 +149,10 @@ impl Shard {
     }
 
     fn find(&mut self, name: Name) -> Option<(&mut Set, usize)> {
-        // Both sets are read before either is judged, so that the two waits for memory overlap.
-        let matches =
-            self.places(name)?.map(|it| (it, self.0[it].ways(|tag| tag | USED == name.tag)));
-        let (place, way) = matches.into_iter().find_map(|(place, mut ways)| {
-            Some((place, ways.find(|&way| self.0[place].slots[way].0 == name.rest)?))
+        let (place, way) = self.places(name)?.into_iter().find_map(|place| {
+            let Set { tags, slots } = &self.0[place];
+            let is_it = |&way: &usize| tags[way] | USED == name.tag && slots[way].0 == name.rest;
+            Some((place, (0..WAYS).find(is_it)?))
         })?;
         Some((&mut self.0[place], way))
     }
@@ -144,14 +186,6 @@ impl Shard {
 }
 
 impl Set {
-    fn ways<F: Fn(u32) -> bool>(&self, is_wanted: F) -> impl Iterator<Item = usize> + use<F> {
-        let bits =
-            (0..WAYS).fold(0, |bits, way| bits | u32::from(is_wanted(self.tags[way])) << way);
-        iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)))
-            .take_while(|&bits| bits != 0)
-            .map(|bits| bits.trailing_zeros() as usize)
-    }
-
     /// A vacant slot, or else one that has not been used since all of them last had been.
     fn way_for(&mut self, name: Name) -> usize {
         if self.tags.iter().all(|tag| tag & USED != 0) {

@@ -26,6 +26,11 @@ fn encode_key(group: GroupId, copy: CopyId, key: &[u8]) -> SmallKey {
 }
 
 impl State {
+    /// Begins to bring what these groups' reads and writes look at first into the processor's cache.
+    pub fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
+        self.0.buffer.prefetch(groups);
+    }
+
     fn advance(
         &self,
         stripe: MutexGuard<'_, Stripe>,

@@ -1,17 +1,22 @@
 //! Moves the buffer's writes into RocksDB, as seldom as memory and those who wait allow.
 
 use super::{Key, State, buffer::Share, history, ingest::Ingestion, keys::Table};
-use crate::signal::{self, Signal};
+use crate::{
+    error::OrFatal,
+    signal::{self, Signal},
+};
 use std::{
     mem,
+    path::PathBuf,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
+const FLUSH: &str = "flush the state store";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The pace of a flush while the buffer has slack. A burst would hold up the log's syncs.
-const BYTES_PER_SECOND: f64 = 64e6;
+/// The pace of each of a flush's two threads while the buffer has slack. A burst would hold up the log's syncs.
+const BYTES_PER_SECOND: f64 = 32e6;
 const SLICE_KEYS: usize = 1024;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// This much is flushed as soon as writes pause, when that disturbs nobody.
@@ -146,18 +151,31 @@ impl State {
         self.0.flusher.logged_bytes.store(0, Relaxed);
         let frozen = buffer.freeze();
         let stamp = history::stamp(self.synced());
-        let mut ingestion = Ingestion::new(self, &self.0.flush_options, "flush the state store");
-        for share in frozen.shares() {
-            let table = share.table;
-            self.drain_at_pace(share, |key, value| {
-                if table == Table::Numbers {
-                    self.0.balances.set(key, value);
-                }
-                ingestion.add(key, if key == stamp_key { Some(&stamp) } else { value });
-            });
-        }
+        let write = |share| self.write_share(share, (&stamp_key, &stamp));
+        let [meta, garbage, entries, numbers, outcomes] = frozen.shares();
+        // At the peak rate one thread could not keep up. Entries are about half of the work.
+        let files = thread::scope(|scope| {
+            let helper = thread::Builder::new().name("flusher".into());
+            let entries = helper.spawn_scoped(scope, || write(entries)).or_fatal(FLUSH);
+            let [meta, garbage, numbers, outcomes] = [meta, garbage, numbers, outcomes].map(write);
+            let entries = entries.join().expect("files are written, or the node stops");
+            [meta, garbage, entries, numbers, outcomes].concat()
+        });
+        let mut ingestion = Ingestion::new(self, &self.0.flush_options, FLUSH);
+        ingestion.append(files);
         ingestion.commit();
         buffer.release(frozen);
+    }
+
+    /// Returns the files, which are synced.
+    fn write_share(&self, share: Share<'_>, (stamp_key, stamp): (&[u8], &[u8])) -> Vec<PathBuf> {
+        let mut ingestion = Ingestion::new(self, &self.0.flush_options, FLUSH);
+        let mut balances = (share.table == Table::Numbers).then(|| self.0.balances.updates());
+        self.drain_at_pace(share, |key, value| {
+            balances.iter_mut().for_each(|balances| balances.set(key, value));
+            ingestion.add(key, if key == stamp_key { Some(stamp) } else { value });
+        });
+        ingestion.into_files()
     }
 
     fn drain_at_pace(&self, share: Share<'_>, mut add: impl FnMut(&[u8], Option<&[u8]>)) {

@@ -49,6 +49,12 @@ impl<'a> Ingestion<'a> {
         }
     }
 
+    /// Takes over files whose keys follow its own.
+    pub(super) fn append(&mut self, files: Vec<PathBuf>) {
+        self.cut();
+        self.files.extend(files);
+    }
+
     /// Makes all of it durable and visible, in one step.
     pub(super) fn commit(self) {
         let (state, action, files) = (self.state, self.action, self.into_files());

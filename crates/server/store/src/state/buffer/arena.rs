@@ -4,12 +4,16 @@ use super::write::{Space, Write};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::{ChangeRef, PackedChanges};
+use quillmark_scheduler::prefetch;
 use std::{iter, mem};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub(super) const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// A larger value is shared with a snapshot rather than copied, if it has an allocation to share.
 const MAX_COPIED_BYTES: usize = 512;
+
+/// About what a posting takes.
+const USUAL_WRITE_BYTES: usize = 640;
 
 /// Where a write is: a chunk's number, and an offset within it. Zero is nowhere.
 pub(super) type Address = u32;
@@ -154,7 +158,16 @@ impl Arena {
     /// The write at `last`, and then each that it follows.
     pub(super) fn chain(&self, last: Address) -> impl Iterator<Item = Stored<'_>> {
         let mut next = last;
-        iter::from_fn(move || self.get(next).inspect(|stored| next = stored.previous))
+        iter::from_fn(move || {
+            let bytes = (next != 0).then(|| self.at(next))?;
+            prefetch(&bytes[..bytes.len().min(USUAL_WRITE_BYTES)]);
+            self.get(next).inspect(|stored| next = stored.previous)
+        })
+    }
+
+    pub(super) fn prefetch_end(&mut self) {
+        let rest = self.open.spare_capacity_mut();
+        prefetch(&rest[..rest.len().min(USUAL_WRITE_BYTES)]);
     }
 
     pub(super) fn change(&self, place: Place) -> ChangeRef<'_> {

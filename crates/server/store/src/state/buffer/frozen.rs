@@ -6,13 +6,13 @@ use super::{
 };
 use crate::state::keys::{TABLES, Table};
 use quillmark_model::{PackedChanges, section};
-use std::{hint, sync::Arc};
+use quillmark_scheduler::prefetch;
+use std::sync::Arc;
 
-/// So many changes are brought into the processor's cache together.
-const FETCHED_CHANGES: usize = 64;
+/// Memory is asked for so many changes before it is used.
+const AHEAD: usize = 8;
 /// Beyond this much of one, the processor reads ahead by itself.
 const FETCHED_BYTES: usize = 512;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// The writes that a freeze has set apart.
 pub(in crate::state) struct Frozen(pub(super) Vec<Arc<Layer>>);
@@ -74,15 +74,11 @@ impl Share<'_> {
         show(&changes, &mut add);
 
         data.sort_unstable_by_key(|it| u128::from(it.copy) << 32 | u128::from(it.number));
-        let (mut ahead, mut fetched, mut key) = (data.chunks(FETCHED_CHANGES), 0, Vec::new());
+        let (mut ahead, mut key) = (data.iter().skip(AHEAD), Vec::new());
         for copy in data.chunk_by(|one, next| one.copy == next.copy) {
             changes.clear();
             for stretch in copy {
-                if fetched == 0 {
-                    fetch(ahead.next().into_iter().flatten().map(|it| it.packed));
-                    fetched = FETCHED_CHANGES;
-                }
-                fetched -= 1;
+                ahead.next().into_iter().for_each(|it| fetch(it.packed));
                 for change in PackedChanges::new(stretch.packed) {
                     changes.push(Numbered::new(changes.len() as u32, change));
                 }
@@ -122,18 +118,15 @@ fn cancel_out(changes: &[Numbered<'_>]) -> bool {
 }
 
 fn show(changes: &[Numbered<'_>], mut add: impl FnMut(&[u8], Option<&[u8]>)) {
-    for slice in changes.chunks(FETCHED_CHANGES) {
-        if changes.len() > FETCHED_CHANGES {
-            fetch(slice.iter().flat_map(|it| [it.change.0, it.change.1.unwrap_or_default()]));
+    let mut ahead = changes.iter().skip(AHEAD).map(|it| it.change);
+    for &Numbered { change: (key, value), .. } in changes {
+        if let Some((key, value)) = ahead.next() {
+            [key, value.unwrap_or(key)].into_iter().for_each(fetch);
         }
-        slice.iter().for_each(|it| add(it.change.0, it.change.1));
+        add(key, value);
     }
 }
 
-/// The processor can wait for many lines at once in so short a loop.
-fn fetch<'a>(parts: impl Iterator<Item = &'a [u8]>) {
-    let samples = parts.flat_map(|part| {
-        part.iter().take(FETCHED_BYTES).step_by(CACHE_LINE_BYTES).chain(part.last())
-    });
-    hint::black_box(samples.fold(0, |all, byte| all ^ byte));
+fn fetch(bytes: &[u8]) {
+    prefetch(&bytes[..bytes.len().min(FETCHED_BYTES)]);
 }

@@ -102,6 +102,10 @@ impl Layer {
         self.arena.writes()
     }
 
+    pub(super) fn prefetch_end(&mut self) {
+        self.arena.prefetch_end();
+    }
+
     pub(super) fn give_back(self, pool: &Pool) {
         self.arena.give_back(pool);
     }

@@ -6,6 +6,7 @@
 
 mod arena;
 mod frozen;
+mod groups;
 mod index;
 mod layer;
 mod order;
@@ -22,6 +23,7 @@ use arena::{MAX_CHUNK_BYTES, Pool};
 use frozen::Frozen;
 use parking_lot::{Mutex, MutexGuard};
 use quillmark_model::GroupId;
+use quillmark_scheduler::prefetch;
 use std::sync::{
     Arc,
     atomic::{
@@ -118,6 +120,13 @@ impl Buffer {
     /// `None` if that would take waiting.
     pub(super) fn try_stripe(&self, group: GroupId) -> Option<MutexGuard<'_, Stripe>> {
         lock_soon(self.lock_of(group))
+    }
+
+    pub(super) fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
+        groups.clone().for_each(|group| prefetch(self.lock_of(group)));
+        for group in groups {
+            self.lock_of(group).try_lock().into_iter().for_each(|mut it| it.prefetch(group));
+        }
     }
 
     fn lock_of(&self, group: GroupId) -> &Mutex<Stripe> {

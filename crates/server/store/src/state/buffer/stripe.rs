@@ -2,6 +2,7 @@
 
 use super::{
     arena::Pool,
+    groups::{Group, Groups},
     layer::{Chain, Layer, View},
     write::{Space, Span, Write, hash},
 };
@@ -9,32 +10,19 @@ use crate::state::{
     changes::{Changes, SortKey},
     merge::Direction,
 };
-use hashbrown::HashTable;
 use quillmark_model::{Applied, CopyId, GroupId, PackedChanges, ReplicaId};
-use rustc_hash::FxBuildHasher;
-use std::{hash::BuildHasher, mem, num::NonZeroU64, ops::Range, sync::Arc};
+use std::{mem, num::NonZeroU64, ops::Range, sync::Arc};
 
-/// What a small write needs comes first, and shares a cache line with the lock.
+/// What a small write needs comes first, beside the lock.
 #[repr(C)]
 pub(in crate::state) struct Stripe {
     /// How many times it has been frozen.
     freezes: u64,
-    groups: HashTable<Group>,
+    groups: Groups,
     active: Layer,
     /// Older writes, which are being flushed.
     frozen: Option<Arc<Layer>>,
     pool: Arc<Pool>,
-}
-
-/// All that a quiet group's read or write looks at, in one cache line.
-#[derive(Default)]
-#[repr(align(64))]
-struct Group {
-    id: GroupId,
-    /// Of its current copy, if that has been written in this boot.
-    progress: Option<(ReplicaId, CopyId, NonZeroU64)>,
-    /// The layers take turns with these, so that a freeze need not visit the groups.
-    chains: [Chain; 2],
 }
 
 /// A group's frozen writes, which can be read without the lock.
@@ -66,7 +54,7 @@ impl Stripe {
 
     /// Whose the group's current copy is, which, and the index that was last written to it.
     pub(in crate::state) fn progress(&self, group: GroupId) -> Option<(ReplicaId, CopyId, u64)> {
-        let (replica, copy, index) = self.group(group)?.progress?;
+        let (replica, copy, index) = self.groups.get(group)?.progress?;
         Some((replica, copy, index.get()))
     }
 
@@ -108,9 +96,7 @@ impl Stripe {
 
     /// For when the group's copy is replaced or destroyed.
     pub(in crate::state) fn forget_progress(&mut self, group: GroupId) {
-        if let Some(group) = self.groups.find_mut(hash_of(group), |it| it.id == group) {
-            group.progress = None;
-        }
+        self.groups.entry(group).progress = None;
     }
 
     /// Changes one of the group's encoded keys.
@@ -125,8 +111,7 @@ impl Stripe {
     }
 
     fn add(&mut self, id: GroupId, write: Write<'_>) -> &mut Group {
-        let entry = self.groups.entry(hash_of(id), |it| it.id == id, |it| hash_of(it.id));
-        let group = entry.or_insert_with(|| Group { id, ..Group::default() }).into_mut();
+        let group = self.groups.entry(id);
         self.active.add(id, &mut group.chains[turn(self.freezes)], write, &self.pool);
         group
     }
@@ -148,20 +133,20 @@ impl Stripe {
 
     pub(super) fn release(&mut self) {
         if self.frozen.take().is_some() {
-            self.groups.retain(|group| {
-                group.chains[turn(self.freezes + 1)] = Chain::default();
-                group.progress.is_some() || !group.chains[turn(self.freezes)].is_empty()
-            });
+            let frozen = turn(self.freezes + 1);
+            self.groups.iter_mut().for_each(|group| group.chains[frozen] = Chain::default());
         }
     }
 
-    fn group(&self, id: GroupId) -> Option<&Group> {
-        self.groups.find(hash_of(id), |it| it.id == id)
+    /// Asks for the memory that the group's next write will use.
+    pub(super) fn prefetch(&mut self, group: GroupId) {
+        self.groups.prefetch(group);
+        self.active.prefetch_end();
     }
 
     /// The active one, and the frozen.
     fn chains(&self, group: GroupId) -> [Chain; 2] {
-        let chains = self.group(group).map(|it| it.chains).unwrap_or_default();
+        let chains = self.groups.get(group).map(|it| it.chains).unwrap_or_default();
         [self.freezes, self.freezes + 1].map(|it| chains[turn(it)])
     }
 }
@@ -169,8 +154,4 @@ impl Stripe {
 /// Which of a pair is the active layer's after so many freezes.
 pub(super) fn turn(freezes: u64) -> usize {
     (freezes % 2) as usize
-}
-
-fn hash_of(group: GroupId) -> u64 {
-    FxBuildHasher.hash_one(group)
 }
