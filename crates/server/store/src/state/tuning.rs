@@ -11,6 +11,9 @@ use rocksdb::{
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
+const BLOCK_BYTES: usize = 8 * KIB;
+/// It halves the time that LZ4 takes. A merge soon compresses those blocks anew.
+const FLUSH_ACCELERATION: i32 = 4;
 
 /// For the database, and for the files of incoming copies.
 pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Result<Options, Error> {
@@ -28,7 +31,7 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
     let mut files = BlockBasedOptions::default();
-    files.set_block_size(8 * KIB);
+    files.set_block_size(BLOCK_BYTES);
     // Indexes and filters are in parts, so that one which is not cached costs a single small read.
     files.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     files.set_partition_filters(true);
@@ -83,9 +86,11 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
 /// For the files of a flush. Every posting probes them, so their filters are whole, which is quicker.
 pub(super) fn flush_options() -> Options {
     let (mut options, mut files) = (Options::default(), BlockBasedOptions::default());
+    files.set_block_size(BLOCK_BYTES);
     files.set_bloom_filter(BLOOM_BITS, false);
     options.set_block_based_table_factory(&files);
     options.set_compression_type(DBCompressionType::Lz4);
+    options.set_compression_options(0, -FLUSH_ACCELERATION, 0, 0);
     filter_by_copy(&mut options);
     sample_keys(&mut options);
     options
