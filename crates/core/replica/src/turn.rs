@@ -3,9 +3,9 @@
 use crate::{
     Applier, Budget, Context, Delivery, Drafted, Path, Readout, Snapshot, SpoolTask, Task,
 };
-use quillmark_ledger::{Adoption, Unfinished};
+use quillmark_ledger::{Adoption, Heading, Unfinished};
 use quillmark_model::{
-    Body, CopyId, Data, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
+    Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
     ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
@@ -33,7 +33,7 @@ pub enum Input<T> {
     /// A snapshot has arrived, and its copy is durable.
     Snapshot(Box<Snapshot>),
     /// The [`SnapshotOrder`](crate::SnapshotOrder) for this replica has been carried out, or has failed.
-    SnapshotEnded(ReplicaId),
+    SnapshotEnded(ReplicaId, Ending),
     /// The same for an [`EntriesOrder`](crate::EntriesOrder).
     EntriesEnded(ReplicaId, Delivery),
     /// The metadata group has answered this boot since it was asked about this round of reads.
@@ -161,9 +161,10 @@ impl<T> Turn<'_, T> {
         self.world.presence(replica).is_some()
     }
 
-    /// The first of `count` ledger times that nothing here has had.
-    pub(crate) fn ledger_time(&self, count: usize) -> u64 {
-        self.budget.clock.take(count as u64, self.steady_unix_micros)
+    /// For an entry of `count` writes, which get ledger times that nothing here has had.
+    pub(crate) fn heading(&self, count: usize) -> Heading {
+        let time = self.budget.clock.take(count as u64, self.steady_unix_micros);
+        Heading { agreed: None, time, keeps_history: self.budget.limits.keeps_history }
     }
 
     pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {
