@@ -15,7 +15,8 @@ async fn counter(cluster: &Cluster, node: u32, name: &str) -> u64 {
 async fn move_with_a_break(unable: &[u32], cut: &[u32]) -> Cluster {
     let mut cluster = Cluster::launch(4, |options| {
         options.proxied = true;
-        options.node_arguments = vec![UNTHROTTLED.into(), "--memory=512MiB".into()];
+        options.node_arguments =
+            [UNTHROTTLED, "--memory=512MiB", "--allow-fault-injection"].map(Into::into).into();
     })
     .await;
     let group = cluster.group_led_by(1);

@@ -1,7 +1,7 @@
 //! What goes to and arrives from the replicas of other nodes.
 
 use crate::{Handling, Io, Mail};
-use quillmark_model::{Body, Envelope, NodeId, Stamp, Urgency, World};
+use quillmark_model::{Body, EntryKind, Envelope, METADATA_GROUP, NodeId, Stamp, Urgency, World};
 use quillmark_replica::Input;
 
 /// Sends messages, except to disks that are fenced. The log must already have been given whatever
@@ -18,8 +18,8 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
     let Some(messages) = io.gate().screen(from, stamp, messages) else { return 0 };
     let (is_log_full, mut shed_for_log) = (io.is_log_full(), 0);
     // A mailbox is never freed, so none is made for a group that does not exist.
-    let known = messages.into_iter().filter(|envelope| view.assignment(envelope.group).is_some());
-    let shed_at_mailbox = io.post(known.filter_map(|envelope| {
+    let known = messages.into_iter().filter_map(|it| Some((view.assignment(it.group)?, it)));
+    let shed_at_mailbox = io.post(known.filter_map(|(assignment, envelope)| {
         if is_log_full && matches!(envelope.body, Body::Append { .. }) {
             shed_for_log += 1;
             return None;
@@ -27,9 +27,22 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
         let (group, cost) = (envelope.group, envelope.cost() as u32);
         let handling = match envelope.body {
             Body::AppendAccepted { .. } => Handling::Answer,
+            _ if assignment.moving.is_some() && serves_only_move(&envelope) => Handling::Unhurried,
             _ => Handling::Prompt,
         };
         Some(Mail { group, message: Input::Message(envelope), cost, handling, is_sheddable: true })
     }));
     shed_for_log + shed_at_mailbox
+}
+
+/// Whether no client waits for this message to a group that is being moved, so that it can stay off the poller.
+fn serves_only_move(envelope: &Envelope) -> bool {
+    match &envelope.body {
+        _ if envelope.group == METADATA_GROUP => false,
+        Body::Append { entries, .. } => entries.iter().all(|it| it.kind == EntryKind::Membership),
+        Body::Notice { .. } | Body::SendSnapshot { .. } | Body::SnapshotStatus { .. } => true,
+        // A newcomer says that it has no copy.
+        Body::AppendRejected { hint, .. } => hint.index == 0,
+        _ => false,
+    }
 }

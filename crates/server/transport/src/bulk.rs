@@ -5,15 +5,18 @@ use crate::{
     connection::{Stream, read_more},
     wire::frame::{Deframer, Framer},
 };
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use quillmark_telemetry::Counter;
 use std::{fmt, io, time::Duration};
 use tokio::{io::AsyncWriteExt, sync::OwnedSemaphorePermit, time::timeout};
+
+const MAX_UNSENT_BYTES: usize = 32 << 10;
 
 /// Checksummed frames in both directions. After an error, or a cancelled send, drop it.
 pub struct Bulk {
     stream: Stream,
     framer: Framer,
+    unsent: BytesMut,
     deframer: Deframer,
     stall_timeout: Duration,
     bytes_received: Counter,
@@ -36,6 +39,7 @@ impl Bulk {
         Bulk {
             stream,
             framer: Framer::default(),
+            unsent: BytesMut::new(),
             deframer,
             stall_timeout,
             bytes_received,
@@ -43,13 +47,23 @@ impl Bulk {
         }
     }
 
+    /// The same as [`Bulk::send`], but a small frame may wait to go with the next that is sent.
+    pub async fn feed(&mut self, frame: Bytes) -> io::Result<()> {
+        if self.unsent.len() + frame.len() > MAX_UNSENT_BYTES {
+            return self.send(frame).await;
+        }
+        self.unsent.extend(self.framer.header(&frame));
+        self.unsent.extend_from_slice(&frame);
+        Ok(())
+    }
+
     /// Sends one frame, waiting for as long as the other end keeps reading.
     pub async fn send(&mut self, frame: Bytes) -> io::Result<()> {
         if frame.len() > Bulk::FRAME_LIMIT {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the frame is too large"));
         }
-        let header = self.framer.header(&frame);
-        let mut unsent = Buf::chain(&header[..], frame);
+        self.unsent.extend(self.framer.header(&frame));
+        let mut unsent = Buf::chain(self.unsent.split(), frame);
         while unsent.has_remaining() {
             if timeout(self.stall_timeout, self.stream.write_buf(&mut unsent)).await?? == 0 {
                 return Err(io::ErrorKind::WriteZero.into());

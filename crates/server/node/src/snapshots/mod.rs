@@ -128,8 +128,13 @@ impl Snapshots {
     }
 }
 
-/// What a chunk counts for, once so much of its snapshot has gone `before` it. A large one is read and
-/// written in order, with no installs and no changes of leader, so its bytes harm less than a wave's.
-fn cost_of(chunk: &[u8], before: usize) -> usize {
-    if before > STRIDE_BYTES { chunk.len() / 3 } else { chunk.len() }
+/// Runs `work`. Handing the thread's other tasks on costs more than an empty snapshot does, so that is
+/// done only if it `may_wait`.
+fn blocking_if<R>(may_wait: bool, work: impl FnOnce() -> R) -> R {
+    if may_wait { block_in_place(work) } else { work() }
+}
+
+/// The same for work that reads no more than the group's head.
+pub(crate) fn reading_head<R>(state: &State, group: GroupId, work: impl FnOnce() -> R) -> R {
+    blocking_if(!state.has_head_in_memory(group), work)
 }

@@ -1,5 +1,6 @@
 //! Holds transfers to a bandwidth.
 
+use super::STRIDE_BYTES;
 use parking_lot::Mutex;
 use std::{mem, time::Duration};
 use tokio::time::Instant;
@@ -64,16 +65,30 @@ impl Pacer {
 
     pub(super) async fn spend(&self, bytes: usize) {
         let now = Instant::now();
-        let until = {
-            let mut pace = self.pace.lock();
-            pace.was_used = true;
-            let length =
-                Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
-            pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
-            pace.booked_until
-        };
+        let until = self.book(bytes, now);
         if until > now {
             tokio::time::sleep_until(until).await;
         }
+    }
+
+    /// Pays for a chunk, once so much of its snapshot has gone `before` it.
+    pub(super) async fn spend_on(&self, chunk: &[u8], before: usize) {
+        match before + chunk.len() {
+            // It is not worth a second sleep. The next snapshot waits for it.
+            total if total < self.bytes_per_snapshot => _ = self.book(chunk.len(), Instant::now()),
+            // A large one is read and written in order, with no installs and no changes of leader, so
+            // its bytes harm less than a wave's.
+            _ if before > STRIDE_BYTES => self.spend(chunk.len() / 3).await,
+            _ => self.spend(chunk.len()).await,
+        }
+    }
+
+    /// Returns when `bytes` are paid for.
+    fn book(&self, bytes: usize, now: Instant) -> Instant {
+        let mut pace = self.pace.lock();
+        pace.was_used = true;
+        let length = Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
+        pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
+        pace.booked_until
     }
 }

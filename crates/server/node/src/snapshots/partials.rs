@@ -33,7 +33,7 @@ pub(crate) fn await_resumption(node: &Arc<Node>) {
 }
 
 impl Claim {
-    /// Takes over from any earlier stream, which may not yet know that it has broken. May block.
+    /// Takes over from any earlier stream, which may not yet know that it has broken.
     pub(super) fn new(node: &Arc<Node>, header: &Header, is_resuming: bool) -> io::Result<Claim> {
         let Header { group, term, to, stamp, ref applied, .. } = *header;
         // A repair leaves the sender with another copy at the same position, in the same boot.
@@ -47,19 +47,25 @@ impl Claim {
         }
         let earlier = partials.insert(group, Partial { term, staging: staging.clone() });
         drop(partials);
-        let earlier = earlier.and_then(|partial| partial.staging.lock().take());
-        let resumed = earlier.filter(|it| is_resuming && it.origin() == Some(origin));
+        let goes_on = |it: &Staging| is_resuming && it.origin() == Some(origin);
+        let resumed = earlier.and_then(|it| {
+            block_in_place(|| {
+                let earlier = it.staging.lock().take();
+                earlier.filter(goes_on)
+            })
+        });
         *own = Some(resumed.unwrap_or_else(|| node.state.stage(group).resumable(origin)));
         drop(own);
         Ok(Claim { node: node.clone(), group, staging })
     }
 
+    /// Only a stream that takes over shares the lock, and it does not wait while it holds that.
     pub(super) fn with<R>(&self, work: impl FnOnce(&mut Staging) -> R) -> io::Result<R> {
-        block_in_place(|| self.staging.lock().as_mut().map(work)).ok_or_else(taken_over)
+        self.staging.lock().as_mut().map(work).ok_or_else(taken_over)
     }
 
     pub(super) fn take(self) -> io::Result<Staging> {
-        block_in_place(|| self.staging.lock().take()).ok_or_else(taken_over)
+        self.staging.lock().take().ok_or_else(taken_over)
     }
 }
 
@@ -68,6 +74,9 @@ impl Drop for Claim {
         let (node, group, staging) = (self.node.clone(), self.group, self.staging.clone());
         let own = staging.clone();
         let is_own = move |partial: &Partial| Arc::ptr_eq(&partial.staging, &own);
+        if staging.lock().is_none() {
+            return node.snapshots.partials.lock().retain(|_, partial| !is_own(partial));
+        }
         if let Some(partial) =
             node.snapshots.partials.lock().get_mut(&group).filter(|it| is_own(it))
         {

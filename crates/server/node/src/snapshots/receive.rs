@@ -2,7 +2,7 @@
 //! once it is whole, adds up, and is durable.
 
 use super::{
-    entries,
+    blocking_if, entries,
     frame::{self, LastKey, Opening},
     partials::Claim,
     replacement::Replacement,
@@ -12,10 +12,17 @@ use crate::Node;
 use bytes::Bytes;
 use quillmark_copies::{Tally, adoption::is_adopted};
 use quillmark_model::NodeId;
+use quillmark_store::Staging;
 use quillmark_transport::Bulk;
 use quillmark_wiring::snapshots::Header;
-use std::{io, sync::Arc};
-use tokio::{task::block_in_place, time::Instant};
+use std::{io, sync::Arc, time::Duration};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep_until},
+};
+
+/// About how long a batch of copies takes to write.
+const USUAL_WRITING: Duration = Duration::from_millis(60);
 
 /// Takes transfers from `stream` until it ends, or until one must be refused.
 pub(crate) fn receive(node: Arc<Node>, peer: NodeId, mut stream: Bulk) {
@@ -53,7 +60,7 @@ async fn receive_snapshot(
 ) -> io::Result<Bytes> {
     let (shortage, room) = (&node.snapshots.shortage, node.state.room());
     let is_excluded = !header.is_urgent && shortage.is_excluded(header.group, room.spare_bytes());
-    let mut replacement = block_in_place(|| Replacement::new(node, &header, is_excluded));
+    let mut replacement = Replacement::new(node, &header, is_excluded);
     // Otherwise the disk was full without it, and it takes only the little that a replacement may.
     let may_fill_disk = !room.is_full || replacement.terms.is_of_surrendered;
     if may_fill_disk && is_excluded {
@@ -61,7 +68,7 @@ async fn receive_snapshot(
     }
     let pacer = node.snapshots.receiving.of(header.is_urgent);
     pacer.begin().await;
-    let claim = block_in_place(|| Claim::new(node, &header, is_resuming))?;
+    let claim = Claim::new(node, &header, is_resuming)?;
     let mut is_resumed = false;
     if is_resuming {
         let last_key: LastKey = claim.with(|staging| staging.last_key().map(Vec::from))?;
@@ -93,11 +100,11 @@ async fn receive_snapshot(
         if chunk == frame::END {
             break;
         }
-        pacer.spend(super::cost_of(&chunk, received)).await;
+        pacer.spend_on(&chunk, received).await;
         received += chunk.len();
-        claim.with(|staging| staging.write_and_count(&chunk, add_up))?.map_err(io::Error::other)?;
+        claim.with(|staging| write(staging, &chunk))??;
     }
-    let mut staging = claim.take()?;
+    let staging = claim.take()?;
     if !tally_in(staging.tally()).is_fit(&header.applied) {
         let (group, from) = (header.group, header.applied.replica.node());
         tracing::error!(group, from, "a snapshot does not add up, and is refused");
@@ -108,17 +115,36 @@ async fn receive_snapshot(
     if !is_adopted(&header.applied) {
         node.copies.adoptions.note(header.group);
     }
-    if header.is_urgent {
-        staging.hurry();
-    }
-    let (copy, receiver) = (staging.copy(), node.clone());
-    let then = move || {
-        header.deliver(&*receiver, copy);
-        drop(replacement);
-    };
-    block_in_place(|| staging.finish(then));
+    finish(node.clone(), header, staging, replacement);
     node.metrics.snapshots_received.add(1);
     Ok(frame::RECEIVED)
+}
+
+fn write(staging: &mut Staging, chunk: &[u8]) -> io::Result<()> {
+    let would_wait = staging.would_wait(chunk.len());
+    blocking_if(would_wait, || staging.write_and_count(chunk, add_up)).map_err(io::Error::other)
+}
+
+/// Has the copy made durable, and then handed to its replica.
+///
+/// The copies of a wave become durable by the hundred, and each then has three entries to commit and
+/// perhaps a leader to change, all with the node that is being emptied. So they are handed on as evenly as they came.
+fn finish(node: Arc<Node>, header: Header, mut staging: Staging, replacement: Replacement) {
+    let mut due = Instant::now();
+    if header.is_urgent {
+        staging.hurry();
+    } else {
+        due += Staging::BATCH_TIMEOUT + USUAL_WRITING;
+    }
+    let copy = staging.copy();
+    let then = move || {
+        node.snapshots.runtime.clone().spawn(async move {
+            sleep_until(due).await;
+            header.deliver(&*node, copy);
+            drop(replacement);
+        });
+    };
+    blocking_if(staging.is_on_disk(), || staging.finish(then));
 }
 
 /// The store keeps the tally beside what it has staged, so that it outlasts a restart.

@@ -48,7 +48,6 @@ impl Terms {
 }
 
 impl Replacement {
-    /// May block.
     pub(super) fn new(
         node: &Arc<Node>,
         &Header { group, to, .. }: &Header,
@@ -58,7 +57,7 @@ impl Replacement {
             it.replica == to && node.state.mark(group, it.copy) == Some(Mark::Surrendered)
         };
         let is_of_surrendered = node.state.holds_condemned(group)
-            && node.state.applied(group).is_some_and(is_surrendered);
+            && block_in_place(|| node.state.applied(group)).is_some_and(is_surrendered);
         let is_too_soon = node.snapshots.shortage.has_remains(&node.state, group);
         let terms = Terms { is_of_surrendered, is_too_soon, is_excluded };
         Replacement { node: node.clone(), bytes: 0, terms }

@@ -1,10 +1,11 @@
 //! The sender's side of a snapshot.
 
 use super::{
-    STRIDE_BYTES, cost_of,
+    STRIDE_BYTES,
     frame::{self, LastKey, Opening},
     lanes::Lane,
     outbox::Kind,
+    reading_head,
     resumption::{Interrupted, RESUME_POLL, RESUME_TIMEOUT},
 };
 use crate::{
@@ -22,7 +23,7 @@ use quillmark_wiring::{
     snapshots::{Header, check_receiver, check_sender},
 };
 use std::{
-    io, iter,
+    io, iter, mem,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
@@ -40,6 +41,8 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(15);
 
 struct Sending {
     reader: SnapshotReader,
+    /// The first chunks, which are read as the copy is frozen.
+    first: Vec<Bytes>,
     is_resumable: bool,
     /// Whether this attempt has sent more than a stride.
     has_advanced: bool,
@@ -56,15 +59,15 @@ pub(super) async fn send_snapshot(
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
-    let reader = match interrupted {
-        Some(interrupted) => interrupted.reader,
+    let (reader, first) = match interrupted {
+        Some(interrupted) => (interrupted.reader, Vec::new()),
         // An adoption can take as long as the transfer.
         None => tokio::select! {
             reader = check_and_freeze(node, group, order) => reader?,
             reason = until_unwanted(node, group, order) => return Err(io::Error::other(reason)),
         },
     };
-    let mut sending = Sending { reader, is_resumable, has_advanced: false };
+    let mut sending = Sending { reader, first, is_resumable, has_advanced: false };
     let mut sent = sending.run(node, group, order, lane).await;
     // At once, or the room that has been made would go to entries which the snapshot replaces.
     if sent.as_ref().is_ok_and(|answer| *answer == frame::AGAIN) {
@@ -96,19 +99,25 @@ async fn check_and_freeze(
     node: &Arc<Node>,
     group: GroupId,
     order: SnapshotOrder,
-) -> io::Result<SnapshotReader> {
+) -> io::Result<(SnapshotReader, Vec<Bytes>)> {
     // It may have gone while the order waited.
     check_receiver(&**node, order).map_err(io::Error::other)?;
     adoption::before_sending(node, group, order).await.map_err(io::Error::other)?;
-    block_in_place(|| node.state.snapshot(group))
-        .ok_or_else(|| io::Error::other("the sender has been removed"))
+    block_in_place(|| {
+        let reader = node.state.snapshot(group);
+        let mut reader = reader.ok_or_else(|| io::Error::other("the sender has been removed"))?;
+        check_copy(node, group, order, reader.applied())?;
+        read(node, group, &mut reader).map(|first| (reader, first))
+    })
 }
 
 /// May block.
-fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) -> io::Error {
-    tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-    marks::note_damage(node, group, applied.copy);
-    error
+fn read(node: &Node, group: GroupId, reader: &mut SnapshotReader) -> io::Result<Vec<Bytes>> {
+    reader.next_chunks(CHUNK_BYTES).map_err(|error| {
+        tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
+        marks::note_damage(node, group, reader.applied().copy);
+        io::Error::other(error)
+    })
 }
 
 impl Sending {
@@ -126,24 +135,30 @@ impl Sending {
         pacer.begin().await;
         let header = Header::new(node, group, order, applied.clone());
         let is_resuming = self.is_resumable;
-        stream.send(frame::encode(&Opening::Snapshot { header, is_resuming })).await?;
+        let opening = frame::encode(&Opening::Snapshot { header, is_resuming });
         if is_resuming {
+            stream.send(opening).await?;
             let last_key: LastKey = frame::decode(&stream.receive().await?)?;
             node.metrics.snapshots_resumed.add(last_key.is_some().into());
             self.reader.seek(&last_key.map_or_else(Vec::new, |key| [&key[..], &[0]].concat()));
+        } else {
+            stream.feed(opening).await?;
         }
-        let Sending { reader, is_resumable, has_advanced } = self;
+        let Sending { reader, first, is_resumable, has_advanced } = self;
+        let mut at_hand = mem::take(first).into_iter();
         let mut read = || {
-            let chunk = reader.next_chunk(CHUNK_BYTES).map_err(io::Error::other);
-            chunk.map_err(|error| unreadable(node, group, applied, error)).transpose()
+            if at_hand.len() == 0 && !reader.is_finished() {
+                at_hand = block_in_place(|| read(node, group, reader))?.into_iter();
+            }
+            io::Result::Ok(at_hand.next())
         };
         let mut sent = 0;
         while sent <= STRIDE_BYTES
-            && let Some(chunk) = block_in_place(&mut read).transpose()?
+            && let Some(chunk) = read()?
         {
+            pacer.spend_on(&chunk, sent).await;
             sent += chunk.len();
-            pacer.spend(chunk.len()).await;
-            stream.send(chunk).await?;
+            stream.feed(chunk).await?;
         }
         if sent > STRIDE_BYTES {
             (*is_resumable, *has_advanced) = (true, true);
@@ -156,14 +171,16 @@ impl Sending {
                         check_copy(node, group, order, applied)?;
                         check_still_wanted(node, group, order).map_err(io::Error::other)?;
                     }
-                    pacer.spend(cost_of(&chunk, sent)).await;
+                    pacer.spend_on(&chunk, sent).await;
                     sent += chunk.len();
                     stream.send(chunk).await?;
                 }
                 io::Result::Ok(())
             };
             // Taking turns at reading and at sending would halve the rate.
-            let read_rest = move || iter::from_fn(read).try_for_each(|it| sender.blocking_send(it));
+            let read_rest = move || {
+                iter::from_fn(|| read().transpose()).try_for_each(|it| sender.blocking_send(it))
+            };
             block_in_place(|| {
                 thread::scope(|scope| {
                     scope.spawn(read_rest);
@@ -190,7 +207,7 @@ fn check_copy(
     if marks::standing(node, group, applied.copy) == Standing::Damaged {
         return Err(io::Error::other("its copy has failed its proof"));
     }
-    block_in_place(|| check_sender(node, &node.state, group, order, applied))
+    reading_head(&node.state, group, || check_sender(node, &node.state, group, order, applied))
         .map_err(io::Error::other)
 }
 

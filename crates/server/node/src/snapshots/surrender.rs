@@ -3,7 +3,7 @@
 //! Deletes reach such a copy only in a snapshot, and what they have left of a large group may not fit
 //! beside it. The replica keeps its log and its vote, like any whose copy is condemned.
 
-use super::{cost_of, frame};
+use super::frame;
 use crate::{Node, copies::spare};
 use quillmark_replica::SnapshotOrder;
 use quillmark_store::SnapshotReader;
@@ -75,7 +75,7 @@ async fn measure_if_smaller(
             return Ok(Some(received.bytes));
         }
         let chunk = stream.receive().await?;
-        pacer.spend(cost_of(&chunk, received.bytes)).await;
+        pacer.spend_on(&chunk, received.bytes).await;
         received = Received { bytes: received.bytes + chunk.len(), is_all: chunk == frame::END };
     }
 }

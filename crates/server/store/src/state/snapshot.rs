@@ -20,8 +20,9 @@ use crate::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::{Applied, CopyId, Data, GroupId};
-use rocksdb::{Error, Snapshot};
+use rocksdb::Snapshot;
 use std::{
+    mem,
     ops::Range,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     thread,
@@ -72,6 +73,11 @@ impl State {
                 return Some(reader);
             }
         }
+    }
+
+    /// Whether [`Data::applied`] would find the group's head without the disk. It never waits.
+    pub fn has_head_in_memory(&self, group: GroupId) -> bool {
+        self.look_up_cached(group, &Key::Current(group).encode(), &mut Vec::new()).is_some()
     }
 
     /// A hot group may have most of the buffer. Once that is frozen, it is copied without the lock.
@@ -183,12 +189,37 @@ impl SnapshotReader {
         Ok(chunk.finish())
     }
 
+    /// As many such pieces as it may read at once, which is usually a whole group. Nothing is kept
+    /// between calls, so the records are copied only once.
+    pub fn next_chunks(&mut self, max_bytes: usize) -> Result<Vec<Bytes>, Unreadable> {
+        let most = if self.may_read_ahead() { AHEAD_BYTES.div_ceil(max_bytes) } else { 1 };
+        let (mut chunks, mut chunk) = (Vec::new(), ChunkBuilder::default());
+        self.go_on(Some(most * max_bytes), &mut |key, value| {
+            chunk.add((key, value), max_bytes) || {
+                chunks.extend(mem::take(&mut chunk).finish());
+                chunks.len() < most && chunk.add((key, value), max_bytes)
+            }
+        })?;
+        chunks.extend(chunk.finish());
+        Ok(chunks)
+    }
+
+    /// Whether the last piece has been read.
+    pub fn is_finished(&self) -> bool {
+        self.next.is_none()
+    }
+
     /// Shows `visit` keys and values until it declines one, which the next call then starts with.
     /// Returns whether that was all.
     pub fn read_on(
         &mut self,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<bool, Unreadable> {
+        self.go_on(None, visit)
+    }
+
+    /// The same. A `visit` that is known to take about `wanted` bytes needs no window.
+    fn go_on(&mut self, wanted: Option<usize>, visit: Visit) -> Result<bool, Unreadable> {
         let Some(first) = self.next.clone() else { return Ok(true) };
         let mut declined = None;
         let mut visit = |key: &[u8], value: &[u8]| {
@@ -196,7 +227,11 @@ impl SnapshotReader {
             declined.is_none()
         };
         for table in Table::DATA.into_iter().filter(|&table| table >= Table::of(&first)) {
-            if !self.walk(table, &first, None, AHEAD_BYTES, &mut visit)? {
+            let took_all = match wanted {
+                Some(bytes) => self.walk_store(table, &first, bytes, &mut visit)?,
+                None => self.walk(table, &first, None, AHEAD_BYTES, &mut visit)?,
+            };
+            if !took_all {
                 break;
             }
         }
@@ -223,10 +258,7 @@ impl SnapshotReader {
             if !window.covers(&start) {
                 let bytes = if window.end() == start { AHEAD_BYTES } else { first_bytes };
                 *window = Window::default();
-                *window = self.read_window(&start, &copy_end, bytes).map_err(|error| {
-                    self.frozen.borrow_owner().0.damage.read_errors.fetch_add(1, Relaxed);
-                    Unreadable(error)
-                })?;
+                *window = self.read_window(&start, &copy_end, bytes)?;
             }
             if !window.show(&start..&end, visit) {
                 return Ok(false);
@@ -236,20 +268,50 @@ impl SnapshotReader {
         Ok(true)
     }
 
-    fn read_window(&self, start: &[u8], end: &[u8], wanted: usize) -> Result<Window, Error> {
+    /// The same to the end of the copy, past the windows.
+    fn walk_store(
+        &self,
+        table: Table,
+        start: &[u8],
+        bytes: usize,
+        visit: Visit,
+    ) -> Result<bool, Unreadable> {
+        let number = self.pin.number();
+        let (first, copy_end) = (table.key(number, start), table.key(number + 1, &[]));
+        let visit = &mut |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
+        let mut start = &first[..];
+        while start < &copy_end[..] {
+            let end = furthest_end(start..&copy_end, bytes, &self.changes);
+            if !self.read(start..end, bytes, visit)? {
+                return Ok(false);
+            }
+            start = end;
+        }
+        Ok(true)
+    }
+
+    fn read_window(&self, start: &[u8], end: &[u8], wanted: usize) -> Result<Window, Unreadable> {
+        let is_ahead = wanted == AHEAD_BYTES && self.may_read_ahead();
+        let bytes = if is_ahead { wanted } else { wanted.min(REQUEST_BYTES) };
+        let end = furthest_end(start..end, bytes, &self.changes);
+        Window::read(start.to_vec()..end.to_vec(), bytes, |visit| {
+            self.read(start..end, bytes, visit)
+        })
+    }
+
+    /// Shows `visit` the stored keys in `range`, of which it will take about `bytes`.
+    fn read(&self, range: Range<&[u8]>, bytes: usize, visit: Visit) -> Result<bool, Unreadable> {
         let (state, mut options) = (self.frozen.borrow_owner(), uncached());
         options.set_snapshot(self.frozen.borrow_dependent());
-        let is_ahead = wanted == AHEAD_BYTES && self.may_read_ahead();
-        if is_ahead {
+        if bytes >= AHEAD_BYTES {
             // RocksDB trims it to the end of the range.
             options.set_readahead_size(REQUEST_BYTES);
         }
-        let bytes = if is_ahead { wanted } else { wanted.min(REQUEST_BYTES) };
-        let (source, changes) = ((options, Some(&self.moment)), &self.changes);
-        let end = furthest_end(start..end, bytes, changes);
-        let walk =
-            |visit: Visit| state.walk(source, start..end, Direction::Ascending, changes, visit);
-        Window::read(start.to_vec()..end.to_vec(), bytes, walk)
+        let source = (options, Some(&self.moment));
+        state.walk(source, range, Direction::Ascending, &self.changes, visit).map_err(|error| {
+            state.0.damage.read_errors.fetch_add(1, Relaxed);
+            Unreadable(error)
+        })
     }
 
     /// Together, those that do may hold a third as much as a flush.

@@ -27,8 +27,6 @@ use std::{
 
 const THREADS: usize = 6;
 const NICENESS: i32 = 3;
-/// How long a copy waits for others to share its files, and their syncs.
-const BATCH_TIMEOUT: Duration = Duration::from_millis(400);
 const HURRIED_BATCH_TIMEOUT: Duration = Duration::from_millis(50);
 /// A copy's number is that of the boot, and then this many bits that count within the boot.
 const COUNTER_BITS: u32 = 42;
@@ -106,6 +104,10 @@ impl Arrivals {
         CopyId(self.next_number.fetch_add(1, Relaxed))
     }
 
+    fn has_room(&self, finished: &Finished) -> bool {
+        finished.waiting_bytes + finished.writing_bytes < self.max_bytes
+    }
+
     pub(super) fn close(&self) {
         self.finished.close();
     }
@@ -119,7 +121,7 @@ impl Arrivals {
 impl State {
     /// Starts a new copy of the group.
     pub fn stage(&self, group: GroupId) -> Staging {
-        let (state, timeout) = (self.clone(), BATCH_TIMEOUT);
+        let (state, timeout) = (self.clone(), Staging::BATCH_TIMEOUT);
         let (copy, chunks, bytes, last_key, tally, is_on_disk, origin, writer) = Default::default();
         Staging {
             state,
@@ -207,6 +209,9 @@ impl Piece {
 }
 
 impl Staging {
+    /// How long a copy waits for others to share its files, and their syncs.
+    pub const BATCH_TIMEOUT: Duration = Duration::from_millis(400);
+
     /// Makes what reaches the disk survive a restart. See [`State::take_unfinished_copies`].
     pub fn resumable(mut self, origin: Origin) -> Staging {
         self.origin = Some(origin);
@@ -249,6 +254,17 @@ impl Staging {
         self.write_and_count(chunk, |_, _| Vec::new())
     }
 
+    /// Whether adding a chunk of this size now would wait, and not only compute.
+    pub fn would_wait(&self, bytes: usize) -> bool {
+        let arrivals = &self.state.0.arrivals;
+        let held = arrivals.unfinished_bytes.load(Relaxed);
+        !arrivals.has_room(&arrivals.finished.lock()) || self.must_write(self.bytes + bytes, held)
+    }
+
+    fn must_write(&self, own_bytes: usize, held_by_all: usize) -> bool {
+        own_bytes >= self.state.piece_bytes() || held_by_all >= self.state.0.arrivals.max_bytes
+    }
+
     /// What `count` last returned, or nothing. It goes with [`Staging::last_key`], also across a restart.
     pub fn tally(&self) -> &[u8] {
         &self.tally
@@ -271,11 +287,11 @@ impl Staging {
         let tables = tables.into_option().map(|(least, most)| least..=most).ok_or(BadChunk)?;
         let (state, bytes) = (self.state.clone(), chunk.len());
         let arrivals = &state.0.arrivals;
-        drop(arrivals.finished.wait(|it| it.waiting_bytes + it.writing_bytes < arrivals.max_bytes));
+        drop(arrivals.finished.wait(|it| arrivals.has_room(it)));
         self.chunks.push(Chunk { bytes: chunk.to_vec(), tables });
         self.bytes += bytes;
         let held = arrivals.unfinished_bytes.fetch_add(bytes, Relaxed);
-        if self.bytes >= state.piece_bytes() || held >= arrivals.max_bytes {
+        if self.must_write(self.bytes, held) {
             self.write_piece();
         }
         Ok(())
@@ -313,7 +329,7 @@ impl Staging {
     }
 
     /// Calls `on_durable`, which must not block, once the copy would survive a crash. The caller
-    /// must then install or [discard](State::discard) it. It may wait for the disk.
+    /// must then install or [discard](State::discard) it. It waits only if it [is on the disk](Self::is_on_disk).
     pub fn finish(mut self, on_durable: impl FnOnce() + Send + 'static) {
         self.await_writer();
         let (bytes, piece) = (self.bytes, self.take_piece());

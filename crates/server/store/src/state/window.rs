@@ -8,7 +8,7 @@ use super::{
     chunk::make_room,
     merge::Visit,
 };
-use rocksdb::Error;
+use crate::error::Unreadable;
 use std::ops::Range;
 
 /// Where a key begins, where its value does, and where that ends.
@@ -47,8 +47,8 @@ impl Window {
     pub(super) fn read(
         mut range: Range<Vec<u8>>,
         max_bytes: usize,
-        walk: impl FnOnce(Visit) -> Result<bool, Error>,
-    ) -> Result<Window, Error> {
+        walk: impl FnOnce(Visit) -> Result<bool, Unreadable>,
+    ) -> Result<Window, Unreadable> {
         let (mut bytes, mut places) = (Vec::new(), Vec::<Place>::new());
         walk(&mut |key, value| {
             if bytes.len() + size_of_val(&places[..]) >= max_bytes {
