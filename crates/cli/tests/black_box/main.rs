@@ -53,6 +53,7 @@ mod mend;
 mod migration;
 mod monitoring;
 mod mounts;
+mod move_counts;
 mod moves;
 mod own_reader;
 mod partitions;

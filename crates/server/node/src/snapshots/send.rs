@@ -1,7 +1,7 @@
 //! The sender's side of a snapshot.
 
 use super::{
-    STRIDE_BYTES,
+    STRIDE_BYTES, blocking_if,
     frame::{self, LastKey, Opening},
     lanes::Lane,
     outbox::Kind,
@@ -23,7 +23,7 @@ use quillmark_wiring::{
     snapshots::{Header, check_receiver, check_sender},
 };
 use std::{
-    io, iter, mem,
+    io, iter,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
@@ -41,8 +41,6 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(15);
 
 struct Sending {
     reader: SnapshotReader,
-    /// The first chunks, which are read as the copy is frozen.
-    first: Vec<Bytes>,
     is_resumable: bool,
     /// Whether this attempt has sent more than a stride.
     has_advanced: bool,
@@ -59,15 +57,15 @@ pub(super) async fn send_snapshot(
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
-    let (reader, first) = match interrupted {
-        Some(interrupted) => (interrupted.reader, Vec::new()),
+    let reader = match interrupted {
+        Some(interrupted) => interrupted.reader,
         // An adoption can take as long as the transfer.
         None => tokio::select! {
             reader = check_and_freeze(node, group, order) => reader?,
             reason = until_unwanted(node, group, order) => return Err(io::Error::other(reason)),
         },
     };
-    let mut sending = Sending { reader, first, is_resumable, has_advanced: false };
+    let mut sending = Sending { reader, is_resumable, has_advanced: false };
     let mut sent = sending.run(node, group, order, lane).await;
     // At once, or the room that has been made would go to entries which the snapshot replaces.
     if sent.as_ref().is_ok_and(|answer| *answer == frame::AGAIN) {
@@ -99,7 +97,7 @@ async fn check_and_freeze(
     node: &Arc<Node>,
     group: GroupId,
     order: SnapshotOrder,
-) -> io::Result<(SnapshotReader, Vec<Bytes>)> {
+) -> io::Result<SnapshotReader> {
     // It may have gone while the order waited.
     check_receiver(&**node, order).map_err(io::Error::other)?;
     adoption::before_sending(node, group, order).await.map_err(io::Error::other)?;
@@ -107,17 +105,16 @@ async fn check_and_freeze(
         let reader = node.state.snapshot(group);
         let mut reader = reader.ok_or_else(|| io::Error::other("the sender has been removed"))?;
         check_copy(node, group, order, reader.applied())?;
-        read(node, group, &mut reader).map(|first| (reader, first))
+        let read = reader.read_ahead(CHUNK_BYTES);
+        read.map_err(|error| unreadable(node, group, reader.applied(), io::Error::other(error)))?;
+        Ok(reader)
     })
 }
 
-/// May block.
-fn read(node: &Node, group: GroupId, reader: &mut SnapshotReader) -> io::Result<Vec<Bytes>> {
-    reader.next_chunks(CHUNK_BYTES).map_err(|error| {
-        tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-        marks::note_damage(node, group, reader.applied().copy);
-        io::Error::other(error)
-    })
+fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) -> io::Error {
+    tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
+    block_in_place(|| marks::note_damage(node, group, applied.copy));
+    error
 }
 
 impl Sending {
@@ -144,13 +141,10 @@ impl Sending {
         } else {
             stream.feed(opening).await?;
         }
-        let Sending { reader, first, is_resumable, has_advanced } = self;
-        let mut at_hand = mem::take(first).into_iter();
+        let Sending { reader, is_resumable, has_advanced } = self;
         let mut read = || {
-            if at_hand.len() == 0 && !reader.is_finished() {
-                at_hand = block_in_place(|| read(node, group, reader))?.into_iter();
-            }
-            io::Result::Ok(at_hand.next())
+            let chunk = blocking_if(!reader.is_chunk_at_hand(), || reader.next_chunk(CHUNK_BYTES));
+            chunk.map_err(|error| unreadable(node, group, applied, io::Error::other(error)))
         };
         let mut sent = 0;
         while sent <= STRIDE_BYTES

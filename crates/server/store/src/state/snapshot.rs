@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use quillmark_model::{Applied, CopyId, Data, GroupId};
 use rocksdb::Snapshot;
 use std::{
+    collections::VecDeque,
     mem,
     ops::Range,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
@@ -56,8 +57,10 @@ pub struct SnapshotReader {
     changes: Changes,
     pin: Pin,
     applied: Applied,
-    /// The key within the copy that the next chunk starts at.
+    /// The key within the copy that reading goes on from.
     next: Option<Vec<u8>>,
+    /// Those that have been read ahead.
+    chunks: VecDeque<Bytes>,
     /// By table.
     windows: Mutex<[Window; TABLES]>,
     permit: OnceLock<Arc<()>>,
@@ -123,7 +126,7 @@ impl State {
         let older = flushing.iter().flat_map(|it| it.view().walk(all, Direction::Ascending));
         let mut changes = Changes::from_iter(older);
         changes.extend(newer);
-        let (next, (windows, permit)) = (Some(Vec::new()), Default::default());
+        let (next, (chunks, windows, permit)) = (Some(Vec::new()), Default::default());
         (applied.copy == copy).then_some(SnapshotReader {
             frozen,
             moment,
@@ -131,6 +134,7 @@ impl State {
             pin,
             applied,
             next,
+            chunks,
             windows,
             permit,
         })
@@ -156,7 +160,8 @@ impl SnapshotReader {
                 + value.as_deref().map_or(0, <[u8]>::len)
         };
         let ahead: usize = self.windows.lock().iter().map(Window::memory_bytes).sum();
-        ahead + self.changes.iter().map(bytes).sum::<usize>()
+        let chunks: usize = self.chunks.iter().map(Bytes::len).sum();
+        ahead + chunks + self.changes.iter().map(bytes).sum::<usize>()
     }
 
     /// Roughly the room that it takes on the disk, dead values included. May block.
@@ -169,7 +174,7 @@ impl SnapshotReader {
 
     /// Makes the next chunk start at `key`, or at the first key after it. It may go back.
     pub fn seek(&mut self, key: &[u8]) {
-        self.next = Some(key.to_vec());
+        (self.next, self.chunks) = (Some(key.to_vec()), VecDeque::new());
     }
 
     /// Shows `visit` the keys in `[start, end)` of one section, ascending, until it returns false.
@@ -184,16 +189,17 @@ impl SnapshotReader {
 
     /// The next piece, or `None` after the last. It passes `max_bytes` only if one value does.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Unreadable> {
-        let mut chunk = ChunkBuilder::default();
-        self.read_on(&mut |key, value| chunk.add((key, value), max_bytes))?;
-        Ok(chunk.finish())
+        self.read_ahead(max_bytes)?;
+        Ok(self.chunks.pop_front())
     }
 
-    /// As many such pieces as it may read at once, which is usually a whole group. Nothing is kept
-    /// between calls, so the records are copied only once.
-    pub fn next_chunks(&mut self, max_bytes: usize) -> Result<Vec<Bytes>, Unreadable> {
+    /// Unless the next piece is at hand, reads as many as it may at once. That is usually a whole group.
+    pub fn read_ahead(&mut self, max_bytes: usize) -> Result<(), Unreadable> {
+        if self.is_chunk_at_hand() {
+            return Ok(());
+        }
         let most = if self.may_read_ahead() { AHEAD_BYTES.div_ceil(max_bytes) } else { 1 };
-        let (mut chunks, mut chunk) = (Vec::new(), ChunkBuilder::default());
+        let (mut chunks, mut chunk) = (VecDeque::new(), ChunkBuilder::default());
         self.go_on(Some(most * max_bytes), &mut |key, value| {
             chunk.add((key, value), max_bytes) || {
                 chunks.extend(mem::take(&mut chunk).finish());
@@ -201,12 +207,13 @@ impl SnapshotReader {
             }
         })?;
         chunks.extend(chunk.finish());
-        Ok(chunks)
+        self.chunks = chunks;
+        Ok(())
     }
 
-    /// Whether the last piece has been read.
-    pub fn is_finished(&self) -> bool {
-        self.next.is_none()
+    /// Whether [`SnapshotReader::next_chunk`] would answer without reading.
+    pub fn is_chunk_at_hand(&self) -> bool {
+        self.next.is_none() || !self.chunks.is_empty()
     }
 
     /// Shows `visit` keys and values until it declines one, which the next call then starts with.

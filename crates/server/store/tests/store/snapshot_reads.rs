@@ -2,10 +2,10 @@
 
 use crate::fixture::*;
 use bytes::Bytes;
-use quillmark_model::Data;
-use quillmark_store::{Options, SnapshotReader};
+use quillmark_model::{Applied, Data};
+use quillmark_store::{Options, SnapshotReader, decode_chunk};
 use rand::Rng;
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, sync::mpsc};
 use tempfile::{TempDir, tempdir};
 
 const VALUES: u32 = 512;
@@ -41,15 +41,59 @@ fn bytes_read_by_thread() -> u64 {
     counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
 }
 
-/// Checks all that `reader` shows, and returns how many bytes this thread read for that.
+/// Checks all that `reader` shows, key by key and in chunks, and returns the most bytes that either read.
 fn read_all(mut reader: SnapshotReader, expected: &Contents) -> u64 {
+    let in_chunks = read_chunks(&mut reader, expected);
+    reader.seek(&[]);
     let (before, mut expected) = (bytes_read_by_thread(), expected.iter());
     let is_all = reader.read_on(&mut |key, value| {
         assert!(expected.next().is_some_and(|it| it.0 == key && it.1 == value), "at {key:?}");
         true
     });
     assert!(is_all.unwrap() && expected.next().is_none());
+    in_chunks.max(bytes_read_by_thread() - before)
+}
+
+fn read_chunks(reader: &mut SnapshotReader, expected: &Contents) -> u64 {
+    let (before, mut expected) = (bytes_read_by_thread(), expected.iter());
+    while let Some(chunk) = reader.next_chunk(256 << 10).unwrap() {
+        for (key, value) in decode_chunk(&chunk).unwrap() {
+            assert!(expected.next().is_some_and(|it| it.0 == key && it.1 == value), "at {key:?}");
+        }
+    }
+    assert!(expected.next().is_none());
     bytes_read_by_thread() - before
+}
+
+#[test]
+fn a_move_reads_and_stores_hardly_more_than_its_group() {
+    let (source, target) = (tempdir().unwrap(), tempdir().unwrap());
+    let (sender, receiver) = (open(&source), open(&target));
+    let posting = |number: u32| {
+        let key = format!("account {:04}, entry {number:08}", number / 45).into_bytes();
+        (key, Bytes::from_iter(rand::random_iter().take(200)))
+    };
+    let contents: Contents = (0..9_200).map(posting).collect();
+    let most =
+        contents.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() as u64 * 11 / 10;
+    let changes = contents.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+    sender.state.write(1, &applied(2), &Vec::from_iter(changes));
+    sender.flush();
+    let mut reader = sender.state.snapshot(1).unwrap();
+    let read = read_chunks(&mut reader, &contents);
+    assert!((most / 2..most).contains(&read), "it read {read} bytes, and may read {most}");
+
+    let (mut staging, (done, is_done)) = (receiver.state.stage(1), mpsc::channel());
+    reader.seek(&[]);
+    while let Some(chunk) = reader.next_chunk(256 << 10).unwrap() {
+        staging.write_chunk(&chunk).unwrap();
+    }
+    let copy = staging.copy();
+    staging.finish(move || done.send(()).unwrap());
+    is_done.recv().unwrap();
+    receiver.state.install(1, &Applied { copy, ..applied(2) });
+    let stored = receiver.state.snapshot(1).unwrap().stored_bytes();
+    assert!((most / 2..most).contains(&stored), "it stored {stored} bytes, and may store {most}");
 }
 
 #[test]
