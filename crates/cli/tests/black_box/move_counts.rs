@@ -4,9 +4,9 @@ use crate::harness::*;
 
 /// Over the four nodes, with the leader leaving in one move of three. A change that lowers a count lowers its ceiling too.
 const CEILINGS: [(&str, f64); 4] = [
-    ("replica_turns_total", 60.0),
-    ("peer_messages_sent_total", 45.0),
-    ("raft_rebuilds_total", 12.0),
+    ("replica_turns_total", 58.0),
+    ("peer_messages_sent_total", 42.0),
+    ("raft_rebuilds_total", 10.0),
     ("snapshots_received_total", 1.0),
 ];
 const WAVES: usize = 6;
