@@ -23,6 +23,12 @@ const RESENDS: u8 = 6;
 impl Simulation {
     /// Begins one request, or a burst in which they meet.
     pub(crate) fn next_payments(&mut self, trade: &Trade) {
+        let node = self.any_node();
+        if self.rng.percent(trade.leaps) && self.is_awake(node) {
+            let (leap, budget) =
+                (self.rng.duration(SECOND..SECOND * SECOND), &self.process(node).budget);
+            budget.clock.hear(budget.clock.horizon().time + leap);
+        }
         let spread = self.rng.duration(MILLISECOND..100 * MILLISECOND);
         for _ in 0..self.rng.pick(&[1, 1, 1, 2, 4, 12]) {
             let (sort, delay) = (trade.any_sort(&mut self.rng), self.rng.within(0..spread));
@@ -121,6 +127,17 @@ impl Simulation {
         }
     }
 
+    /// The time for a cut, if the answers of `nodes` are enough.
+    pub(crate) fn ask_for_time(&mut self, nodes: &[NodeId]) -> Option<u64> {
+        let ask = |&node: &NodeId| self.wire(node, |io| horizon(io, 0));
+        let answers: BTreeMap<_, _> = nodes.iter().filter_map(ask).collect();
+        let asker = self.rng.pick_from(nodes.iter().copied())?;
+        let time = self.wire(asker, |io| now(io, &answers)).ok()?;
+        self.counts.note("payments: times for a cut");
+        self.oracle.books.check_cut(time);
+        Some(time)
+    }
+
     fn make_cut(&mut self, trade: &Trade) {
         let may_answer = |it: &Simulation, node| {
             it.is_awake(node)
@@ -129,12 +146,7 @@ impl Simulation {
         };
         let mut nodes: Vec<_> = self.nodes().filter(|&node| may_answer(self, node)).collect();
         nodes.retain(|_| self.rng.percent(80));
-        let ask = |&node: &NodeId| self.wire(node, |io| horizon(io, 0));
-        let answers: BTreeMap<_, _> = nodes.iter().filter_map(ask).collect();
-        let Some(asker) = self.rng.pick_from(nodes.iter().copied()) else { return };
-        let Ok(through) = self.wire(asker, |io| now(io, &answers)) else { return };
-        self.counts.note("payments: times for a cut");
-        self.oracle.books.check_cut(through);
+        let Some(through) = self.ask_for_time(&nodes) else { return };
         if self.rng.percent(20) {
             nodes.iter().for_each(|&node| _ = self.wire(node, |io| horizon(io, through)));
             let statement =

@@ -21,6 +21,8 @@ pub(crate) struct Trade {
     sorts: Vec<Sort>,
     /// The chance in a hundred that a step or its reply is lost, and that a copy comes late.
     pub(crate) mishaps: u64,
+    /// The chance in a hundred that a node's ledger time gets far ahead, as after a clock that was.
+    pub(crate) leaps: u64,
     /// How many times as long as it should a node waits for a step's reply. No timer bears on safety.
     pub(crate) stretch: u64,
 }
@@ -55,7 +57,13 @@ impl Trade {
         sorts.extend(vec![Payment; 1 + sorts.len() / 2]);
         let salt = rng.within(0..100);
         let accounts = (0..rng.within(2..9)).map(|it| format!("w{it}.{salt}").into()).collect();
-        Trade { accounts, sorts, mishaps: rng.pick(&[0, 0, 3, 20]), stretch: rng.pick(&[1, 1, 10]) }
+        Trade {
+            accounts,
+            sorts,
+            mishaps: rng.pick(&[0, 0, 3, 20]),
+            stretch: rng.pick(&[1, 1, 10]),
+            leaps: rng.pick(&[0, 5, 50]),
+        }
     }
 
     pub(crate) fn any_sort(&self, rng: &mut Rng) -> Sort {

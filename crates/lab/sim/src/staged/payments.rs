@@ -10,7 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{Flaw, Step, entry_key};
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_proto::{Leg, Op, Statement, group_of, op::Kind, reply::Outcome};
 
 const GROUPS: u64 = 10;
@@ -258,5 +258,27 @@ fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
     simulation.impose(leader, 0, Some(Flaw::Cache), (key, Some("100".into())));
     let post = simulation.ask(whole(vec![on(0, Op::add("count", 0, None))], ""));
     simulation.outcome_within(SECOND, post);
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_cut_covers_a_write_that_of_those_who_answer_only_an_old_disk_has_had() {
+    let mut simulation = market(0);
+    let bystander = simulation.nodes_of(METADATA_GROUP)[0];
+    let group = simulation.group_where(|nodes| !nodes.contains(&bystander));
+    let [leader, forgetful, starved] = simulation.nodes_of(group)[..] else { unreachable!() };
+    let old_disk = simulation.copy_of(forgetful);
+    simulation.process(leader).budget.clock.hear(u64::MAX / 2);
+    simulation.starve(group, starved);
+    let write = simulation.ask(on(group, Op::put("note", "1")));
+    simulation.outcome_within(SECOND, write);
+    let without = |silent: &[NodeId]| (1..=5).filter(|it| !silent.contains(it)).collect::<Vec<_>>();
+    assert_eq!(simulation.ask_for_time(&without(&[leader, forgetful])), None);
+
+    simulation.starve(group, forgetful);
+    assert!(simulation.roll_back(forgetful, old_disk));
+    simulation.await_state("it has its floors", |it| it.speaks_everywhere(forgetful));
+    simulation.run_for(2 * SECOND);
+    assert!(simulation.ask_for_time(&without(&[leader])) > Some(u64::MAX / 2));
     simulation.demand_balanced_books();
 }
