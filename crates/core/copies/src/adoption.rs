@@ -3,7 +3,8 @@
 //! Nothing shows by itself that such a copy is right, so this takes a vote. Each copy adds itself up
 //! whenever it likes. What it holds beyond its running sums is the same at every index.
 //!
-//! Until then the group moves only for repair, and a copy that is replaced is shelved.
+//! Until then the group moves only for repair, a snapshot needs a [confirmation](crate::confirmation), and a
+//! copy that is replaced or removed is shelved.
 
 use crate::{
     CopyReport, Finding, Ruling, adoption_in,
@@ -23,7 +24,7 @@ pub enum Vote {
     Early,
     /// Ask again once more copies can take part.
     Short,
-    /// They differ. Unless another copy decides, only an operator can name one. Meanwhile none is sent.
+    /// They differ. Unless another copy decides, only an operator can name one.
     Disputed,
 }
 
@@ -53,24 +54,10 @@ pub fn vote(
     }
     let is_awaited =
         |&id: &u64| present.iter().all(|it| it.replica != id) && !is_gone(ReplicaId(id));
-    if own.voters.iter().any(is_awaited) {
+    if own.voters.iter().any(is_awaited) || present.len() < own.voters.len().min(2) {
         return Ok(if independent.len() >= 2 { Vote::Disputed } else { Vote::Short });
     }
     Ok(unanimous(&present)?.map_or(Vote::Disputed, Vote::Adopt))
-}
-
-/// The same for a leader that is about to send its copy, which the receiver cannot prove. Two with the same
-/// damage would outvote a sound one. So the copies at hand are compared, even if they are too few to adopt.
-pub fn vote_before_sending(
-    own: &CopyReport,
-    others: &[CopyReport],
-    is_gone: impl Fn(ReplicaId) -> bool,
-) -> Ruling<Vote> {
-    let present = present(own, others);
-    Ok(match vote(own, others, is_gone)? {
-        Vote::Short if present.len() >= 2 && unanimous(&present)?.is_none() => Vote::Disputed,
-        vote => vote,
-    })
 }
 
 fn voters<'a>(
@@ -93,7 +80,7 @@ fn unanimous(copies: &[&CopyReport]) -> Ruling<Option<Adoption>> {
 
 /// A copy that was made from another inherits its damage, so their agreement proves nothing. One is
 /// independent if it was built from the log alone, or was once found equal to all others.
-fn is_independent<'a>(copy: &CopyReport, all: impl Iterator<Item = &'a CopyReport>) -> bool {
+pub fn is_independent<'a>(copy: &CopyReport, all: impl Iterator<Item = &'a CopyReport>) -> bool {
     let mut agreed = all.flat_map(|it| &it.agreed);
     let is_original = copy.copy == CopyId::BOOTSTRAP.0;
     !copy.bears_caveat
@@ -133,40 +120,21 @@ pub fn is_adopted(applied: &Applied) -> bool {
     Head::of(applied).is_some_and(|it| it.is_whole())
 }
 
-/// Whether the `old` copy of a replica is kept when it gets a `new` one. It may be the only right one
-/// if that cannot be proved, or if it was an earlier release that `condemned` it.
-pub fn shelves(old: &Applied, new: &Applied, is_condemned: bool) -> bool {
-    !old.summary.is_empty() && (is_condemned || !is_adopted(new))
+/// Whether the `old` copy of a replica is kept when it gets a `new` one, or with `None` is removed. It may be the
+/// only right one if it has not seen its group adopted, or if it was an earlier release that `condemned` it.
+pub fn shelves(old: &Applied, new: Option<&Applied>, is_condemned: bool) -> bool {
+    let is_unadopted = Head::of(new.unwrap_or(old)).is_some_and(|it| !it.is_whole());
+    !old.summary.is_empty() && (is_condemned || is_unadopted)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Standing, encode_adoption, report::examples::*};
-    use quillmark_ledger::Sums;
+    use crate::{Standing, report::examples::*};
     use quillmark_proto::CopyName;
 
     fn vote(own: &CopyReport, others: &[CopyReport]) -> Ruling<Vote> {
         super::vote(own, others, |_| false)
-    }
-
-    fn adoption(contents: u8) -> Adoption {
-        let mut surplus = Sums::default();
-        surplus.add(b"akey", &[contents]);
-        Adoption { after: 0, surplus, trusted: None }
-    }
-
-    fn unread(node: u32) -> CopyReport {
-        CopyReport { is_adopted: false, ..copy(node) }
-    }
-
-    fn original(node: u32, contents: u8) -> CopyReport {
-        let adoption = encode_adoption(adoption(contents));
-        found(Finding::Unadopted, CopyReport { adoption, ..unread(node) })
-    }
-
-    fn offspring(node: u32, contents: u8) -> CopyReport {
-        CopyReport { copy: 5, ..original(node, contents) }
     }
 
     fn adopt(contents: u8) -> Ruling<Vote> {
@@ -175,7 +143,7 @@ mod tests {
 
     #[test]
     fn two_independent_copies_outvote_the_third_and_need_not_wait_for_it() {
-        assert_eq!(vote(&unread(1), &[unread(2)]), unproved(&[2, 1]));
+        assert_eq!(vote(&unadopted(1), &[unadopted(2)]), unproved(&[2, 1]));
         assert_eq!(vote(&original(1, 7), &[original(2, 7)]), adopt(7));
         assert_eq!(vote(&original(1, 8), &[original(2, 7), original(3, 7)]), adopt(7));
         assert_eq!(vote(&original(1, 8), &[original(2, 7)]), Ok(Vote::Disputed));
@@ -201,18 +169,10 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_is_compared_with_any_other_at_hand_before_it_is_sent() {
-        let beside = |others: &[_]| vote_before_sending(&offspring(1, 7), others, |_| false);
-        assert_eq!(beside(&[]), Ok(Vote::Short));
-        assert_eq!(beside(&[unread(2)]), unproved(&[2]));
-        assert_eq!(beside(&[offspring(2, 7)]), Ok(Vote::Short));
-        assert_eq!(beside(&[offspring(2, 8)]), Ok(Vote::Disputed));
-    }
-
-    #[test]
     fn a_voter_that_is_gone_is_not_waited_for() {
         let beside = |other| super::vote(&offspring(1, 7), &[other], |it| it == id(3));
         assert_eq!([offspring(2, 7), offspring(2, 8)].map(beside), [adopt(7), Ok(Vote::Disputed)]);
+        assert_eq!(super::vote(&original(1, 7), &[], |_| true), Ok(Vote::Short));
     }
 
     #[test]
@@ -230,7 +190,7 @@ mod tests {
     #[test]
     fn a_copy_without_a_receipt_is_waited_for_only_if_it_is_about_to_have_one() {
         let with = |logged| {
-            let third = CopyReport { has_receipt: false, index: 2, logged, ..unread(3) };
+            let third = CopyReport { has_receipt: false, index: 2, logged, ..unadopted(3) };
             vote(&original(1, 7), &[original(2, 7), third])
         };
         assert_eq!([with(9), with(2)], [Ok(Vote::Early), adopt(7)]);

@@ -11,6 +11,7 @@
 //! | [`care`] | When a damaged copy stops, and when it resumes |
 //! | [`spare`] | When a copy may be deleted before another has taken its place |
 //! | [`adoption`] | Which sums a group gets that was stored before there were any |
+//! | [`confirmation`] | Whether a copy of such a group may be sent before that |
 //! | [`mend`] | What is left when no copy is sound |
 //!
 //! A proof reads a whole copy. So a rule is first given reports without any, and names those that it
@@ -18,6 +19,7 @@
 
 pub mod adoption;
 pub mod care;
+pub mod confirmation;
 pub mod mend;
 mod report;
 pub mod spare;

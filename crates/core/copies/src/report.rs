@@ -63,6 +63,7 @@ pub(crate) fn reach(report: &CopyReport) -> u64 {
 #[cfg(test)]
 pub(crate) mod examples {
     use super::*;
+    use quillmark_ledger::Sums;
 
     /// A voter of three on that node, at index 9, with no proof.
     pub(crate) fn copy(node: u32) -> CopyReport {
@@ -91,6 +92,25 @@ pub(crate) mod examples {
 
     pub(crate) fn sound(node: u32) -> CopyReport {
         found(Finding::Sound, copy(node))
+    }
+
+    pub(crate) fn adoption(contents: u8) -> Adoption {
+        let mut surplus = Sums::default();
+        surplus.add(b"akey", &[contents]);
+        Adoption { after: 0, surplus, trusted: None }
+    }
+
+    pub(crate) fn unadopted(node: u32) -> CopyReport {
+        CopyReport { is_adopted: false, ..copy(node) }
+    }
+
+    pub(crate) fn original(node: u32, contents: u8) -> CopyReport {
+        let adoption = encode_adoption(adoption(contents));
+        found(Finding::Unadopted, CopyReport { adoption, ..unadopted(node) })
+    }
+
+    pub(crate) fn offspring(node: u32, contents: u8) -> CopyReport {
+        CopyReport { copy: 5, ..original(node, contents) }
     }
 
     pub(crate) fn unproved<T>(nodes: &[u32]) -> Ruling<T> {

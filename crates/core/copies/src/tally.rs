@@ -20,9 +20,14 @@ impl Tally {
     }
 
     /// Whether a snapshot with this head, and these records, may be handed to its replica. One that is
-    /// not yet adopted cannot be proved, so the copy that it replaces [is kept](crate::adoption::shelves).
-    pub fn is_fit(&self, applied: &Applied) -> bool {
-        matches!(self.judge(applied).0, Finding::Sound | Finding::Unadopted)
+    /// not yet adopted must have the surplus that was [`confirmed`](crate::confirmation), if any could be.
+    pub fn is_fit(&self, applied: &Applied, confirmed: Option<Sums>) -> bool {
+        match self.judge(applied) {
+            (Finding::Unadopted, found) => {
+                confirmed.is_none() || confirmed == found.map(|it| it.surplus)
+            }
+            (finding, _) => finding == Finding::Sound,
+        }
     }
 
     /// Enters the proof of the copy that `applied` heads in its report.

@@ -8,7 +8,7 @@ use crate::{
     Io, Mail,
     custody::{self, Recipient, Withheld},
 };
-use quillmark_ledger::Adoption;
+use quillmark_ledger::{Adoption, Sums};
 use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId, Stamp, World};
 use quillmark_replica::{Input, Snapshot, SnapshotOrder};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct Header {
     pub is_urgent: bool,
     /// The sender's own record.
     pub applied: Applied,
+    /// For a copy that is not adopted: what a second one was found to hold beyond its sums.
+    pub surplus: Option<Sums>,
 }
 
 /// Says why an order can no longer be carried out with the copy that `applied` describes, if so.
@@ -75,7 +77,7 @@ impl Header {
     /// The header of the copy that `applied` describes.
     pub fn new(io: &impl Io, group: GroupId, order: SnapshotOrder, applied: Applied) -> Header {
         let SnapshotOrder { to, term, is_urgent, .. } = order;
-        Header { stamp: io.stamp(), group, to, term, is_urgent, applied }
+        Header { stamp: io.stamp(), group, to, term, is_urgent, applied, surplus: None }
     }
 
     /// Whether to take this snapshot from `peer`.

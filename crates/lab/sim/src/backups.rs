@@ -12,7 +12,7 @@ impl Simulation {
         if self.strikes(node, Cargo::Snapshot) {
             self.damage_reading(node, group, &mut applied, &mut contents);
         }
-        let is_confirmed = Tally::from_iter(&contents).is_fit(&applied);
+        let is_confirmed = Tally::from_iter(&contents).is_fit(&applied, None);
         self.counts.note(if is_confirmed { "backups: confirmed" } else { "backups: refused" });
         if is_confirmed {
             self.oracle.check_proved("backup", group, &applied, contents);

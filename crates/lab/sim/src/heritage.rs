@@ -1,7 +1,13 @@
 //! Groups that were written before there were sums, and the vote by which they get some.
 
 use crate::{oracle::Heritage, simulation::Simulation};
-use quillmark_copies::adoption::{Vote, is_adopted, is_repair, vote};
+use quillmark_copies::{
+    Standing,
+    adoption::{Vote, is_adopted, is_repair, vote},
+    adoption_in,
+    confirmation::{Confirmation, confirm},
+};
+use quillmark_ledger::{Adoption, Head, Sums};
 use quillmark_model::{Applied, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_wiring::snapshots::adopt;
 
@@ -29,22 +35,84 @@ impl Simulation {
                 self.wire(node, |io| adopt(io, group, adoption));
             }
             Some(Vote::Short) => self.counts.note("adoptions: put off for want of copies"),
-            Some(Vote::Disputed) => self.counts.note("adoptions: disputed"),
+            Some(Vote::Disputed) => self.accept_sound_copy(node, group),
             Some(Vote::Needless | Vote::Early) | None => {}
         }
     }
 
-    /// Whether a snapshot must wait until its group has been adopted.
-    pub(crate) fn awaits_adoption(
+    /// `quillmark cluster mend --accept --node`, by an operator who has looked at the copies.
+    fn accept_sound_copy(&mut self, leader: NodeId, group: GroupId) {
+        self.counts.note("adoptions: disputed");
+        let mut sound = self.members(group);
+        sound.retain(|&id| self.is_sound(group, id));
+        let proofs =
+            Vec::from_iter(sound.iter().filter_map(|id| self.prove_copy(id.node(), group)));
+        let Some(best) = proofs.iter().max_by_key(|it| it.logged) else { return };
+        if let Some(adoption) = adoption_in(&best.adoption) {
+            let trusted = Some(ReplicaId(best.replica));
+            trace!(self, "an operator has group {group} accept the copy of {trusted:?}");
+            self.wire(leader, |io| adopt(io, group, Adoption { trusted, ..adoption }));
+        }
+    }
+
+    /// The surplus that a snapshot is to state, or `Err` if it must wait.
+    pub(crate) fn confirm_snapshot(
         &mut self,
         node: NodeId,
         group: GroupId,
         applied: &Applied,
         to: ReplicaId,
-    ) -> bool {
-        let view = self.process(node).view.as_deref().expect("replicas act only on a map");
+    ) -> Result<Option<Sums>, ()> {
+        if is_adopted(applied) {
+            return Ok(None);
+        }
+        if self.scenario.adopts_late {
+            self.hold_vote(node, group);
+        }
+        let view = self.process(node).view.clone().expect("replicas act only on a map");
         let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
         let is_gone = |id| view.map().needs_repair(id);
-        !is_adopted(applied) && !is_repair(group, &applied.membership, to, wanted, is_gone)
+        if Head::of(applied).is_none()
+            || !is_repair(group, &applied.membership, to, wanted, is_gone)
+        {
+            return Err(());
+        }
+        let is_destroyed = |id| view.map().disk_of(id).is_none_or(|it| view.is_destroyed(it));
+        let ruling =
+            self.rule_on(node, group, |own, others| confirm(group, own, others, is_destroyed));
+        trace!(self, "node {node} seeks to have its copy of group {group} confirmed: {ruling:?}");
+        let (name, surplus) = match ruling.ok_or(())? {
+            Confirmation::Given(surplus) => ("unadopted copies: confirmed", Ok(Some(surplus))),
+            Confirmation::Impossible if self.is_last_and_damaged(group, applied.replica) => {
+                ("unadopted copies: the last, and damaged", Err(()))
+            }
+            Confirmation::Impossible => ("unadopted copies: sent unconfirmed", Ok(None)),
+            Confirmation::Denied => ("unadopted copies: denied", Err(())),
+            Confirmation::Awaited => {
+                self.declare_lost_members(group);
+                ("unadopted copies: held back for a voter", Err(()))
+            }
+        };
+        self.counts.note(name);
+        surplus
+    }
+
+    /// Whether damage has met a second fault, which is beyond what is promised. No oracle could follow what
+    /// came of sending such a copy, so its group is left without a sound one.
+    fn is_last_and_damaged(&self, group: GroupId, id: ReplicaId) -> bool {
+        let has_failed = |&other: &ReplicaId| {
+            let copy = self.describe_copy(other.node(), group);
+            other != id && copy.is_some_and(|it| it.standing() != Standing::Serving)
+        };
+        !self.is_sound(group, id)
+            && (self.rescue.blamed.iter().any(|&(of, _)| of == group)
+                || self.members(group).iter().any(has_failed))
+    }
+
+    fn declare_lost_members(&mut self, group: GroupId) {
+        let disks = self.members(group).into_iter().filter_map(|id| self.disk_of(id));
+        for disk in Vec::from_iter(disks.filter(|&it| self.is_over && self.is_lost(it))) {
+            self.declare_destroyed(disk);
+        }
     }
 }

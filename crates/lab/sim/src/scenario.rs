@@ -48,6 +48,8 @@ pub(crate) struct Scenario {
     pub(crate) scrubbing: u64,
     /// Whether the groups begin with data that has no sums.
     pub(crate) has_heritage: bool,
+    /// Whether, during the storms, they are adopted only for the sake of a snapshot, and are damaged before that.
+    pub(crate) adopts_late: bool,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -74,8 +76,19 @@ pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 pub const SEEDS_WITH_SMALL_DISKS: Range<u64> = 600_000_000..700_000_000;
 /// In these, copies, caches, results and messages are damaged on any node, and no read reports it.
 pub const SEEDS_WITH_DAMAGE: Range<u64> = 800_000_000..900_000_000;
+/// In these, the same befalls groups that have no sums yet.
+pub const SEEDS_WITH_UNADOPTED_DAMAGE: Range<u64> = 900_000_000..950_000_000;
 
 impl Scenario {
+    pub(crate) fn add_unadopted_damage(&mut self, rng: &mut Rng) {
+        self.damages = Damage::ALL.into_iter().filter(|_| rng.percent(30)).collect();
+        self.damages.push(Damage::Record);
+        (self.has_heritage, self.adopts_late) = (true, true);
+        self.add_laggards();
+        self.faults.extend(vec![Fault::Damage; self.faults.len() / 2]);
+        self.fault_gap /= 2;
+    }
+
     pub(crate) fn add_small_disks(&mut self) {
         self.has_small_disks = true;
         self.groups += 4;
@@ -103,12 +116,16 @@ impl Scenario {
         self.fault_gap /= 2;
     }
 
-    /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
     pub(crate) fn add_surrenders(&mut self) {
+        self.add_laggards();
+        self.has_surrenders = true;
+    }
+
+    /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
+    fn add_laggards(&mut self) {
         self.faults.extend([Fault::Crash, Fault::Isolate, Fault::Starve]);
         (self.spool_bytes, self.limits.group_log_bytes) = (0, 500);
         self.operation_gap = self.operation_gap.min(100 * MILLISECOND);
-        self.has_surrenders = true;
     }
 
     pub(crate) fn add_bad_copies(&mut self) {
@@ -163,6 +180,7 @@ impl Scenario {
             damages: Vec::new(),
             ruin: 0,
             has_heritage: false,
+            adopts_late: false,
             scrubbing: 0,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),

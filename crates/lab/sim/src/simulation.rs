@@ -8,7 +8,8 @@ use crate::{
     rng::Rng,
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS, Scenario,
+        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
+        SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Process,
@@ -71,6 +72,9 @@ impl Simulation {
         }
         if SEEDS_WITH_DAMAGE.contains(&seed) {
             scenario.add_damage(&mut rng);
+        }
+        if SEEDS_WITH_UNADOPTED_DAMAGE.contains(&seed) {
+            scenario.add_unadopted_damage(&mut rng);
         }
         let mut oracle = Oracle::default();
         oracle.history.has_scans = scenario.has_damage();

@@ -140,6 +140,7 @@ impl Simulation {
             && memberships.iter().all(|it| it.has_quorum(counts))
             && !self.is_left_in_bad_copy(group, logs.iter().copied())
             && !self.lacks_sound_copy(group, &logs)
+            && !self.awaits_confirmation(group, &logs)
     }
 
     pub(crate) fn awaits_absent_member(

@@ -158,7 +158,11 @@ impl<S: Source> Reading<S> {
         let revision = Revision { sum: *sum, ..self.revision };
         if let Some(head) = self.head.filter(|_| !cursor.has_met_damage()) {
             match sum.map(|sum| sum.wrapping_sub(head.sums.contents())) {
-                surplus if !head.is_whole() => return Kind::End(Revision { surplus, ..revision }),
+                surplus if !head.is_whole() => {
+                    let is_independent = surplus.is_some()
+                        && block_in_place(|| self.source.is_independent(self.group, &self.copy));
+                    return Kind::End(Revision { surplus, is_independent, ..revision });
+                }
                 None | Some(0) => return Kind::End(revision),
                 Some(_) => {}
             }

@@ -56,6 +56,11 @@ pub trait Source: Send + Sync + 'static {
         None
     }
 
+    /// Whether an unadopted copy is known not to have inherited another's damage. May block.
+    fn is_independent(&self, _group: u64, _copy: &Self::Copy) -> bool {
+        false
+    }
+
     /// Whether the group's leader, when asked now, counts this node's replica among its members.
     fn is_member(&self, group: u64) -> impl Future<Output = bool> + Send;
 

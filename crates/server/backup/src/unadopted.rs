@@ -9,6 +9,8 @@ use crate::{
 use anyhow::Result;
 use quillmark_proto::{ReadGroupsRequest, WantedGroup};
 
+const COPIES: usize = 3;
+
 /// The walk's next step. A reading of an unadopted group ends only if it is confirmed, and is
 /// otherwise treated as one that has failed its proof.
 pub(crate) async fn next_confirmed(walk: &mut Walk<'_>) -> Result<Option<Step>> {
@@ -20,7 +22,8 @@ pub(crate) async fn next_confirmed(walk: &mut Walk<'_>) -> Result<Option<Step>> 
     })
 }
 
-/// Whether the reading has no surplus, or another node's copy has the same.
+/// Whether the reading has no surplus, or one that its group could adopt. A copy's offspring has its damage
+/// too, so that takes two independent copies, or all.
 pub(crate) async fn is_confirmed(reader: &Reader, ended: &Ended) -> Result<bool> {
     let Some(surplus) = ended.revision.surplus else { return Ok(true) };
     let request = ReadGroupsRequest {
@@ -31,12 +34,21 @@ pub(crate) async fn is_confirmed(reader: &Reader, ended: &Ended) -> Result<bool>
         ..<_>::default()
     };
     let mut walk = Walk::new(reader, request, None).besides([(ended.wanted.group, ended.node)]);
+    let (mut alike, mut independent) = (1, usize::from(ended.revision.is_independent));
     while let Some(step) = walk.next().await? {
         let Step::End(other) = step else { continue };
         match other.revision.surplus {
             Some(found) if found != surplus => drop(walk.reject(other)),
-            // With none, it has been adopted meanwhile, and a new reading can be proved.
-            found => return Ok(found.is_some()),
+            Some(_) => {
+                alike += 1;
+                independent += usize::from(other.revision.is_independent);
+                if independent >= 2 || alike >= COPIES {
+                    return Ok(true);
+                }
+                walk.read_elsewhere(other.wanted, other.node);
+            }
+            // It has been adopted meanwhile, and a new reading can be proved.
+            None => return Ok(false),
         }
     }
     Ok(false)

@@ -158,11 +158,16 @@ impl<'a> Walk<'a> {
     pub(crate) fn reject(&mut self, Ended { wanted, node, revision }: Ended) -> Step {
         // A node with one bad copy may have many, and each costs every call.
         self.reader.note_failure(node);
+        self.read_elsewhere(wanted, node);
+        Step::Unproved(wanted.group, revision)
+    }
+
+    /// The same, with nothing held against `node`.
+    pub(crate) fn read_elsewhere(&mut self, wanted: WantedGroup, node: u32) {
         self.excluded.entry(wanted.group).or_default().push(node);
         self.groups.push_front((wanted, None));
         self.calls.clear();
         self.trouble = Trouble::default();
-        Step::Unproved(wanted.group, revision)
     }
 
     fn end(&mut self, step: Step) -> Step {

@@ -1,12 +1,13 @@
 //! The node as backups, exports and listings see it.
 
-use crate::Node;
+use crate::{Node, copies::report::describe_copy};
 use quillmark_backup::Source;
+use quillmark_copies::adoption::is_independent;
 use quillmark_model::{Applied, Data};
 use quillmark_proto::Credentials;
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
-use std::io;
+use std::{io, iter};
 
 impl Source for Node {
     type Copy = SnapshotReader;
@@ -19,6 +20,11 @@ impl Source for Node {
         let shelved = self.state.shelved(group).into_iter().nth(place)?;
         (group < self.settings.cluster.groups)
             .then(|| self.state.snapshot_shelved(group, shelved.applied.copy))?
+    }
+
+    fn is_independent(&self, group: u64, copy: &SnapshotReader) -> bool {
+        let report = describe_copy(self, group, copy.applied());
+        report.is_some_and(|it| is_independent(&it, iter::once(&it)))
     }
 
     async fn is_member(&self, group: u64) -> bool {

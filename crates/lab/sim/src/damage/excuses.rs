@@ -1,8 +1,10 @@
-//! The one excuse that damage gives a group: no sound copy at hand can get its writes.
+//! The excuses that damage gives a group: no sound copy at hand can get its writes, or before its adoption,
+//! no second one can confirm it.
 //!
 //! Soundness is judged by the oracle's own ledger, and never by a proof.
 
 use crate::simulation::Simulation;
+use quillmark_copies::{adoption::is_adopted, describe};
 use quillmark_model::{Applied, Data, GroupId, NodeId, Position, ReplicaId};
 
 impl Simulation {
@@ -22,7 +24,37 @@ impl Simulation {
         })
     }
 
-    /// The groups that are in that state, with all their running members counted.
+    /// Whether the group is not adopted, and no two sound copies among the `logs` can be compared, while a voter
+    /// is away or has a damaged copy.
+    pub(crate) fn awaits_confirmation(
+        &self,
+        group: GroupId,
+        logs: &[(ReplicaId, Position)],
+    ) -> bool {
+        if !self.scenario.has_heritage {
+            return false;
+        }
+        let memberships = self.oracle.memberships(group);
+        let votes = |id| memberships.iter().all(|it| it.votes(id));
+        let copies = logs.iter().filter(|it| votes(it.0));
+        let copies = Vec::from_iter(
+            copies.filter_map(|&(id, last)| Some((self.copy_of_replica(group, id)?, last))),
+        );
+        let Some((newest, _)) = copies.iter().max_by_key(|it| it.0.position.index) else {
+            return false;
+        };
+        let (sound, damaged): (Vec<_>, Vec<_>) =
+            copies.iter().partition(|it| self.is_sound(group, it.0.replica));
+        let comparable = sound
+            .iter()
+            .filter(|(it, last)| describe(it).has_receipt || !last.is_behind(newest.position));
+        let is_away = |&id: &ReplicaId| votes(id) && logs.iter().all(|it| it.0 != id);
+        !sound.iter().any(|it| is_adopted(&it.0))
+            && comparable.count() < 2
+            && (!damaged.is_empty() || self.members(group).iter().any(is_away))
+    }
+
+    /// The groups that lack a sound copy, with all their running members counted.
     pub(crate) fn groups_without_sound_copy(&self) -> Vec<GroupId> {
         let lacks = |&group: &GroupId| self.lacks_sound_copy(group, &self.logs_of(group));
         self.scenario.all_groups().filter(lacks).collect()

@@ -6,7 +6,7 @@ mod transit;
 mod verdicts;
 
 use crate::{event_queue::Micros, simulation::Simulation, world::Damage};
-use quillmark_copies::adoption::is_adopted;
+use quillmark_copies::describe;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_wiring::snapshots::{condemn, resume};
@@ -23,12 +23,16 @@ impl Simulation {
         let data = &self.machines[node as usize - 1].process.as_ref().expect("it is awake").data;
         let held = self.scenario.all_groups().filter(|&group| data.applied(group).is_some());
         let Some(group) = self.rng.pick_from(held) else { return };
-        // Nothing can prove a copy that has no sums yet, so its damage would be passed on.
-        let is_stored = matches!(
-            damage,
-            Damage::Record | Damage::Head | Damage::Store(Flaw::OneWrite | Flaw::OneRead)
-        );
-        if is_stored && !data.applied(group).is_some_and(|it| is_adopted(&it)) {
+        let report = describe(&data.applied(group).expect("it is held"));
+        let is_spared = match damage {
+            Damage::Head => !self.scenario.adopts_late || !report.has_receipt,
+            Damage::Record | Damage::Store(Flaw::OneWrite | Flaw::OneRead) => {
+                !self.scenario.adopts_late
+            }
+            _ => false,
+        };
+        // A dispute needs an operator, so it has seeds of its own. Nothing covers a head that has no receipt.
+        if is_spared && !report.is_adopted {
             return;
         }
         // A group with no sound copy is excused from healing, so that must be rare.

@@ -15,7 +15,8 @@ impl Simulation {
                 self.damage_message(from, envelope);
             }
             Packet::Snapshot(transfer)
-                if is_adopted(&transfer.header.applied) && self.strikes(from, Cargo::Snapshot) =>
+                if (is_adopted(&transfer.header.applied) || transfer.header.surplus.is_some())
+                    && self.strikes(from, Cargo::Snapshot) =>
             {
                 let Transfer { header, contents } = &mut **transfer;
                 self.damage_reading(from, header.group, &mut header.applied, contents);

@@ -28,7 +28,13 @@ impl Simulation {
             let Some(own) = self.describe_copy(node, group) else { continue };
             match own.standing() {
                 Standing::Damaged | Standing::Stopped => self.tend_copy(node, group),
-                Standing::Serving if own.leads && !own.is_adopted => self.hold_vote(node, group),
+                Standing::Serving
+                    if own.leads
+                        && !own.is_adopted
+                        && (self.is_over || !self.scenario.adopts_late) =>
+                {
+                    self.hold_vote(node, group)
+                }
                 Standing::Serving if self.rng.percent(self.scenario.scrubbing) => {
                     self.prove_own_copy(node, group);
                 }

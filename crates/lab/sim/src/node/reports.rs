@@ -69,7 +69,7 @@ impl Simulation {
         Some(report)
     }
 
-    pub(super) fn prove_copy(&mut self, node: NodeId, group: GroupId) -> Option<CopyReport> {
+    pub(crate) fn prove_copy(&mut self, node: NodeId, group: GroupId) -> Option<CopyReport> {
         let mut report = self.describe_copy(node, group)?;
         let (applied, contents) = self.read_copy(node, group)?;
         Tally::from_iter(&contents).conclude(&applied, &mut report);

@@ -18,6 +18,7 @@ impl Simulation {
             self.wire(node, |io| condemn(io, group, order.from));
         } else if let Some(applied) = self.process(node).data.applied(group)
             && self.may_send(node, group, order, &applied)
+            && let Ok(surplus) = self.confirm_snapshot(node, group, &applied, order.to)
         {
             let (_, contents) = self.read_copy(node, group).expect("it has a copy");
             trace!(
@@ -28,7 +29,7 @@ impl Simulation {
                 self.oracle.maps.check_not_removed(group, order.from);
             }
             let header = self.wire(node, |io| Header::new(io, group, order, applied));
-            let transfer = Box::new(Transfer { header, contents });
+            let transfer = Box::new(Transfer { header: Header { surplus, ..header }, contents });
             if self.transmit(node, order.to.node(), Packet::Snapshot(transfer), duration) {
                 return;
             }
@@ -46,9 +47,7 @@ impl Simulation {
         let data = mem::take(&mut self.process(node).data);
         let verdict = self.wire(node, |io| check_sender(io, &data, group, order, applied));
         self.process(node).data = data;
-        verdict.is_ok()
-            && !self.care_of(node, group, applied.copy).has_failed
-            && !self.awaits_adoption(node, group, applied, order.to)
+        verdict.is_ok() && !self.care_of(node, group, applied.copy).has_failed
     }
 
     pub(super) fn end_snapshot(&mut self, node: NodeId, group: GroupId, to: ReplicaId) {
@@ -75,7 +74,7 @@ impl Simulation {
             return;
         }
         let (group, position) = (header.group, header.applied.position);
-        if !Tally::from_iter(&contents).is_fit(&header.applied) {
+        if !Tally::from_iter(&contents).is_fit(&header.applied, header.surplus) {
             trace!(self, "node {node} refuses a snapshot of group {}", group as i64);
             self.counts.note("replicas: snapshots refused");
             let sender = header.applied.replica.node();

@@ -80,7 +80,8 @@ pub(crate) fn census(node: &Node) -> Census {
     let mut census = quillmark_wiring::census(&view, condition_of);
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::copies::notices(node));
-    let damaged = quillmark_health::set_of(node.state.groups_marked(Mark::Damaged));
+    let damaged = [node.state.groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];
+    let damaged = quillmark_health::set_of(damaged.concat());
     Census { waiting, groups_moving, is_strained, damaged, ..census }
 }
 

@@ -10,15 +10,13 @@ use super::{
 use crate::Node;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use quillmark_coordinator::View;
 use quillmark_copies::{
     CopyReport,
-    adoption::{Vote, is_adopted, is_repair, vote, vote_before_sending},
+    adoption::{Vote, vote},
     adoption_in,
 };
 use quillmark_ledger::{Adoption, Head};
 use quillmark_model::{Data, GroupId, LogRecord, ReplicaId, Stored, World};
-use quillmark_replica::SnapshotOrder;
 use quillmark_wiring::snapshots;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,9 +33,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// What each group that is left adds to the pause between two rounds, which bounds their cost.
 const PAUSE_PER_GROUP: Duration = Duration::from_micros(200);
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a snapshot waits for a new leader's first entry of the present format.
-const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
-const EARLY_POLL: Duration = Duration::from_millis(200);
 /// The same copies are not read again for so long, once they have been found to differ.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
@@ -84,11 +79,21 @@ impl Adoptions {
         self.pending.lock().len()
     }
 
-    fn is_disputed(&self, group: GroupId) -> bool {
-        self.disputes.lock().contains_key(&group)
+    /// Whether these very copies have been found to, lately. It only spares reading them again.
+    pub(super) fn is_known_to_differ(&self, survey: &Survey) -> bool {
+        let holds =
+            |(known, at): &Dispute| *known == parties(survey) && at.elapsed() < DISPUTE_TIMEOUT;
+        self.disputes.lock().get(&survey.group).is_some_and(holds)
     }
 
-    pub(super) fn disputed(&self) -> Vec<GroupId> {
+    pub(super) fn note_dispute(&self, survey: &Survey) {
+        let (group, copies) = (survey.group, survey.others.iter().chain([&survey.own]));
+        let copies = Vec::from_iter(copies.map(describe));
+        tracing::error!(group, ?copies, "the copies differ, and nothing shows which is right");
+        self.disputes.lock().insert(group, (parties(survey), Instant::now()));
+    }
+
+    pub(crate) fn disputed(&self) -> Vec<GroupId> {
         self.disputes.lock().keys().copied().collect()
     }
 }
@@ -100,54 +105,10 @@ pub(super) async fn run(node: Arc<Node>) {
             let groups = node.copies.adoptions.pending.lock().clone();
             let attempts = stream::iter(groups).map(|group| {
                 let node = node.clone();
-                tokio::spawn(async move { attempt(&node, group, None).await })
+                tokio::spawn(async move { attempt(&node, group).await })
             });
             attempts.buffer_unordered(AT_ONCE).count().await;
         }
-    }
-}
-
-/// For the sender of a snapshot: has its group adopted if need be. Says why `order` must wait, if it must.
-pub(crate) async fn before_sending(
-    node: &Node,
-    group: GroupId,
-    order: SnapshotOrder,
-) -> Result<(), &'static str> {
-    let unadopted = || block_in_place(|| node.state.applied(group)).filter(|it| !is_adopted(it));
-    match unadopted().map(|it| Head::of(&it)) {
-        None => return Ok(()),
-        Some(None) => {
-            node.copies.prove_soon(group);
-            return Err("its head is bad");
-        }
-        Some(Some(_)) => {}
-    }
-    let until = Instant::now() + EARLY_TIMEOUT;
-    // An urgent one is for a group that has no other voter at hand.
-    while !order.is_urgent || node.copies.adoptions.is_disputed(group) {
-        match attempt(node, group, Some(order.to)).await {
-            Vote::Early if Instant::now() < until => sleep(EARLY_POLL).await,
-            Vote::Disputed => return Err("its group's copies differ, and have no sums yet"),
-            _ => break,
-        }
-    }
-    let Some(applied) = unadopted() else { return Ok(()) };
-    let view = node.view.load_full().ok_or("there is no map")?;
-    let wanted = &view.assignment(group).ok_or("there is no such group")?.wanted;
-    let may_go = is_repair(group, &applied.membership, order.to, wanted, |id| is_gone(&view, id));
-    may_go.then_some(()).ok_or("its group moves only for repair until it is adopted")
-}
-
-/// Why a snapshot for `to` must wait for a third voter that has not shown its copy, if it must.
-fn wait_for_third(node: &Node, view: &View, survey: &Survey, to: ReplicaId) -> Option<Vote> {
-    let is_shown = |id: &ReplicaId| survey.others.iter().any(|it| it.replica == id.0);
-    let voters = survey.own.voters.iter().map(|&id| ReplicaId(id));
-    let mut thirds = voters.filter(|&id| id != to && id.0 != survey.own.replica);
-    let third = thirds.find(|id| !is_shown(id) && !is_gone(view, *id))?;
-    match node.copies.adoptions.is_disputed(survey.group) {
-        true => Some(Vote::Disputed),
-        // It shows none for a moment after its start.
-        false => view.presence(third).map(|_| Vote::Early),
     }
 }
 
@@ -156,8 +117,7 @@ fn may_need_adoption(copy: &CopyReport, has_entries: bool) -> bool {
     copy.index > 0 && !copy.is_adopted || has_entries && !copy.has_receipt
 }
 
-/// `receiver` is the replica that waits for a snapshot, if that is the occasion.
-async fn attempt(node: &Node, group: GroupId, receiver: Option<ReplicaId>) -> Vote {
+pub(super) async fn attempt(node: &Node, group: GroupId) -> Vote {
     let Adoptions { pending, read_in, disputes } = &node.copies.adoptions;
     let own = block_in_place(|| report::describe(node, group)).unwrap_or_default();
     if !may_need_adoption(&own, own.logged > own.index) {
@@ -172,25 +132,16 @@ async fn attempt(node: &Node, group: GroupId, receiver: Option<ReplicaId>) -> Vo
         return Vote::Needless;
     }
     if !own.leads || own.is_adopted {
-        disputes.lock().remove(&group);
         return Vote::Short;
     }
     let mut survey = Survey::beside(node, group, own).await;
-    let names = (survey.names(), survey.others.iter().filter(|it| it.has_receipt).count());
-    let still_holds = |(known, at): &Dispute| *known == names && at.elapsed() < DISPUTE_TIMEOUT;
-    if disputes.lock().get(&group).is_some_and(still_holds) {
+    if node.copies.adoptions.is_known_to_differ(&survey) {
         return Vote::Disputed;
     }
     let Some(view) = node.view.load_full() else { return Vote::Early };
-    if let Some(vote) = receiver.and_then(|to| wait_for_third(node, &view, &survey, to)) {
-        return vote;
-    }
     let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
     let is_replaced = |id| is_gone(&view, id) && !wanted.contains(&id);
-    let rule = |own: &_, others: &[_]| match receiver.is_some() {
-        true => vote_before_sending(own, others, is_replaced),
-        false => vote(own, others, is_replaced),
-    };
+    let rule = |own: &_, others: &[_]| vote(own, others, is_replaced);
     match survey.decide(node, rule).await.unwrap_or(Vote::Early) {
         Vote::Adopt(adoption) if propose(node, group, adoption, PROPOSAL_TIMEOUT).await => {
             let may_differ =
@@ -201,13 +152,15 @@ async fn attempt(node: &Node, group: GroupId, receiver: Option<ReplicaId>) -> Vo
         }
         Vote::Adopt(_) => Vote::Early,
         Vote::Disputed => {
-            let copies = Vec::from_iter(survey.others.iter().chain([&survey.own]).map(describe));
-            tracing::error!(group, ?copies, "the copies differ, and nothing shows which is right");
-            disputes.lock().insert(group, (names, Instant::now()));
+            node.copies.adoptions.note_dispute(&survey);
             Vote::Disputed
         }
         vote => vote,
     }
+}
+
+fn parties(survey: &Survey) -> (Names, usize) {
+    (survey.names(), survey.others.iter().filter(|it| it.has_receipt).count())
 }
 
 fn term(node: &Node, group: GroupId) -> Option<u64> {

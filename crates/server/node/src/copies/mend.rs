@@ -89,10 +89,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
 /// The other voters whose disks are not destroyed.
 fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
     let (view, mut members) = (node.view.load(), survey::members(node, group));
-    let exists = |id| {
-        view.as_ref()
-            .is_none_or(|view| view.map().disk_of(id).is_some_and(|it| !view.is_destroyed(it)))
-    };
+    let exists = |id| view.as_ref().is_none_or(|view| !peers::is_destroyed(view, id));
     members.retain(|&id| id.0 != own.replica && own.voters.contains(&id.0) && exists(id));
     members
 }

@@ -2,13 +2,14 @@
 //!
 //! The `scrubber` slowly makes a `proof` of each of this node's copies. One that fails is taken into `care`,
 //! which has it replaced, or else tries to `borrow` what it lacks. An operator can `mend` what is left.
-//! A rule that needs the other members' `report`s gets them from a `survey`, as do `adoption` and `spare`.
+//! A rule that needs the other members' `report`s gets them from a `survey`, as do `adoption`, `confirmation` and `spare`.
 //!
 //! None of this wakes a group, unless something is wrong with it.
 
 pub(crate) mod adoption;
 pub(crate) mod borrow;
 pub(crate) mod care;
+pub(crate) mod confirmation;
 pub(crate) mod marks;
 pub(crate) mod mend;
 pub(crate) mod peers;
@@ -20,8 +21,13 @@ mod survey;
 
 use crate::Node;
 use parking_lot::Mutex;
+use quillmark_ledger::Sums;
 use quillmark_model::{GroupId, METADATA_GROUP};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
@@ -34,13 +40,15 @@ pub(crate) struct Copies {
     suspects: Mutex<BTreeSet<GroupId>>,
     /// Those whose copies may be about to be surrendered, once for each attempt.
     yielding: Mutex<Vec<GroupId>>,
+    /// What the last snapshot of each unadopted group was to state.
+    confirmed: Mutex<BTreeMap<GroupId, Option<Sums>>>,
     pub(crate) adoptions: adoption::Adoptions,
 }
 
 impl Copies {
     pub(crate) fn new(adoptions: adoption::Adoptions) -> Copies {
-        let (peers, suspects, yielding) = Default::default();
-        Copies { peers, suspects, yielding, adoptions }
+        let (peers, suspects, yielding, confirmed) = Default::default();
+        Copies { peers, suspects, yielding, confirmed, adoptions }
     }
 
     /// It never waits, and may be called often.

@@ -138,3 +138,7 @@ pub(super) fn is_gone(view: &View, replica: ReplicaId) -> bool {
     let is_replaced = record.disk() != disk.id;
     view.presence(replica).is_none() && (view.is_destroyed(disk) || is_replaced || record.is_gone())
 }
+
+pub(super) fn is_destroyed(view: &View, replica: ReplicaId) -> bool {
+    view.map().disk_of(replica).is_none_or(|disk| view.is_destroyed(disk))
+}

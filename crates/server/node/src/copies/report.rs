@@ -107,7 +107,7 @@ pub(super) fn describe(node: &Node, group: GroupId) -> Option<CopyReport> {
 }
 
 /// The copy as it was when `applied` headed it, and as it stands now, if it is still current. May block.
-pub(super) fn describe_copy(node: &Node, group: GroupId, applied: &Applied) -> Option<CopyReport> {
+pub(crate) fn describe_copy(node: &Node, group: GroupId, applied: &Applied) -> Option<CopyReport> {
     // In this order, as a copy yields until it is marked, and is marked until it is replaced.
     let is_yielding = node.copies.yielding.lock().contains(&group);
     let standing = marks::standing(node, group, applied.copy);

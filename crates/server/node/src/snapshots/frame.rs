@@ -50,7 +50,8 @@ mod tests {
             summary: Bytes::from_static(b"head"),
         };
         let stamp = Stamp { boot: BootId(5), edition: 6 };
-        let header = Header { stamp, group: 7, to, term: 4, is_urgent: true, applied };
+        let header =
+            Header { stamp, group: 7, to, term: 4, is_urgent: true, applied, surplus: None };
         let frame = encode(&Opening::Snapshot { header, is_resuming: true });
         expect_test::expect![
             "00050607828040040181804009ac0204028180408280400000010101046865616401"

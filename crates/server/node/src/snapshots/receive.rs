@@ -98,7 +98,7 @@ async fn receive_snapshot(
         claim.with(|staging| staging.write_and_count(&chunk, add_up))?.map_err(io::Error::other)?;
     }
     let mut staging = claim.take()?;
-    if !tally_in(staging.tally()).is_fit(&header.applied) {
+    if !tally_in(staging.tally()).is_fit(&header.applied, header.surplus) {
         let (group, from) = (header.group, header.applied.replica.node());
         tracing::error!(group, from, "a snapshot does not add up, and is refused");
         node.metrics.snapshots_refused.add(1);

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Node,
-    copies::{adoption, marks},
+    copies::{confirmation, marks},
 };
 use bytes::Bytes;
 use quillmark_copies::Standing;
@@ -92,7 +92,7 @@ async fn check_and_freeze(
 ) -> io::Result<SnapshotReader> {
     // It may have gone while the order waited.
     check_receiver(&**node, order).map_err(io::Error::other)?;
-    adoption::before_sending(node, group, order).await.map_err(io::Error::other)?;
+    confirmation::before_sending(node, group, order).await.map_err(io::Error::other)?;
     block_in_place(|| node.state.snapshot(group))
         .ok_or_else(|| io::Error::other("the sender has been removed"))
 }
@@ -117,7 +117,8 @@ impl Sending {
         let mut stream = lane.take_stream(node).await?;
         let pacer = node.snapshots.sending.of(order.is_urgent);
         pacer.begin().await;
-        let header = Header::new(node, group, order, applied.clone());
+        let surplus = confirmation::surplus(node, group);
+        let header = Header { surplus, ..Header::new(node, group, order, applied.clone()) };
         let is_resuming = self.is_resumable;
         stream.send(frame::encode(&Opening::Snapshot { header, is_resuming })).await?;
         if is_resuming {

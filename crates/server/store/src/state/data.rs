@@ -127,12 +127,8 @@ impl Data for State {
 
     fn install(&self, group: GroupId, applied: &Applied) {
         let replaced = self.applied(group).filter(|old| old.copy != applied.copy).map(|old| {
-            let copy = old.copy;
-            let reason = match old.replica == applied.replica {
-                true => self.fate_of_replaced(group, old, applied),
-                false => Reason::Removed,
-            };
-            Garbage { group, copy, reason }
+            let new = Some(applied).filter(|it| it.replica == old.replica);
+            Garbage { group, copy: old.copy, reason: self.fate_of(group, old, new) }
         });
         // An initial copy was never listed.
         let unlisting = (applied.copy != CopyId::BOOTSTRAP)
@@ -144,8 +140,10 @@ impl Data for State {
 
     /// A replica that has no copy is cleaned up like any other, so call this once per replica.
     fn destroy(&self, group: GroupId) {
-        let copy = self.applied(group).map_or_else(|| self.0.arrivals.fresh_copy(), |it| it.copy);
-        let garbage = Garbage { group, copy, reason: Reason::Removed };
+        let old = self.applied(group);
+        let copy = old.as_ref().map_or_else(|| self.0.arrivals.fresh_copy(), |it| it.copy);
+        let reason = old.map_or(Reason::Removed, |old| self.fate_of(group, old, None));
+        let garbage = Garbage { group, copy, reason };
         self.retire(group, [Key::Current(group), Key::Agreed(group)].map(deletion), Some(garbage));
     }
 }

@@ -1,6 +1,6 @@
 //! What concerns only the groups that were stored before there were sums.
 //!
-//! A copy that was replaced by one that could not be proved is *shelved*. It is listed like garbage, in
+//! A copy that is replaced or removed before its group is adopted is *shelved*. It is listed like garbage, in
 //! the very write that replaces it, but cleanup passes it over until an operator discards it.
 //!
 //! The earlier release also left records of each copy's descent. They are read, and never changed.
@@ -13,7 +13,7 @@ use super::{
 use crate::OpenError;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Applied, CopyId, GroupId, Position, ReplicaId};
+use quillmark_model::{Applied, CopyId, GroupId, METADATA_GROUP, Position, ReplicaId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,11 +24,11 @@ use std::{
 const CAVEATS: &str = "caveats/";
 const READINGS: &str = "readings/";
 
-/// Whether a replica's old copy is shelved when it gets a new one, given both heads, and whether the old
+/// Whether a replica's old copy is shelved, given its head, the new one's unless it is removed, and whether the old
 /// one is [condemned](Mark::Condemned).
-pub type Shelving = fn(&Applied, &Applied, bool) -> bool;
+pub type Shelving = fn(&Applied, Option<&Applied>, bool) -> bool;
 
-/// A copy that is kept though it has been replaced.
+/// A copy that is kept though it has been replaced or removed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shelved {
     /// How far it had got.
@@ -112,14 +112,16 @@ impl State {
         self.flush();
     }
 
-    /// What becomes of the `old` copy of a replica that gets a `new` one.
-    pub(super) fn fate_of_replaced(&self, group: GroupId, old: Applied, new: &Applied) -> Reason {
+    /// What becomes of the `old` copy of a replica that gets a `new` one, or with `None` is removed.
+    pub(super) fn fate_of(&self, group: GroupId, old: Applied, new: Option<&Applied>) -> Reason {
         let mark = self.mark(group, old.copy);
         let is_wanted = (self.0.legacy.shelving)(&old, new, mark == Some(Mark::Condemned));
-        if !is_wanted || mark == Some(Mark::Surrendered) {
-            return Reason::Unused;
+        // Every node has the map.
+        if !is_wanted || mark == Some(Mark::Surrendered) || new.is_none() && group == METADATA_GROUP
+        {
+            return new.map_or(Reason::Removed, |_| Reason::Unused);
         }
-        tracing::warn!(group, "a replaced copy is shelved, as it may have the only right values");
+        tracing::warn!(group, "a copy is shelved, as it may have the only right values");
         Reason::Shelved(Box::new(Shelved { applied: old, caveats: Vec::new() }))
     }
 

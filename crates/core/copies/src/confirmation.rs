@@ -1,0 +1,111 @@
+//! A copy that is not adopted is passed on only once another has confirmed it.
+//!
+//! It cannot prove itself, and its offspring would agree with it in everything, so the two would outvote a
+//! sound copy. So its sender has a second copy add itself up, which may be the receiver's own. The snapshot
+//! states that surplus, and is proved against it. The rule remembers nothing, and so holds after any election.
+
+use crate::{
+    CopyReport, Finding, Ruling, Standing,
+    adoption::is_independent,
+    adoption_in, has_failed,
+    report::{demand_proofs, is_serving_voter, reach},
+};
+use quillmark_ledger::Sums;
+use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId};
+
+/// Whether an unadopted copy may be sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Confirmation {
+    /// Yes: another voter's holds the same beyond its sums, which is this.
+    Given(Sums),
+    /// Yes, since no copy is left that could ever be compared with it.
+    Impossible,
+    /// Not until another voter answers, or has caught up.
+    Awaited,
+    /// No: another voter's differs.
+    Denied,
+}
+
+/// A voter that does not answer is waited for, unless its disk `is_destroyed`. The metadata group waits for
+/// none: it is what records that, and its records have checksums.
+pub fn confirm(
+    group: GroupId,
+    own: &CopyReport,
+    others: &[CopyReport],
+    is_destroyed: impl Fn(ReplicaId) -> bool,
+) -> Ruling<Confirmation> {
+    let voters = || others.iter().filter(|it| own.voters.contains(&it.replica));
+    // One that has stopped may have been outvoted, or may be the only sound one.
+    let is_readable = |it: &&CopyReport| {
+        matches!(it.standing(), Standing::Serving | Standing::Stopped) && !has_failed(it)
+    };
+    let is_comparable = |it: &&CopyReport| own.has_receipt && it.has_receipt && !it.is_adopted;
+    let compared = Vec::from_iter(voters().filter(is_readable).filter(is_comparable));
+    if compared.is_empty() {
+        let may_return = |&id: &u64| {
+            let is_shown = others.iter().chain([own]).any(|it| it.replica == id);
+            !is_shown && !is_destroyed(ReplicaId(id)) && group != METADATA_GROUP
+        };
+        let is_awaited = own.voters.iter().any(may_return)
+            || voters().filter(is_readable).any(|it| reach(it) >= own.index);
+        return Ok(if is_awaited { Confirmation::Awaited } else { Confirmation::Impossible });
+    }
+    demand_proofs(compared.iter().copied().chain([own]))?;
+    let adoption = adoption_in(&own.adoption).filter(|_| own.finding() == Finding::Unadopted);
+    let Some(adoption) = adoption else { return Ok(Confirmation::Awaited) };
+    let (alike, unlike): (Vec<_>, Vec<_>) =
+        compared.into_iter().chain([own]).partition(|it| it.adoption == own.adoption);
+    let independent = alike.iter().filter(|it| is_independent(it, others.iter().chain([own])));
+    let is_given =
+        independent.count() >= 2 || alike.len() >= 2 && !unlike.into_iter().any(is_serving_voter);
+    Ok(if is_given { Confirmation::Given(adoption.surplus) } else { Confirmation::Denied })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Confirmation::*, *};
+    use crate::report::examples::*;
+
+    fn beside(others: &[CopyReport]) -> Ruling<Confirmation> {
+        confirm(7, &offspring(1, 7), others, |_| false)
+    }
+
+    fn laggard(node: u32) -> CopyReport {
+        CopyReport { has_receipt: false, index: 2, logged: 2, ..unadopted(node) }
+    }
+
+    #[test]
+    fn any_other_voters_copy_confirms_one_unless_a_third_in_service_differs() {
+        let given = Ok(Given(adoption(7).surplus));
+        assert_eq!(beside(&[unadopted(2)]), unproved(&[2]));
+        assert_eq!(beside(&[offspring(2, 7)]), given);
+        assert_eq!(beside(&[offspring(2, 7), original(3, 8)]), Ok(Denied));
+        assert_eq!(beside(&[offspring(2, 7), standing(Standing::Stopped, original(3, 8))]), given);
+        assert_eq!(beside(&[standing(Standing::Stopped, original(3, 8))]), Ok(Denied));
+        assert_eq!(
+            confirm(7, &original(1, 7), &[original(2, 7), original(3, 8)], |_| false),
+            given
+        );
+    }
+
+    #[test]
+    fn a_learner_confirms_nothing() {
+        assert_eq!(beside(&[offspring(4, 7)]), Ok(Awaited));
+    }
+
+    #[test]
+    fn a_copy_goes_unconfirmed_only_if_no_other_could_ever_be_compared() {
+        let is_third = |it| it == id(3);
+        assert_eq!(beside(&[laggard(2)]), Ok(Awaited));
+        assert_eq!(beside(&[laggard(2), CopyReport { logged: 9, ..laggard(3) }]), Ok(Awaited));
+        assert_eq!(
+            beside(&[laggard(2), standing(Standing::Condemned, unadopted(3))]),
+            Ok(Impossible)
+        );
+        assert_eq!(confirm(7, &unadopted(1), &[laggard(2)], is_third), Ok(Impossible));
+        assert_eq!(
+            confirm(METADATA_GROUP, &unadopted(1), &[laggard(2)], |_| false),
+            Ok(Impossible)
+        );
+    }
+}

@@ -1,0 +1,108 @@
+//! What a snapshot must wait for, if its group was stored before there were sums.
+
+use super::{
+    adoption,
+    peers::{self, is_destroyed, is_gone},
+    survey::Survey,
+};
+use crate::Node;
+use quillmark_coordinator::View;
+use quillmark_copies::{
+    adoption::{Vote, is_adopted, is_repair},
+    confirmation::{Confirmation, confirm},
+};
+use quillmark_ledger::{Head, Sums};
+use quillmark_model::{Data, GroupId, METADATA_GROUP, World};
+use quillmark_placement::NodeState;
+use quillmark_replica::SnapshotOrder;
+use std::time::Duration;
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep},
+};
+
+/// How long a snapshot waits for a new leader's first entry of the present format.
+const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
+const EARLY_POLL: Duration = Duration::from_millis(200);
+const DISPUTED: &str = "its group's copies differ, and have no sums yet";
+
+/// Has the group adopted if need be, or else its copy here confirmed. Says why `order` must wait, if it must.
+pub(crate) async fn before_sending(
+    node: &Node,
+    group: GroupId,
+    order: SnapshotOrder,
+) -> Result<(), &'static str> {
+    let view = || node.view.load_full().ok_or("there is no map");
+    if order.is_move && retires_shelved_copy(node, &*view()?, group).await {
+        return Err("the node that is being retired has shelved a copy of its group");
+    }
+    let unadopted = || block_in_place(|| node.state.applied(group)).filter(|it| !is_adopted(it));
+    let Some(applied) = unadopted() else { return Ok(()) };
+    if Head::of(&applied).is_none() {
+        node.copies.prove_soon(group);
+        return Err("its head is bad");
+    }
+    let until = Instant::now() + EARLY_TIMEOUT;
+    // An urgent one is for a group that can commit nothing.
+    while !order.is_urgent
+        && adoption::attempt(node, group).await == Vote::Early
+        && Instant::now() < until
+    {
+        sleep(EARLY_POLL).await;
+    }
+    let (Some(applied), view) = (unadopted(), view()?) else { return Ok(()) };
+    let wanted = &view.assignment(group).ok_or("there is no such group")?.wanted;
+    if !is_repair(group, &applied.membership, order.to, wanted, |id| is_gone(&view, id)) {
+        return Err("its group moves only for repair until it is adopted");
+    }
+    let surplus = ask_others(node, &view, group).await?;
+    node.copies.confirmed.lock().insert(group, surplus);
+    Ok(())
+}
+
+/// What a second copy was found to hold beyond its sums, before the group's last snapshot.
+pub(crate) fn surplus(node: &Node, group: GroupId) -> Option<Sums> {
+    *node.copies.confirmed.lock().get(&group)?
+}
+
+async fn ask_others(
+    node: &Node,
+    view: &View,
+    group: GroupId,
+) -> Result<Option<Sums>, &'static str> {
+    let mut survey = Survey::take(node, group).await.ok_or("the sender has been removed")?;
+    if node.copies.adoptions.is_known_to_differ(&survey) {
+        return Err(DISPUTED);
+    }
+    let rule = |own: &_, others: &[_]| confirm(group, own, others, |id| is_destroyed(view, id));
+    match survey.decide(node, rule).await.unwrap_or(Confirmation::Awaited) {
+        Confirmation::Given(surplus) => Ok(Some(surplus)),
+        Confirmation::Impossible => {
+            tracing::warn!(
+                group,
+                "a copy without sums goes unchecked, as no other can be compared"
+            );
+            Ok(None)
+        }
+        Confirmation::Awaited => {
+            Err("it has no sums yet, and no second copy is here to confirm it")
+        }
+        Confirmation::Denied => {
+            node.copies.adoptions.note_dispute(&survey);
+            Err(DISPUTED)
+        }
+    }
+}
+
+/// A shelved copy can be exported only beside a replica, which a retired node never has again.
+async fn retires_shelved_copy(node: &Node, view: &View, group: GroupId) -> bool {
+    let assignment = view.assignment(group).filter(|_| group != METADATA_GROUP);
+    for &id in assignment.map_or(&[][..], |it| &it.leaving) {
+        if view.map().node(id.node()).is_some_and(|it| it.standing == NodeState::Retiring)
+            && peers::describe(node, group, id).await.is_some_and(|it| it.shelved > 0)
+        {
+            return true;
+        }
+    }
+    false
+}
