@@ -50,6 +50,7 @@ pub fn vote(
     if independent.len() >= 2
         && let Some((adoption, 2..)) = commonest(&independent)?
     {
+        demand_proofs(present.iter().copied().filter(|it| it.replica == own.replica))?;
         return Ok(Vote::Adopt(adoption));
     }
     let is_awaited =
@@ -58,6 +59,12 @@ pub fn vote(
         return Ok(if independent.len() >= 2 { Vote::Disputed } else { Vote::Short });
     }
     Ok(unanimous(&present)?.map_or(Vote::Disputed, Vote::Adopt))
+}
+
+/// Whether the `winner` of a vote shows that the leader's `own` copy is damaged. If the group then fails to store
+/// it, that copy should stop: only another can supply a laggard, whose receipt may be needed.
+pub fn is_outvoted(own: &CopyReport, winner: Adoption) -> bool {
+    adoption_in(&own.adoption).is_some_and(|it| it != winner)
 }
 
 fn voters<'a>(

@@ -47,7 +47,7 @@ pub fn confirm(
             !is_shown && !is_destroyed(ReplicaId(id)) && group != METADATA_GROUP
         };
         let is_awaited = own.voters.iter().any(may_return)
-            || voters().filter(is_readable).any(|it| reach(it) >= own.index);
+            || voters().any(|it| is_serving_voter(it) && reach(it) >= own.index);
         return Ok(if is_awaited { Confirmation::Awaited } else { Confirmation::Impossible });
     }
     demand_proofs(compared.iter().copied().chain([own]))?;

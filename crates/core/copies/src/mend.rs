@@ -5,11 +5,11 @@
 //! may have a copy accepted as it is, unless there is an [`objection`].
 
 use crate::{
-    CopyReport, Finding, Ruling, Standing,
+    CopyReport, Finding, Ruling, Standing, adoption_in,
     report::{demand_proofs, reach},
 };
 use bytes::Bytes;
-use quillmark_ledger::Sums;
+use quillmark_ledger::{Adoption, Sums};
 use quillmark_model::{NodeId, ReplicaId};
 use std::collections::{BTreeSet, HashMap};
 
@@ -120,6 +120,13 @@ pub enum Objection {
     /// That node's copy has stored entries that this one has not.
     #[error("that copy lacks acknowledged writes, which the one on node {0} has: name that one")]
     Behind(NodeId),
+}
+
+/// What to propose for a copy that an operator accepts, given its proof. One that has no receipt cannot be measured
+/// yet. It gets an adoption that changes no sums, by which it stores its first entries alone.
+pub fn acceptance(own: &CopyReport) -> Adoption {
+    let void = Adoption { after: u32::MAX, surplus: Sums::default(), trusted: None };
+    Adoption { trusted: Some(ReplicaId(own.replica)), ..adoption_in(&own.adoption).unwrap_or(void) }
 }
 
 /// What speaks against making `own` its group's right copy.

@@ -22,11 +22,12 @@ pub fn describe(applied: &Applied) -> CopyReport {
         voters: membership.members().filter(|&id| membership.votes(id)).map(|id| id.0).collect(),
         is_adopted: head.is_some_and(|it| it.is_whole()),
         has_receipt: head.is_some_and(|it| it.receipt.is_some()),
+        finding: head.map_or(Finding::Malformed, |_| Finding::Unread).into(),
         ..CopyReport::default()
     }
 }
 
-/// Whether the report has a proof that shows damage.
+/// Whether the copy's head, or its proof, shows damage.
 pub fn has_failed(report: &CopyReport) -> bool {
     matches!(report.finding(), Finding::Unsound | Finding::Malformed | Finding::Unreadable)
 }

@@ -1,13 +1,14 @@
 //! Groups that were written before there were sums, and the vote by which they get some.
 
-use crate::{oracle::Heritage, simulation::Simulation};
+use crate::{event_queue::SECOND, oracle::Heritage, simulation::Simulation, world::Step};
 use quillmark_copies::{
     Standing,
-    adoption::{Vote, is_adopted, is_repair, vote},
-    adoption_in,
+    adoption::{Vote, is_adopted, is_outvoted, is_repair, vote},
+    care,
     confirmation::{Confirmation, confirm},
+    mend::acceptance,
 };
-use quillmark_ledger::{Adoption, Head, Sums};
+use quillmark_ledger::{Head, Sums};
 use quillmark_model::{Applied, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_wiring::snapshots::adopt;
 
@@ -33,11 +34,28 @@ impl Simulation {
                 trace!(self, "node {node} asks group {group} for {adoption:?}");
                 self.counts.note("adoptions: proposed");
                 self.wire(node, |io| adopt(io, group, adoption));
+                let own = self.prove_copy(node, group).expect("it has voted");
+                if is_outvoted(&own, adoption) && own.logged > own.index + 1 {
+                    self.later(node, SECOND, Step::Care(group, CopyId(own.copy), care::Step::Stop));
+                }
+            }
+            Some(Vote::Short | Vote::Early) if self.is_stuck_unmeasured(node, group) => {
+                self.accept_sound_copy(node, group)
             }
             Some(Vote::Short) => self.counts.note("adoptions: put off for want of copies"),
             Some(Vote::Disputed) => self.accept_sound_copy(node, group),
             Some(Vote::Needless | Vote::Early) | None => {}
         }
+    }
+
+    /// Whether copies may have differed on their very first entry, so that none can get a receipt.
+    fn is_stuck_unmeasured(&self, leader: NodeId, group: GroupId) -> bool {
+        let is_damaged = |&id: &ReplicaId| {
+            self.describe_copy(id.node(), group).is_some() && !self.is_sound(group, id)
+        };
+        let own = self.describe_copy(leader, group);
+        own.is_some_and(|it| !it.has_receipt && it.logged > it.index + 1)
+            && self.members(group).iter().any(is_damaged)
     }
 
     /// `quillmark cluster mend --accept --node`, by an operator who has looked at the copies.
@@ -48,11 +66,10 @@ impl Simulation {
         let proofs =
             Vec::from_iter(sound.iter().filter_map(|id| self.prove_copy(id.node(), group)));
         let Some(best) = proofs.iter().max_by_key(|it| it.logged) else { return };
-        if let Some(adoption) = adoption_in(&best.adoption) {
-            let trusted = Some(ReplicaId(best.replica));
-            trace!(self, "an operator has group {group} accept the copy of {trusted:?}");
-            self.wire(leader, |io| adopt(io, group, Adoption { trusted, ..adoption }));
-        }
+        let adoption = acceptance(best);
+        trace!(self, "an operator has group {group} accept the copy of {:?}", adoption.trusted);
+        self.damages.accepted.insert(group, (adoption.after == 0).then_some(adoption.surplus));
+        self.wire(leader, |io| adopt(io, group, adoption));
     }
 
     /// The surplus that a snapshot is to state, or `Err` if it must wait.
@@ -66,16 +83,21 @@ impl Simulation {
         if is_adopted(applied) {
             return Ok(None);
         }
+        if Head::of(applied).is_none() {
+            self.prove_soon(node, group);
+            return Err(());
+        }
         if self.scenario.adopts_late {
             self.hold_vote(node, group);
         }
         let view = self.process(node).view.clone().expect("replicas act only on a map");
         let wanted = view.assignment(group).map_or(&[][..], |it| &it.wanted);
         let is_gone = |id| view.map().needs_repair(id);
-        if Head::of(applied).is_none()
-            || !is_repair(group, &applied.membership, to, wanted, is_gone)
-        {
+        if !is_repair(group, &applied.membership, to, wanted, is_gone) {
             return Err(());
+        }
+        if let Some(&Some(surplus)) = self.damages.accepted.get(&group) {
+            return Ok(Some(surplus));
         }
         let is_destroyed = |id| view.map().disk_of(id).is_none_or(|it| view.is_destroyed(it));
         let ruling =
@@ -87,7 +109,10 @@ impl Simulation {
                 ("unadopted copies: the last, and damaged", Err(()))
             }
             Confirmation::Impossible => ("unadopted copies: sent unconfirmed", Ok(None)),
-            Confirmation::Denied => ("unadopted copies: denied", Err(())),
+            Confirmation::Denied => {
+                self.accept_sound_copy(node, group);
+                ("unadopted copies: denied", Err(()))
+            }
             Confirmation::Awaited => {
                 self.declare_lost_members(group);
                 ("unadopted copies: held back for a voter", Err(()))

@@ -12,6 +12,8 @@ pub(super) struct Agreement {
     opinions: SmallVec<[(Source, Opinion); 2]>,
     /// The receipt of the last draft that is being made again.
     pub(super) superseded: Option<Receipt>,
+    /// Whether to tell of no draft, until the next comes back.
+    tells_stored: bool,
     /// Drafts are careful until this entry is stored.
     pub(super) careful_through: u64,
     /// When the drafts are next to be made again, if they are still contradicted.
@@ -88,7 +90,14 @@ impl Agreement {
     /// What to tell the others. A leader asks for their receipts just as it drafts again, and they would
     /// never learn that they differ if it had none to show then.
     pub(super) fn told(&self) -> Option<Receipt> {
-        self.superseded.into_iter().chain(self.latest()).max_by_key(|it| it.position.index)
+        let receipts = self.superseded.into_iter().chain(self.latest());
+        receipts.max_by_key(|it| it.position.index).filter(|_| !self.tells_stored)
+    }
+
+    /// A member that is contradicted answers with its stored receipt every other time. Only that can outvote
+    /// a leader which has stored less.
+    pub(super) fn note_question(&mut self) {
+        self.tells_stored = self.redraft.is_some() && !self.tells_stored;
     }
 
     pub(super) fn receipt_at(&self, index: u64) -> Option<Receipt> {
@@ -112,7 +121,7 @@ impl Agreement {
 
     pub(super) fn fill(&mut self, drafted: Drafted) {
         if let Some(slot) = self.slots.iter_mut().find(|it| it.position.index == drafted.index) {
-            slot.drafted = Some(drafted);
+            (slot.drafted, self.tells_stored) = (Some(drafted), false);
         }
     }
 

@@ -202,6 +202,23 @@ fn a_copy_that_an_operator_trusts_goes_on_alone_and_replaces_the_other() {
 }
 
 #[test]
+fn a_trusted_follower_outvotes_its_leader_though_a_later_entry_has_reached_it() {
+    let mut group = with_a_disagreement(2, 101);
+    let Proof::Damaged(adoption) = proof(&mut group, 2) else { panic!("it is sound") };
+    let adoption = Adoption { trusted: Some(id(2)), ..adoption };
+    group.turn(1, Some(Input::Adopt(adoption.into())));
+    for _ in 0..3 {
+        deliver_without_receipts(&mut group, |it| it.to != id(3));
+        group.wait(A_WHILE);
+    }
+    assert_eq!(proof(&mut group, 2), Proof::Sound);
+    debit(&mut group, 8, 1);
+    deliver_without_receipts(&mut group, |it| it.to != id(3));
+    let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, |it| it != 3)).collect();
+    assert_eq!(transfers, [(2, 1)]);
+}
+
+#[test]
 fn a_receipt_that_needs_the_disk_follows_its_acknowledgement_unasked() {
     let mut group = with_a_balance_of_100();
     (1..=3).for_each(|node| group.node(node).data.set_cached(false));

@@ -67,7 +67,9 @@ impl Simulation {
             for (id, last) in self.logs_of(group) {
                 let status =
                     self.replica(id.node(), group).map(|it| (it.status().role, it.status().term));
-                let copy = self.describe_copy(id.node(), group).map(|it| (it.index, it.standing()));
+                let copy = self
+                    .describe_copy(id.node(), group)
+                    .map(|it| (it.index, it.standing(), it.has_receipt, it.is_adopted));
                 let is_sound = self.is_sound(group, id);
                 trace!(
                     self,

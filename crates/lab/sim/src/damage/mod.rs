@@ -32,7 +32,8 @@ impl Simulation {
             _ => false,
         };
         // A dispute needs an operator, so it has seeds of its own. Nothing covers a head that has no receipt.
-        if is_spared && !report.is_adopted {
+        // An operator's word holds only for a copy as they saw it.
+        if (is_spared || self.damages.accepted.contains_key(&group)) && !report.is_adopted {
             return;
         }
         // A group with no sound copy is excused from healing, so that must be rare.

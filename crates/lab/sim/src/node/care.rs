@@ -31,6 +31,7 @@ impl Simulation {
                 Standing::Serving
                     if own.leads
                         && !own.is_adopted
+                        && !has_failed(&own)
                         && (self.is_over || !self.scenario.adopts_late) =>
                 {
                     self.hold_vote(node, group)
@@ -45,7 +46,7 @@ impl Simulation {
         self.later(node, delay, Step::Scrub);
     }
 
-    pub(super) fn prove_soon(&mut self, node: NodeId, group: GroupId) {
+    pub(crate) fn prove_soon(&mut self, node: NodeId, group: GroupId) {
         assert!(self.scenario.has_damage(), "two copies of group {group} differ, with no damage");
         let delay = self.rng.duration(MILLISECOND..SECOND);
         self.later(node, delay, Step::Prove(group));

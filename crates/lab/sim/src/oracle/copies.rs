@@ -4,13 +4,19 @@ use super::{Heritage, Oracle, reference::Reference};
 use crate::world::Contents;
 use quillmark_ledger::{MemoryData, Proof, Sums, prove};
 use quillmark_model::{Applied, BootId, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId};
+use quillmark_placement::Map;
 use quillmark_proto::{Reply, Request};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Default)]
 pub(crate) struct Copies {
     pub(crate) heritage: Option<Heritage>,
     pub(super) references: BTreeMap<GroupId, Reference>,
+    /// Those that a revival has ended. An old disk may still have a copy of one.
+    pub(super) displaced: Vec<(GroupId, Reference)>,
     /// The stored copies that a fault has touched. A bad cache or a wrong read excuses none.
     damaged: BTreeSet<(GroupId, ReplicaId, CopyId)>,
     /// What coordinators have asked of the metadata group, by node, boot and token.
@@ -53,6 +59,14 @@ impl Oracle {
 
     pub(super) fn check_copy(&mut self, group: GroupId, applied: &Applied, data: &MemoryData) {
         self.follow_log(group);
+        let is_dropped =
+            |map: &Arc<Map>| map.replica_on(group, applied.replica.node()) != Some(applied.replica);
+        let mut displaced = self.copies.displaced.iter().filter(|it| it.0 == group);
+        if displaced.any(|it| it.1.matches(applied, data))
+            && self.maps.latest().is_some_and(is_dropped)
+        {
+            return;
+        }
         let is_damaged = self.copies.damaged.contains(&(group, applied.replica, applied.copy));
         let (is_right, group_name) = (self.is_right(group, applied, data), group as i64);
         assert!(

@@ -98,6 +98,7 @@ impl Oracle {
     pub(crate) fn synced(&mut self, group: GroupId, record: &LogRecord) {
         if let LogRecord::Tail(tail) = record {
             self.group(group).synced(tail);
+            self.restarts.note_vote(group, tail.replica, tail.hard_state);
         }
     }
 
@@ -112,7 +113,8 @@ impl Oracle {
         let group = &self.groups[&id];
         self.restarts.check_may_speak(id, group, from, &self.maps);
         if is_new_vote {
-            self.restarts.check_term(id, from, term);
+            let candidate = if matches!(envelope.body, Body::Vote { .. }) { to } else { from };
+            self.restarts.check_term(id, from, (term, candidate));
             if matches!(envelope.body, Body::Vote { .. }) {
                 group
                     .campaigned_with(to, term)

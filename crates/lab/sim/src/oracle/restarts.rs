@@ -11,7 +11,7 @@
 //! And if the map had dropped it before the boot, it never speaks at all.
 
 use super::{consensus::Group, maps::Maps};
-use quillmark_model::{BootId, Disk, GroupId, MapVersion, NodeId, Position, ReplicaId};
+use quillmark_model::{BootId, Disk, GroupId, HardState, MapVersion, NodeId, Position, ReplicaId};
 use quillmark_placement::{DiskState, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +20,8 @@ use std::{
 
 #[derive(Default)]
 pub(crate) struct Restarts {
+    /// The last vote that each replica has stored while it was free to: its term and its candidate.
+    stored_votes: BTreeMap<(GroupId, ReplicaId), (u64, ReplicaId)>,
     /// The latest boot of each node, unless that was its disk's first.
     boots: BTreeMap<NodeId, Boot>,
     /// The same for the paused one of two twins.
@@ -194,9 +196,23 @@ impl Restarts {
         past.abstains_through = Some(term);
     }
 
-    /// `voter` casts a vote that it has not cast before.
-    pub(super) fn check_term(&self, group: GroupId, voter: ReplicaId, term: u64) {
-        let floor = self.past(group, voter).and_then(|past| past.abstains_through);
+    /// `voter` has synced its `state`. A crash may keep it from telling of that vote until a later boot.
+    pub(super) fn note_vote(&mut self, group: GroupId, voter: ReplicaId, state: HardState) {
+        let is_free = |past: &Past| past.abstains_through.is_some_and(|floor| state.term > floor);
+        if let Some(candidate) = state.vote
+            && self.past(group, voter).is_none_or(is_free)
+        {
+            self.stored_votes.insert((group, voter), (state.term, candidate));
+        }
+    }
+
+    /// `voter` tells of a vote for the first time.
+    pub(super) fn check_term(&self, group: GroupId, voter: ReplicaId, vote: (u64, ReplicaId)) {
+        if self.stored_votes.get(&(group, voter)) == Some(&vote) {
+            return;
+        }
+        let (floor, term) =
+            (self.past(group, voter).and_then(|past| past.abstains_through), vote.0);
         assert!(
             floor.is_none_or(|floor| term > floor),
             "{voter:?} voted in term {term} of group {group}, which it may have forgotten"

@@ -49,7 +49,7 @@ impl Oracle {
         let survivors: Vec<_> = listed.filter(|it| *it != revived && is_left(it)).collect();
         let group = self.groups.get_mut(&id).expect("it has committed entries");
         group.forget_from(index, &survivors);
-        self.copies.references.remove(&id);
+        self.copies.displaced.extend(self.copies.references.remove_entry(&id));
         self.restarts.forget_after(id, group.committed_position());
         let batch = |index| Some((index, requests_in(id, group.entry(index)?)?));
         self.history.replay(id, (0..index).filter_map(batch));

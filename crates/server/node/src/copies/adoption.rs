@@ -1,7 +1,7 @@
 //! Has each group that this node leads adopted, if it was stored before there were sums.
 
 use super::{
-    comes_true,
+    comes_true, marks,
     peers::is_gone,
     proof::{self, Pace},
     report,
@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use quillmark_copies::{
     CopyReport,
-    adoption::{Vote, vote},
+    adoption::{Vote, is_outvoted, vote},
     adoption_in,
 };
 use quillmark_ledger::{Adoption, Head};
@@ -150,7 +150,12 @@ pub(super) async fn attempt(node: &Node, group: GroupId) -> Vote {
             expose(node, group, all.filter(may_differ).map(|it| ReplicaId(it.replica)).collect());
             Vote::Needless
         }
-        Vote::Adopt(_) => Vote::Early,
+        Vote::Adopt(adoption) => {
+            if is_outvoted(&survey.own, adoption) {
+                block_in_place(|| marks::stop(node, group, &survey.own));
+            }
+            Vote::Early
+        }
         Vote::Disputed => {
             node.copies.adoptions.note_dispute(&survey);
             Vote::Disputed

@@ -6,16 +6,17 @@ use super::{
     survey::Survey,
 };
 use crate::Node;
+use parking_lot::Mutex;
 use quillmark_coordinator::View;
 use quillmark_copies::{
     adoption::{Vote, is_adopted, is_repair},
     confirmation::{Confirmation, confirm},
 };
-use quillmark_ledger::{Head, Sums};
+use quillmark_ledger::{Adoption, Head, Sums};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, World};
 use quillmark_placement::NodeState;
 use quillmark_replica::SnapshotOrder;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::{
     task::block_in_place,
     time::{Instant, sleep},
@@ -25,6 +26,21 @@ use tokio::{
 const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
 const EARLY_POLL: Duration = Duration::from_millis(200);
 const DISPUTED: &str = "its group's copies differ, and have no sums yet";
+
+/// The surplus of each unadopted group that has had one confirmed in this boot.
+#[derive(Default)]
+pub(super) struct Confirmed {
+    /// For its last snapshot.
+    stated: Mutex<BTreeMap<GroupId, Option<Sums>>>,
+    /// By an operator. The group may need a snapshot before it can commit that.
+    accepted: Mutex<BTreeMap<GroupId, Sums>>,
+}
+
+impl Confirmed {
+    pub(super) fn accept(&self, group: GroupId, adoption: Adoption) {
+        self.accepted.lock().extend((adoption.after == 0).then_some((group, adoption.surplus)));
+    }
+}
 
 /// Has the group adopted if need be, or else its copy here confirmed. Says why `order` must wait, if it must.
 pub(crate) async fn before_sending(
@@ -56,13 +72,13 @@ pub(crate) async fn before_sending(
         return Err("its group moves only for repair until it is adopted");
     }
     let surplus = ask_others(node, &view, group).await?;
-    node.copies.confirmed.lock().insert(group, surplus);
+    node.copies.confirmed.stated.lock().insert(group, surplus);
     Ok(())
 }
 
 /// What a second copy was found to hold beyond its sums, before the group's last snapshot.
 pub(crate) fn surplus(node: &Node, group: GroupId) -> Option<Sums> {
-    *node.copies.confirmed.lock().get(&group)?
+    *node.copies.confirmed.stated.lock().get(&group)?
 }
 
 async fn ask_others(
@@ -70,6 +86,9 @@ async fn ask_others(
     view: &View,
     group: GroupId,
 ) -> Result<Option<Sums>, &'static str> {
+    if let Some(&surplus) = node.copies.confirmed.accepted.lock().get(&group) {
+        return Ok(Some(surplus));
+    }
     let mut survey = Survey::take(node, group).await.ok_or("the sender has been removed")?;
     if node.copies.adoptions.is_known_to_differ(&survey) {
         return Err(DISPUTED);

@@ -10,7 +10,8 @@ use crate::Node;
 use futures::future::join_all;
 use quillmark_coordinator::is_damaged_record;
 use quillmark_copies::{
-    CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed, mend::objection,
+    CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed,
+    mend::{acceptance, objection},
 };
 use quillmark_ledger::{Adoption, Cursor};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId};
@@ -36,11 +37,9 @@ pub(crate) async fn answer(node: &Arc<Node>, request: MendRequest) -> Result<Men
     match Step::try_from(request.step).map_err(|_| Status::invalid_argument("no such step"))? {
         Step::Propose => {
             let adoption = adoption_in(&request.adoption);
-            snapshots::adopt(
-                &**node,
-                group,
-                adoption.ok_or_else(|| Status::invalid_argument("no such adoption"))?,
-            );
+            let adoption = adoption.ok_or_else(|| Status::invalid_argument("no such adoption"))?;
+            node.copies.confirmed.accept(group, adoption);
+            snapshots::adopt(&**node, group, adoption);
             Ok(MendReply::default())
         }
         step => in_background(node, async move { mend(&shared, group, step).await }).await,
@@ -101,20 +100,20 @@ async fn accept(node: &Node, group: GroupId, mut own: CopyReport) -> bool {
     }
     let (until, replica, copy) = (Instant::now() + PATIENCE, ReplicaId(own.replica), own.copy);
     while Instant::now() < until && own.copy == copy {
-        if let Some(adoption) = adoption_in(&own.adoption) {
-            let adoption = Adoption { trusted: Some(replica), ..adoption };
-            let others = survey::members(node, group).into_iter().filter(|&id| id != replica);
-            join_all(others.map(|id| timeout(RETRY, propose_at(node, group, id, adoption)))).await;
-            if adoption::propose(node, group, adoption, RETRY).await {
-                return true;
-            }
-        } else if own.finding() == Finding::Sound {
+        if own.finding() == Finding::Sound {
             return true;
-        } else if block_in_place(|| report::describe(node, group)).is_some_and(|it| it.has_receipt)
+        }
+        let adoption = acceptance(&own);
+        node.copies.confirmed.accept(group, adoption);
+        let others = survey::members(node, group).into_iter().filter(|&id| id != replica);
+        join_all(others.map(|id| timeout(RETRY, propose_at(node, group, id, adoption)))).await;
+        if adoption::propose(node, group, adoption, RETRY).await {
+            return true;
+        }
+        if !own.has_receipt
+            && block_in_place(|| report::describe(node, group)).is_some_and(|it| it.has_receipt)
         {
             own = proof::prove(node, group, Pace::Awaited).await.unwrap_or_default();
-        } else {
-            sleep(RETRY).await;
         }
     }
     false

@@ -21,13 +21,8 @@ mod survey;
 
 use crate::Node;
 use parking_lot::Mutex;
-use quillmark_ledger::Sums;
 use quillmark_model::{GroupId, METADATA_GROUP};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
@@ -40,8 +35,7 @@ pub(crate) struct Copies {
     suspects: Mutex<BTreeSet<GroupId>>,
     /// Those whose copies may be about to be surrendered, once for each attempt.
     yielding: Mutex<Vec<GroupId>>,
-    /// What the last snapshot of each unadopted group was to state.
-    confirmed: Mutex<BTreeMap<GroupId, Option<Sums>>>,
+    confirmed: confirmation::Confirmed,
     pub(crate) adoptions: adoption::Adoptions,
 }
 
